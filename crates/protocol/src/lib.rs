@@ -1,0 +1,5 @@
+//! The contract between ledger nodes, executors and clients.
+
+mod time;
+
+pub use time::Time;
