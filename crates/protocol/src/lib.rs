@@ -1,5 +1,46 @@
-//! The contract between ledger nodes, executors and clients.
+//! The contract between ledger nodes, executors and clients: types, limits and encodings.
+//!
+//! Serialized types use postcard, so the order of fields and variants is part of the format.
+//! A change needs a new [`wire::WIRE_VERSION`] or [`TRANSACTION_VERSION`].
 
+mod block;
+mod budget;
+mod checkpoint;
+mod delegation;
+mod error;
+mod feed;
+mod genesis;
+mod ids;
+pub mod import;
+mod key_list;
+pub mod limits;
+mod operation;
+mod principal;
+mod query;
+mod record_set;
+mod signing;
 mod time;
+mod token;
+mod transaction;
+mod transition;
+pub mod varint;
+pub mod wire;
 
-pub use time::Time;
+pub use block::*;
+pub use budget::*;
+pub use checkpoint::*;
+pub use delegation::*;
+pub use error::*;
+pub use feed::*;
+pub use genesis::*;
+pub use ids::*;
+pub use key_list::*;
+pub use operation::*;
+pub use principal::*;
+pub use query::*;
+pub use record_set::*;
+pub use signing::*;
+pub use time::*;
+pub use token::*;
+pub use transaction::*;
+pub use transition::*;

@@ -1,0 +1,82 @@
+//! Checkpoints: the change of one delegation since its last committed state.
+
+mod delta;
+mod selection;
+
+use bytes::Bytes;
+pub use delta::{DeltaEncoder, apply_delta};
+use serde::{Deserialize, Serialize};
+
+use crate::{DelegationNumber, Error, HolderRank, RecordIndex, RecordSet, Sequence, SlotIndex};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub delegation: DelegationNumber,
+    /// Must equal the ledger's committed sequence.
+    pub base_sequence: Sequence,
+    /// The new sequence less the base, which is shorter. Only a final checkpoint may have 0.
+    pub transaction_count: u64,
+    /// The slots that changed since the base, in ascending order.
+    pub slots: Vec<SlotUpdate>,
+    /// `truncate_checksum` of the resulting records' checksum.
+    pub checksum: [u8; 4],
+    pub ending: Option<Ending>,
+    /// The output of [`DeltaEncoder`].
+    pub delta: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotUpdate {
+    pub slot: SlotIndex,
+    pub count: u64,
+    /// The `epoch_starts` that were appended since the base, with the latest holder's rank.
+    pub new_epochs: Option<(Vec<u64>, HolderRank)>,
+}
+
+/// Why a checkpoint is the delegation's last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Finished { result: Bytes },
+    TimedOut,
+    Moved,
+    Revoked,
+}
+
+/// The records after a checkpoint.
+#[derive(Debug)]
+pub struct CheckpointResult {
+    pub records: RecordSet,
+    /// The records whose value differs from the base, in ascending order.
+    pub changed: Vec<RecordIndex>,
+    /// `records.compute_checksum()`.
+    pub checksum: u64,
+}
+
+pub fn truncate_checksum(checksum: u64) -> [u8; 4] {
+    (checksum as u32).to_le_bytes()
+}
+
+impl Checkpoint {
+    pub fn get_sequence(&self) -> Sequence {
+        self.base_sequence.saturating_add(self.transaction_count)
+    }
+
+    /// Returns the length of this checkpoint inside a commit.
+    pub fn get_encoded_length(&self) -> usize {
+        postcard::serialized_size(self).expect("protocol types have known lengths")
+    }
+
+    /// Applies the delta to `base`, and verifies the checksum of the result.
+    pub fn apply_to(&self, base: &RecordSet) -> Result<CheckpointResult, Error> {
+        let (records, changed) = apply_delta(base, &self.delta)?;
+        let checksum = records.compute_checksum();
+        if truncate_checksum(checksum) != self.checksum {
+            return Err(Error::Invalid(format!(
+                "the checkpoint of delegation {} at sequence {} does not match its checksum",
+                self.delegation,
+                self.get_sequence()
+            )));
+        }
+        Ok(CheckpointResult { records, changed, checksum })
+    }
+}

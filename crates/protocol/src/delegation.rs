@@ -1,0 +1,154 @@
+//! Delegations, writer slots and leases, as the ledger reports them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{DelegationNumber, Height, KeyList, LeaseId, PrincipalId, Sequence, SlotIndex};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelegationInfo {
+    pub assignment: Assignment,
+    pub name: String,
+    pub owner: PrincipalId,
+    pub executor: String,
+    pub terms: Terms,
+    pub revoke_height: Option<Height>,
+    pub committed_sequence: Sequence,
+    /// The block of the last checkpoint, or `start_height` before the first.
+    pub committed_height: Height,
+    pub slots: Vec<SlotState>,
+    /// `None` while the delegation is active.
+    pub end: Option<End>,
+    /// `None` if they were not requested, or are no longer retained.
+    pub keys: Option<KeyList>,
+}
+
+/// What a client needs to find a delegation on its executor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub number: DelegationNumber,
+    /// The number of the first delegation with this name. Tokens name it.
+    pub origin: DelegationNumber,
+    pub lease: LeaseId,
+    pub start_height: Height,
+}
+
+/// The owner's settings. A successor inherits them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub end_height: Height,
+    pub checkpoint_interval_ms: u32,
+    pub weight: u8,
+    /// Bit `slot` is set if the owner closed that slot, which invalidates its tokens.
+    pub closed_slots: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    pub height: Height,
+    /// True if no final checkpoint arrived, so that uncommitted transactions were rolled back.
+    pub is_reverted: bool,
+    pub reason: EndReason,
+    pub continuation: Continuation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EndReason {
+    Finished,
+    TimedOut,
+    Moved,
+    Revoked,
+    LeaseExpired,
+}
+
+/// What follows an ended delegation. Only `Resumable` can still change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Continuation {
+    Resumable,
+    Successor(Assignment),
+    Terminal(Outcome),
+}
+
+/// How a name ended. Each name has exactly one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Finished { result: Bytes },
+    TimedOut,
+    Abandoned(AbandonCause),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AbandonCause {
+    Closed,
+    NotResumed,
+    /// A transaction changed or delegated these keys while the delegation was resumable.
+    KeysChanged(Vec<String>),
+}
+
+/// An entry of the outcome feed. Cursors start at 1 and increase by 1 across all owners.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeEntry {
+    pub cursor: u64,
+    pub height: Height,
+    pub owner: PrincipalId,
+    pub name: String,
+    /// The last delegation with this name.
+    pub number: DelegationNumber,
+    pub committed_sequence: Sequence,
+    pub outcome: Outcome,
+}
+
+/// Orders the holders of one slot across successors: where each one opened it explicitly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HolderRank {
+    pub delegation: DelegationNumber,
+    pub epoch: u32,
+}
+
+/// One writer slot of one delegation. Its transactions are numbered from 1 across its epochs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotState {
+    pub slot: SlotIndex,
+    /// The number of the last applied transaction.
+    pub count: u64,
+    /// `count` at the start of each epoch, indexed by epoch. Empty in a successor until it opens.
+    pub epoch_starts: Vec<u64>,
+    /// The latest holder. A successor inherits it.
+    pub rank: HolderRank,
+}
+
+impl SlotState {
+    /// Returns the number up to which this state includes the transactions of `epoch`, or `None`
+    /// if it predates `epoch` and so includes none of them.
+    pub fn get_epoch_end(&self, epoch: u32) -> Option<u64> {
+        let later_starts = self.epoch_starts.get(epoch as usize + 1..)?;
+        Some(later_starts.first().copied().unwrap_or(self.count))
+    }
+}
+
+/// A live lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseInfo {
+    pub id: LeaseId,
+    pub executor: String,
+    /// The `host:port` on which the executor serves clients.
+    pub address: String,
+    pub capacity: u32,
+    pub delegation_count: u32,
+    /// The block of the last commit or of the registration.
+    pub renewal_height: Height,
+    pub expiry_height: Height,
+    pub is_draining: bool,
+    pub is_cordoned: bool,
+}
+
+/// Chooses the lease of a new delegation. Without a usable named executor it is the least loaded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Placement {
+    pub executor: Option<String>,
+    /// Refuse the request instead of using an executor other than the named one.
+    pub is_required: bool,
+    /// Leases that the client cannot reach. They are used only if no other is usable.
+    pub avoid: Vec<LeaseId>,
+}

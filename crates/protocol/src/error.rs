@@ -1,0 +1,112 @@
+//! The errors that ledger nodes and executors report.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DelegationNumber, Height, LeaseId, NodeIndex};
+
+/// A refused request. The request that it answers changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("malformed input: {0}")]
+    Malformed(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{subject} is {size}, above the limit of {limit}")]
+    TooLarge { subject: String, size: u64, limit: u64 },
+    #[error("unauthorized: {0}")]
+    Unauthorized(String),
+    #[error("{0} does not exist")]
+    NotFound(String),
+    #[error("key {key:?} is locked by delegation {delegation}")]
+    Delegated { key: String, delegation: DelegationNumber },
+    #[error("delegation {0} is no longer active on this lease")]
+    StaleDelegation(DelegationNumber),
+    #[error("operation {operation_index} on key {key:?} failed: {cause}")]
+    OperationFailed { operation_index: u32, key: String, cause: OperationFailure },
+    #[error("overloaded: {reason}; retry in {retry_after_ms} ms")]
+    Overloaded { reason: String, retry_after_ms: u32 },
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    #[error("this node is not the ledger's leader")]
+    NotLeader { leader: Option<NodeIndex> },
+    #[error(
+        "the transaction was valid until height {valid_until_height}, and the ledger is at {height}"
+    )]
+    Expired { valid_until_height: Height, height: Height },
+    #[error("lease {0} has ended")]
+    LeaseEnded(LeaseId),
+    #[error("the name {name:?} belongs to delegation {delegation}, which has other keys")]
+    NameConflict { name: String, delegation: DelegationNumber },
+    #[error("delegation {delegation} cannot be resumed, because these keys changed: {keys:?}")]
+    ResumeConflict { delegation: DelegationNumber, keys: Vec<String> },
+    #[error("delegation {delegation} cannot be resumed: {reason}")]
+    NotResumable { delegation: DelegationNumber, reason: String },
+    #[error("the requested position is no longer retained; the oldest is {oldest}")]
+    Gap { oldest: u64 },
+    #[error("the executor's lease is not confirmed, so it applies nothing for now")]
+    Suspended,
+    #[error("delegation {0} is ending and accepts no more transactions")]
+    Ending(DelegationNumber),
+    #[error("another holder opened this writer slot")]
+    Displaced,
+    #[error("the writer slot expects transaction number {expected}")]
+    OutOfOrder { expected: u64 },
+    #[error("the client did not read its messages, and its buffer is full")]
+    SlowConsumer,
+}
+
+/// Why an operation or a guard refused its transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum OperationFailure {
+    #[error("the record is absent")]
+    Absent,
+    #[error("the record exists")]
+    Present,
+    #[error("the value differs from the expected one")]
+    ValueMismatch,
+    #[error("the version differs from the expected one")]
+    VersionMismatch,
+    #[error("the bytes up to offset {end} are outside the record's {length} bytes")]
+    OutOfRange { end: u64, length: u32 },
+    #[error("the balance {balance} is less than {amount}")]
+    InsufficientBalance { balance: u64, amount: u64 },
+    #[error("{balance} + {amount} overflows 64 bits")]
+    Overflow { balance: u64, amount: u64 },
+}
+
+impl Error {
+    /// Returns the stable name that the command line and the HTTP API report.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Malformed(_) => "malformed",
+            Self::Invalid(_) => "invalid",
+            Self::TooLarge { .. } => "too_large",
+            Self::Unauthorized(_) => "unauthorized",
+            Self::NotFound(_) => "not_found",
+            Self::Delegated { .. } => "delegated",
+            Self::StaleDelegation(_) | Self::Ending(_) => "stale_delegation",
+            Self::OperationFailed { .. } => "operation_failed",
+            Self::Overloaded { .. } => "overloaded",
+            Self::Unavailable(_) | Self::NotLeader { .. } => "unavailable",
+            Self::Expired { .. } => "expired",
+            Self::LeaseEnded(_) => "lease_ended",
+            Self::NameConflict { .. } => "name_conflict",
+            Self::ResumeConflict { .. } => "resume_conflict",
+            Self::NotResumable { .. } => "not_resumable",
+            Self::Gap { .. } => "gap",
+            Self::Suspended => "suspended",
+            Self::Displaced => "displaced",
+            Self::OutOfOrder { .. } => "out_of_order",
+            Self::SlowConsumer => "slow_consumer",
+        }
+    }
+}
+
+/// Returns `TooLarge` if `size` exceeds `limit`. `subject` names the quantity and its unit.
+#[inline]
+pub fn check_limit(subject: &str, size: usize, limit: usize) -> Result<(), Error> {
+    if size <= limit {
+        return Ok(());
+    }
+    Err(Error::TooLarge { subject: subject.to_owned(), size: size as u64, limit: limit as u64 })
+}

@@ -1,0 +1,95 @@
+//! What an executor and the ledger exchange about one lease: its feed, its demand and its credits.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Assignment, DelegationNumber, End, Error, Height, KeyList, PrincipalId, PublicKey, RecordSet,
+    Sequence, SlotState, Terms, TransactionId, Version,
+};
+
+/// The events of one lease in one committed block, in order. Every height has one, even if empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedBlock {
+    pub height: Height,
+    pub events: Vec<LeaseEvent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseEvent {
+    /// Precedes an owner's grants in each block, and goes to every lease when the keys change.
+    OwnerKeys {
+        owner: PrincipalId,
+        keys: Vec<PublicKey>,
+    },
+    Granted(Grant),
+    /// A commit was included. All its checkpoints committed, except those in `failures`.
+    Committed {
+        id: TransactionId,
+        expiry_height: Height,
+        failures: Vec<(DelegationNumber, Error)>,
+    },
+    TermsChanged {
+        number: DelegationNumber,
+        terms: Terms,
+    },
+    Revoked(DelegationNumber),
+    /// Follows the `Committed` of its final checkpoint, if it has one.
+    Ended {
+        number: DelegationNumber,
+        end: End,
+    },
+    /// The lease and all its delegations ended. This is the feed's last event.
+    LeaseExpired,
+}
+
+/// A new delegation with the ledger's values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub assignment: Assignment,
+    pub owner: PrincipalId,
+    pub terms: Terms,
+    pub sequence: Sequence,
+    /// The slots of the predecessor, with their ranks but without counts or epochs.
+    pub slots: Vec<SlotState>,
+    pub keys: KeyList,
+    pub records: Arc<RecordSet>,
+    /// One per record. That of an absent record has no meaning.
+    pub versions: Vec<Version>,
+}
+
+/// The checkpoints that an executor would send for the block after `height`, excluding those in
+/// flight. It replaces the previous report. Costs are in thousandths of a write.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// The last feed block that the executor has processed.
+    pub height: Height,
+    /// Final, explicit and moved checkpoints.
+    pub urgent_milliwrites: u64,
+    /// The part of `urgent_milliwrites` that is for revoked delegations.
+    pub revoked_milliwrites: u64,
+    /// Periodic checkpoints, by descending age.
+    pub periodic: Vec<DemandBucket>,
+    /// The cost of a commit with only the first checkpoint in line. A smaller credit is useless.
+    pub min_write_count: u32,
+    /// One checkpoint of every delegation that is changing, for admission control.
+    pub round_milliwrites: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DemandBucket {
+    /// The age of the oldest uncommitted transaction, multiplied by the delegation's weight.
+    pub weighted_age_ms: u32,
+    pub milliwrites: u64,
+}
+
+/// The leader's permission to send commits for one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    pub height: Height,
+    /// Includes the write of a renewal, if one is due.
+    pub write_count: u32,
+    /// The time from sending this message until the leader needs the commits.
+    pub deadline_in_us: u32,
+}

@@ -1,0 +1,164 @@
+//! Identifiers and counters.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// The position of a block in the chain. Genesis is 0.
+pub type Height = u64;
+/// The number of transactions applied to a delegation and its predecessors.
+pub type Sequence = u64;
+/// A ledger node's position in the deployment: the voters first, then the read replicas.
+pub type NodeIndex = u16;
+/// A key's position in the key list of a delegation or of a direct write.
+pub type RecordIndex = u16;
+/// A writer slot's position in its delegation, below `MAX_SLOTS`.
+pub type SlotIndex = u8;
+
+macro_rules! define_number {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = std::num::ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.parse().map(Self)
+            }
+        }
+    };
+}
+
+/// Defines a fixed-size byte string: hexadecimal in text formats, raw bytes in binary ones.
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident($length:expr)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    hex::serde::deserialize(deserializer).map(Self)
+                } else {
+                    Deserialize::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+define_number! {
+    /// Starts at 1 and is never reused.
+    DelegationNumber(u64)
+}
+define_number! {
+    /// Identifies one lease of one executor process. Starts at 1 and is never reused.
+    LeaseId(u64)
+}
+define_number! {
+    /// Identifies a principal across key rotations. Never reused.
+    PrincipalId(u32)
+}
+define_byte_array! {
+    /// Random per genesis. Every signature covers it.
+    ChainId(8)
+}
+define_byte_array! {
+    /// The BLAKE3 hash of a transaction's encoding without its signature.
+    TransactionId(32)
+}
+define_byte_array! {
+    /// An ed25519 public key.
+    PublicKey(32)
+}
+define_byte_array! {
+    /// The incremental hash of the ledger's state at one height.
+    StateHash(16)
+}
+define_byte_array! {
+    /// A BLAKE3 hash of a file.
+    FileHash(32)
+}
+
+/// Identifies the change that produced a record's value. No record has the same version twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Version {
+    /// The ledger transaction at `index` of block `height`. Imported records have (0, 0).
+    Ledger { height: Height, index: u32 },
+    /// A transaction on an executor. The ledger assigns its own version to the checkpoint.
+    Executor { delegation: DelegationNumber, sequence: Sequence },
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ledger { height, index } => write!(formatter, "{height}.{index}"),
+            Self::Executor { delegation, sequence } => {
+                write!(formatter, "d{delegation}.{sequence}")
+            }
+        }
+    }
+}
+
+impl FromStr for Version {
+    type Err = crate::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (first, second) = text.split_once('.')?;
+            Some(match first.strip_prefix('d') {
+                Some(number) => Self::Executor {
+                    delegation: number.parse().ok()?,
+                    sequence: second.parse().ok()?,
+                },
+                None => Self::Ledger { height: first.parse().ok()?, index: second.parse().ok()? },
+            })
+        };
+        parse().ok_or_else(|| {
+            crate::Error::Invalid(format!(
+                "version {text:?} is neither HEIGHT.INDEX nor dDELEGATION.SEQUENCE"
+            ))
+        })
+    }
+}

@@ -1,0 +1,118 @@
+//! The keys of a delegation, a direct write or a read.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::limits::{MAX_KEY_BYTES, MAX_RECORDS};
+use crate::{Error, RecordIndex, check_limit};
+
+/// At most `MAX_RECORDS` valid keys in their caller's order, stored contiguously. Cloning is O(1).
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct KeyList(Arc<Storage>);
+
+#[derive(Default, PartialEq, Eq, Hash)]
+struct Storage {
+    text: String,
+    ends: Vec<u32>,
+}
+
+pub fn check_key(key: &str) -> Result<(), Error> {
+    if key.is_empty() {
+        return Err(Error::Invalid("a key must not be empty".to_owned()));
+    }
+    check_limit("the key's size in bytes", key.len(), MAX_KEY_BYTES)
+}
+
+impl Storage {
+    fn push_key(&mut self, key: &str) -> Result<(), Error> {
+        check_key(key)?;
+        self.text.push_str(key);
+        self.ends.push(self.text.len() as u32);
+        Ok(())
+    }
+
+    fn into_list(mut self) -> Result<KeyList, Error> {
+        check_limit("the number of keys", self.ends.len(), MAX_RECORDS)?;
+        self.text.shrink_to_fit();
+        self.ends.shrink_to_fit();
+        Ok(KeyList(Arc::new(self)))
+    }
+}
+
+impl KeyList {
+    pub fn new(keys: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        let mut storage = Storage::default();
+        keys.into_iter().try_for_each(|key| storage.push_key(key.as_ref()))?;
+        storage.into_list()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.ends.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.ends.is_empty()
+    }
+
+    /// Panics if `index` is out of range.
+    pub fn get_key(&self, index: RecordIndex) -> &str {
+        let Storage { text, ends } = &*self.0;
+        let index = usize::from(index);
+        let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
+        &text[start as usize..ends[index] as usize]
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &str> + Clone {
+        (0..self.len() as RecordIndex).map(|index| self.get_key(index))
+    }
+
+    /// A read may repeat a key. A transaction may not, or two indexes would alias one record.
+    pub fn check_distinct(&self) -> Result<(), Error> {
+        let mut keys: Vec<&str> = self.iter().collect();
+        keys.sort_unstable();
+        match keys.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Err(Error::Invalid(format!("key {:?} is listed twice", pair[0]))),
+            None => Ok(()),
+        }
+    }
+}
+
+impl fmt::Debug for KeyList {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl Serialize for KeyList {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
+}
+
+/// Borrows each key from the input, so it needs a binary format that is decoded from a slice.
+impl<'de> Deserialize<'de> for KeyList {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(KeyListVisitor)
+    }
+}
+
+struct KeyListVisitor;
+
+impl<'de> Visitor<'de> for KeyListVisitor {
+    type Value = KeyList;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a list of keys")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut keys: A) -> Result<KeyList, A::Error> {
+        let mut storage = Storage::default();
+        while let Some(key) = keys.next_element::<&str>()? {
+            storage.push_key(key).map_err(serde::de::Error::custom)?;
+        }
+        storage.into_list().map_err(serde::de::Error::custom)
+    }
+}

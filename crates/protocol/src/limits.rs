@@ -1,0 +1,64 @@
+//! Limits and timing constants that more than one kind of node depends on.
+
+use std::time::Duration;
+
+/// The least time between the sealing of two blocks.
+pub const BLOCK_TIME: Duration = Duration::from_millis(400);
+pub const VOTER_COUNT: usize = 5;
+/// The keys and delegation numbers that one write pays for.
+pub const ITEMS_PER_WRITE: u32 = 64;
+
+pub const MAX_KEY_BYTES: usize = 256;
+/// Applies to the names of delegations, principals and executors, and to executor addresses.
+pub const MAX_NAME_BYTES: usize = 256;
+pub const MAX_RECORD_BYTES: usize = 64 * 1024;
+/// The keys of one delegation, direct write or read.
+pub const MAX_RECORDS: usize = 1024;
+/// The sum of a delegation's value lengths. A small budget lowers it: see `Budget`.
+pub const MAX_DELEGATION_BYTES: usize = 512 * 1024;
+pub const MAX_SLOTS: usize = 64;
+/// The sum over all slots of one delegation.
+pub const MAX_SLOT_EPOCHS: usize = 1024;
+pub const MAX_RESULT_BYTES: usize = 256;
+pub const MAX_WEIGHT: u8 = 8;
+/// The encoded operations of one transaction: enough to replace every record of a delegation.
+pub const MAX_OPERATION_BYTES: usize = MAX_DELEGATION_BYTES + 64 * 1024;
+/// The delegations that one transaction or query names.
+pub const MAX_BATCH_DELEGATIONS: usize = 4096;
+pub const MAX_TRANSACTION_BYTES: usize = 1024 * 1024;
+/// Everything in a commit except record values, for its one largest possible checkpoint.
+pub const MAX_CHECKPOINT_OVERHEAD_BYTES: usize = 20 * 1024;
+
+/// A frame that a server accepts.
+pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_TRANSACTION_BYTES + 1024;
+/// A frame that a client accepts: a read of `MAX_RECORDS` full records, or a block of grants.
+pub const MAX_RESPONSE_FRAME_BYTES: usize = 1024 * 1024 * 1024;
+
+/// An executor renews its lease after this many blocks.
+pub const RENEWAL_BLOCKS: u64 = 3;
+/// In its first `LEADER_GRACE_BLOCKS` a leader expires only leases that are overdue by as many.
+pub const LEADER_GRACE_BLOCKS: u64 = 5;
+pub const MAX_LEASE_TTL_BLOCKS: u64 = 25;
+/// Every node can replay lease feeds and watches over at least this many blocks.
+pub const FEED_RETENTION_BLOCKS: u64 = 40;
+/// `valid_until_height` is at most this far above the including block.
+pub const MAX_VALIDITY_BLOCKS: u64 = 150;
+/// A receipt is queryable until this many blocks after its `valid_until_height`: 5 minutes.
+pub const RECEIPT_RETENTION_BLOCKS: u64 = 750;
+/// A resumable delegation is abandoned after this many blocks: 10 minutes.
+pub const RESUMABLE_BLOCKS: u64 = 1500;
+/// Ended delegations and their outcomes stay queryable for this many blocks: 24 hours.
+pub const OUTCOME_RETENTION_BLOCKS: u64 = 216_000;
+
+/// An executor sends each client connection a heartbeat at least this often.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+// The feed must reach back to the oldest height that a live lease can have processed.
+const _: () = assert!(FEED_RETENTION_BLOCKS > MAX_LEASE_TTL_BLOCKS + LEADER_GRACE_BLOCKS);
+const _: () = assert!(MAX_RECORDS <= crate::RecordIndex::MAX as usize);
+const _: () = assert!(MAX_SLOTS <= u64::BITS as usize);
+
+/// Returns the number of blocks that take at least `duration`.
+pub fn count_blocks(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis().div_ceil(BLOCK_TIME.as_millis())).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,134 @@
+//! Reads and watches of the ledger.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DelegationInfo, DelegationNumber, Height, KeyList, LeaseId, LeaseInfo, NodeIndex, OutcomeEntry,
+    Parameters, PrincipalId, PrincipalInfo, PublicKey, Receipt, RecordSet, Sequence, StateHash,
+    TransactionId, Version,
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consistency {
+    /// Reflects every block that had committed when the request began.
+    #[default]
+    Linearizable,
+    /// Served from the node's own state once it has this height. A future height is a long poll.
+    MinHeight(Height),
+}
+
+/// Each variant is answered by the `Answer` variant that its comment names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// `Records`, in the order of the keys.
+    Records(KeyList),
+    /// `Listing`: present records in key order. A page may be shorter than `limit`.
+    ListRecords { prefix: String, after: Option<String>, limit: u32 },
+    /// `Delegations`, in the order of the numbers.
+    Delegations { numbers: Vec<DelegationNumber>, with_keys: bool },
+    /// `Delegations` with one element: the latest with this name, with its keys.
+    DelegationByName { owner: PrincipalId, name: String },
+    /// `DelegationPage`: an owner's active and resumable delegations by number, without keys.
+    ListDelegations { owner: PrincipalId, after: Option<DelegationNumber>, limit: u32 },
+    /// `Checkpoint`: the last committed values of an active or recently ended delegation.
+    Checkpoint(DelegationNumber),
+    /// `Outcomes` after a cursor, or `Error::Gap`. Cursor 0 starts at the oldest that is retained.
+    Outcomes { owner: Option<PrincipalId>, after_cursor: u64, limit: u32 },
+    /// `Leases`: those of the named leases that are live, or all live leases.
+    Leases(Option<Vec<LeaseId>>),
+    /// `Receipt`. At or after `valid_until_height`, and while a receipt would be retained, `None`
+    /// proves that the transaction never took effect.
+    Receipt(TransactionId),
+    /// `Principals`: the one with this key, or all.
+    Principals(Option<PublicKey>),
+    /// `Parameters`.
+    Parameters,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Records(Records),
+    Listing {
+        keys: KeyList,
+        records: Records,
+        has_more: bool,
+    },
+    Delegations(Vec<Option<DelegationInfo>>),
+    DelegationPage {
+        delegations: Vec<DelegationInfo>,
+        has_more: bool,
+    },
+    Checkpoint(Option<CommittedState>),
+    /// `next_cursor` is the `after_cursor` of the next request, also if `entries` is empty.
+    Outcomes {
+        entries: Vec<OutcomeEntry>,
+        next_cursor: u64,
+    },
+    Leases(Vec<LeaseInfo>),
+    Receipt(Option<Receipt>),
+    Principals(Vec<PrincipalInfo>),
+    Parameters(Parameters),
+}
+
+/// Records at one height. Both fields have one element per key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Records {
+    pub values: RecordSet,
+    pub metadata: Vec<RecordMetadata>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordMetadata {
+    /// `None` if the record is absent.
+    pub version: Option<Version>,
+    /// The active delegation that locks the key, and its committed sequence.
+    pub delegation: Option<(DelegationNumber, Sequence)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedState {
+    pub sequence: Sequence,
+    pub keys: KeyList,
+    pub records: Arc<RecordSet>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WatchFilter {
+    /// Records with this prefix whose value or lock changed.
+    Prefix(String),
+    /// The records and the state of this delegation and of its successors.
+    Delegation(DelegationNumber),
+}
+
+/// What one block changed within a filter, as of the end of that block. Every height has one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchBlock {
+    pub height: Height,
+    /// The keys of `records`.
+    pub keys: Vec<String>,
+    pub records: Records,
+    /// Without their keys. Empty for a prefix filter.
+    pub delegations: Vec<DelegationInfo>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Leader,
+    Follower,
+    Replica,
+    Recovering,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub index: NodeIndex,
+    pub role: NodeRole,
+    pub leader: Option<NodeIndex>,
+    pub term: u64,
+    pub height: Height,
+    pub state_hash: StateHash,
+}

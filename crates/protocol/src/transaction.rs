@@ -1,0 +1,235 @@
+//! Ledger transactions and their receipts.
+//!
+//! The encoding is `TRANSACTION_VERSION`, the postcard encoding of [`Transaction`], and a signature.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_TRANSACTION_BYTES;
+use crate::signing::split_signature;
+use crate::wire::{decode_value, encode_value};
+use crate::{
+    Assignment, ChainId, Checkpoint, DelegationNumber, Error, Footprint, Height, KeyList, LeaseId,
+    Placement, PrincipalChange, PrincipalId, PublicKey, SIGNATURE_BYTES, SignaturePurpose,
+    SigningKey, TransactionId, check_limit,
+};
+
+pub const TRANSACTION_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub chain_id: ChainId,
+    /// All zero in `Expire`, which the block builder creates and nobody signs.
+    pub signer: PublicKey,
+    /// The last block that may include the transaction.
+    pub valid_until_height: Height,
+    /// Gives otherwise equal transactions different IDs.
+    pub nonce: u64,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// The operations index `keys`.
+    Write {
+        keys: KeyList,
+        operations: Bytes,
+    },
+    Delegate(Delegate),
+    /// Sets each `end_height`.
+    Extend(Vec<(DelegationNumber, Height)>),
+    Revoke(Vec<DelegationNumber>),
+    /// Revokes all of the signer's delegations on one lease.
+    RevokeLease(LeaseId),
+    Resume {
+        delegations: Vec<DelegationNumber>,
+        placement: Placement,
+    },
+    /// Abandons resumable delegations.
+    Close(Vec<DelegationNumber>),
+    /// Adds to `Terms::closed_slots` of the latest delegation with this one's name.
+    CloseSlots {
+        delegation: DelegationNumber,
+        slots: u64,
+    },
+    Register {
+        executor: String,
+        address: String,
+        capacity: u32,
+    },
+    /// Signed with the key that registered the lease.
+    Commit(Commit),
+    Expire(Expiry),
+    Administer {
+        principal: String,
+        changes: Vec<PrincipalChange>,
+    },
+    /// Stops or allows placement on the present and future leases of a named executor.
+    Cordon {
+        executor: String,
+        is_cordoned: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegate {
+    pub name: String,
+    pub keys: KeyList,
+    /// Index `keys`, and run before the lock.
+    pub operations: Bytes,
+    pub placement: Placement,
+    /// `end_height` is this far above the including block.
+    pub duration_blocks: u64,
+    pub checkpoint_interval_ms: u32,
+    pub weight: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub lease: LeaseId,
+    /// The last block that the executor has processed.
+    pub reference_height: Height,
+    /// Once true, the lease gets no new delegations.
+    pub is_draining: bool,
+    /// For distinct delegations.
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    /// Ends an overdue lease and reverts all its delegations.
+    Lease(LeaseId),
+    /// Reverts those of one owner's delegations on one lease that are revoked and overdue.
+    Revoked { lease: LeaseId, owner: PrincipalId },
+}
+
+impl Body {
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Write { .. } => "write",
+            Self::Delegate(_) => "delegate",
+            Self::Extend(_) => "extend",
+            Self::Revoke(_) | Self::RevokeLease(_) => "revoke",
+            Self::Resume { .. } => "resume",
+            Self::Close(_) => "close",
+            Self::CloseSlots { .. } => "close_slots",
+            Self::Register { .. } => "register",
+            Self::Commit(_) => "commit",
+            Self::Expire(_) => "expire",
+            Self::Administer { .. } => "administer",
+            Self::Cordon { .. } => "cordon",
+        }
+    }
+
+    /// Returns the counts of items and of delegations. A body that repeats one is invalid.
+    fn count_items(&self) -> (usize, usize) {
+        let delegation_count = match self {
+            Self::Write { keys, .. } | Self::Delegate(Delegate { keys, .. }) => {
+                return (keys.len(), 0);
+            }
+            Self::Extend(extensions) => extensions.len(),
+            Self::Revoke(delegations)
+            | Self::Resume { delegations, .. }
+            | Self::Close(delegations) => delegations.len(),
+            Self::Commit(commit) => commit.checkpoints.len(),
+            Self::RevokeLease(_)
+            | Self::CloseSlots { .. }
+            | Self::Expire(Expiry::Revoked { .. }) => 1,
+            Self::Register { .. }
+            | Self::Expire(Expiry::Lease(_))
+            | Self::Administer { .. }
+            | Self::Cordon { .. } => 0,
+        };
+        (delegation_count, delegation_count)
+    }
+}
+
+impl Transaction {
+    /// `key` must be that of `signer`.
+    pub fn sign(self, key: &SigningKey) -> SignedTransaction {
+        self.encode_with(|digest| key.sign_digest(digest))
+    }
+
+    /// Encodes the transaction with a signature of zeros, as `Expire` has.
+    pub fn leave_unsigned(self) -> SignedTransaction {
+        self.encode_with(|_| [0; SIGNATURE_BYTES])
+    }
+
+    fn encode_with(
+        self,
+        sign: impl FnOnce(&[u8; 32]) -> [u8; SIGNATURE_BYTES],
+    ) -> SignedTransaction {
+        let mut encoding = encode_value(&(TRANSACTION_VERSION, &self));
+        let digest = SignaturePurpose::Transaction.compute_digest(&encoding);
+        encoding.extend(sign(&digest));
+        SignedTransaction {
+            id: TransactionId(digest),
+            transaction: self,
+            encoding: encoding.into(),
+        }
+    }
+}
+
+/// A transaction together with its encoding, which is what a block holds and is charged for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedTransaction {
+    pub id: TransactionId,
+    pub transaction: Transaction,
+    pub encoding: Bytes,
+}
+
+impl SignedTransaction {
+    /// Does not check the signature: the leader calls `verify_signature`, and followers trust it.
+    pub fn decode(encoding: Bytes) -> Result<Self, Error> {
+        check_limit("the transaction's size in bytes", encoding.len(), MAX_TRANSACTION_BYTES)?;
+        let (message, _) = split_signature(&encoding)?;
+        let [TRANSACTION_VERSION, fields @ ..] = message else {
+            return Err(Error::Malformed(format!(
+                "the transaction does not have format version {TRANSACTION_VERSION}"
+            )));
+        };
+        let id = TransactionId(SignaturePurpose::Transaction.compute_digest(message));
+        Ok(Self { id, transaction: decode_value(fields)?, encoding })
+    }
+
+    pub fn verify_signature(&self) -> Result<(), Error> {
+        self.transaction.signer.verify_digest(&self.id.0, split_signature(&self.encoding)?.1)
+    }
+
+    pub fn get_footprint(&self) -> Footprint {
+        let (items, delegations) = self.transaction.body.count_items();
+        Footprint {
+            bytes: self.encoding.len() as u32,
+            items: items as u32,
+            delegations: delegations as u32,
+        }
+    }
+}
+
+/// The result of a transaction that is in a block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub height: Height,
+    pub index: u32,
+    pub result: Result<Effect, Error>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    Done,
+    /// If the name existed, nothing changed, and this is its latest delegation, active or not.
+    Delegated {
+        assignment: Assignment,
+        is_new: bool,
+    },
+    /// The successor of each named delegation, including one that existed already.
+    Resumed(Vec<Result<Assignment, Error>>),
+    /// The named delegations that an `Extend`, `Revoke` or `Close` could not change.
+    Batch {
+        failures: Vec<(DelegationNumber, Error)>,
+    },
+    Registered {
+        lease: LeaseId,
+        expiry_height: Height,
+    },
+}

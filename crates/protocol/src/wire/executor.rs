@@ -1,0 +1,163 @@
+//! Messages between an executor and its clients.
+//!
+//! The executor answers a channel's requests in order. Operations are borrowed from the frame.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Assignment, End, Error, Height, HolderRank, KeyList, LeaseId, RecordSet, Sequence, SlotIndex,
+    Version,
+};
+
+/// Chosen by the client, and unique among the connection's open channels. The executor indexes a
+/// table with it, so it is below `MAX_CHANNELS`, and a client reuses it after `Closed`.
+pub type ChannelId = u32;
+pub const MAX_CHANNELS: u32 = 1 << 17;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExecutorRequest<'a> {
+    /// Answered with `Applied` or `Rejected`. `number` must be the slot's count plus 1.
+    Apply {
+        channel: ChannelId,
+        number: u64,
+        #[serde(with = "serde_bytes")]
+        operations: &'a [u8],
+    },
+    /// Like `Apply`, but the transaction is the last, and `result` becomes the outcome.
+    Finish {
+        channel: ChannelId,
+        number: u64,
+        #[serde(with = "serde_bytes")]
+        operations: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        result: &'a [u8],
+    },
+    /// Answered with `Opened` or `Closed`. The client sends nothing else on the channel before.
+    Open(Box<Open>),
+    /// Requests a checkpoint ahead of the interval. It is rate limited, and has no answer.
+    Checkpoint { channel: ChannelId },
+    /// Answered with `Snapshot`.
+    Read { channel: ChannelId },
+    /// Answered with `Closed`, unless the executor has closed the channel already.
+    Close { channel: ChannelId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    pub channel: ChannelId,
+    /// The executor defers its answer until its feed has reached `start_height`.
+    pub assignment: Assignment,
+    pub token: Bytes,
+    /// `None` opens the channel as an observer.
+    pub writer: Option<SlotClaim>,
+    /// Requests an `Update` for each later transaction, from any slot.
+    pub is_subscribed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotClaim {
+    pub slot: SlotIndex,
+    /// Random per handle. The slot's present holder continues its epoch instead of starting one.
+    pub holder_id: u64,
+    /// Increases with each `Open` of this holder, so that a delayed one is refused.
+    pub attempt: u32,
+    /// `None` in an explicit open, which displaces any holder. An automatic open passes the rank
+    /// that it was given, and is refused if the slot has a greater one.
+    pub rank: Option<HolderRank>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExecutorResponse<'a> {
+    /// The `run_length` transactions that end with `number` were applied, at the consecutive
+    /// sequences that end with `sequence`.
+    Applied {
+        channel: ChannelId,
+        number: u64,
+        sequence: Sequence,
+        run_length: u32,
+    },
+    Committed {
+        channel: ChannelId,
+        watermark: Watermark,
+    },
+    /// The number is not used, so the rest of the pipeline is rejected with `OutOfOrder`.
+    Rejected {
+        channel: ChannelId,
+        number: u64,
+        error: Box<Error>,
+    },
+    /// An applied transaction, for a subscribed channel.
+    Update {
+        channel: ChannelId,
+        sequence: Sequence,
+        #[serde(with = "serde_bytes")]
+        operations: &'a [u8],
+    },
+    Opened {
+        channel: ChannelId,
+        opened: Box<Opened>,
+    },
+    Snapshot {
+        channel: ChannelId,
+        snapshot: Box<Snapshot>,
+    },
+    /// The channel's last message. The executor ignores requests on a closed channel.
+    Closed {
+        channel: ChannelId,
+        reason: Box<CloseReason>,
+    },
+    /// `lease` is `None` while the executor has none.
+    Heartbeat {
+        lease: Option<LeaseId>,
+        height: Height,
+        is_suspended: bool,
+    },
+    /// The executor closes the connection after this message.
+    Disconnect(Box<Error>),
+}
+
+/// The delegation's last committed checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    pub sequence: Sequence,
+    pub height: Height,
+    /// The count of the channel's slot in that checkpoint. 0 for an observer.
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    pub keys: KeyList,
+    pub snapshot: Snapshot,
+    pub watermark: Watermark,
+    pub writer: Option<SlotGrant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotGrant {
+    pub epoch: u32,
+    pub rank: HolderRank,
+    pub count: u64,
+    /// The sequence of the slot's transaction `count`, for a holder that lost acknowledgements.
+    pub last_sequence: Sequence,
+}
+
+/// Applied state, which may not be committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub sequence: Sequence,
+    pub records: RecordSet,
+    /// One per record. That of an absent record has no meaning.
+    pub versions: Vec<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloseReason {
+    Requested,
+    /// The ledger ended the delegation, and the channel's last `Committed` is its final state.
+    Ended(End),
+    /// The open was refused, or the channel may not continue. The ledger's slot states tell what
+    /// became of its transactions.
+    Error(Error),
+}

@@ -1,0 +1,98 @@
+//! Messages between a ledger node and its clients, executors included.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Answer, Consistency, Credit, Demand, Error, FeedBlock, Height, LeaseId, NodeIndex, NodeStatus,
+    Query, Receipt, WatchBlock, WatchFilter,
+};
+
+/// Chosen by the client. Responses repeat it, and may arrive in any order.
+pub type RequestId = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LedgerRequest {
+    /// Answered with `Receipt` once its block has committed, or with `Refused`, or with
+    /// `Undecided`. A node that does not lead refuses with `NotLeader`.
+    Submit {
+        id: RequestId,
+        transaction: Bytes,
+    },
+    Query {
+        id: RequestId,
+        consistency: Consistency,
+        query: Query,
+    },
+    /// Starts after `after_height`, or after the node's current height. `Refused` ends it.
+    Watch {
+        id: RequestId,
+        filter: WatchFilter,
+        after_height: Option<Height>,
+    },
+    /// Ends a watch or a lease feed.
+    Cancel {
+        id: RequestId,
+    },
+    Status {
+        id: RequestId,
+    },
+    /// Starts the lease's feed after `after_height`, and entitles this connection to `Demand` and
+    /// `Commit`. `proof` signs the node's `Hello` nonce with the key that registered the lease.
+    /// A node that is behind `after_height` waits. `Refused` ends the feed.
+    FollowLease {
+        id: RequestId,
+        lease: LeaseId,
+        after_height: Height,
+        proof: Bytes,
+    },
+    /// Has no answer other than credits.
+    Demand(Demand),
+    /// Only the feed resolves a commit. A `Refused` says that this copy of it was dropped.
+    /// `is_renewal` marks the commit of one write that renews the lease without credit.
+    Commit {
+        id: RequestId,
+        transaction: Bytes,
+        is_renewal: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LedgerResponse {
+    Receipt {
+        id: RequestId,
+        receipt: Receipt,
+    },
+    /// This copy of the request had no effect, and never will.
+    Refused {
+        id: RequestId,
+        error: Error,
+    },
+    /// The node lost the leadership after it proposed the transaction, which may still commit.
+    /// Submitting the same bytes again is safe.
+    Undecided {
+        id: RequestId,
+        leader: Option<NodeIndex>,
+    },
+    Answer {
+        id: RequestId,
+        height: Height,
+        answer: Answer,
+    },
+    WatchBlock {
+        id: RequestId,
+        block: WatchBlock,
+    },
+    Status {
+        id: RequestId,
+        status: NodeStatus,
+    },
+    FeedBlock {
+        id: RequestId,
+        block: FeedBlock,
+        leader: Option<NodeIndex>,
+    },
+    Credit(Credit),
+    /// The node closes the connection after this message.
+    Disconnect(Error),
+}
