@@ -1,0 +1,178 @@
+//! Compares `Transition` with a naive model of the operations.
+
+use leasehold_protocol::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+const RECORD_COUNT: RecordIndex = 4;
+const MAX_VALUE_BYTES: usize = 56;
+const VERSION: Version = Version::Ledger { height: 3, index: 1 };
+
+type Values = Vec<Option<Vec<u8>>>;
+
+fn create_keys() -> KeyList {
+    KeyList::new((0..RECORD_COUNT).map(|index| format!("key/{index}"))).unwrap()
+}
+
+fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
+    let mut encoding = Vec::new();
+    operations.iter().for_each(|operation| operation.encode(&mut encoding));
+    encoding
+}
+
+fn apply_encoding(
+    records: &mut RecordSet,
+    encoding: &[u8],
+    scope: Option<&Scope>,
+) -> Result<Vec<RecordIndex>, Error> {
+    let constraints = Constraints {
+        keys: &create_keys(),
+        scope,
+        max_value_bytes: MAX_VALUE_BYTES,
+        has_version: |_, version| version == VERSION,
+    };
+    Transition::default().apply_operations(records, encoding, &constraints).map(<[_]>::to_vec)
+}
+
+fn add_in_model(values: &mut Values, record: RecordIndex, offset: u32, delta: i128) -> Option<()> {
+    let value = values.get_mut(usize::from(record))?;
+    if offset == 0 {
+        value.get_or_insert(vec![0; 8]);
+    }
+    let field = value.as_mut()?.get_mut(offset as usize..offset as usize + 8)?;
+    let sum = i128::from(u64::from_le_bytes(field.try_into().unwrap())) + delta;
+    field.copy_from_slice(&u64::try_from(sum).ok()?.to_le_bytes());
+    Some(())
+}
+
+fn apply_to_model(mut values: Values, operations: &[Operation<'_>]) -> Option<Values> {
+    for operation in operations {
+        let value = values.get_mut(usize::from(operation.get_header().1))?;
+        match *operation {
+            Operation::Patch { offset, bytes, .. } => value
+                .as_mut()?
+                .get_mut(offset as usize..offset as usize + bytes.len())?
+                .copy_from_slice(bytes),
+            Operation::Put { value: new, .. } => *value = Some(new.to_vec()),
+            Operation::Delete { .. } => *value = None,
+            Operation::Add { record, offset, delta } => {
+                add_in_model(&mut values, record, offset, delta.into())?
+            }
+            Operation::Transfer { record, offset, target, target_offset, amount } => {
+                add_in_model(&mut values, record, offset, -i128::from(amount))?;
+                add_in_model(&mut values, target, target_offset, amount.into())?;
+            }
+            Operation::ExpectValue { value: expected, .. } => {
+                (value.as_deref() == Some(expected)).then_some(())?
+            }
+            Operation::ExpectVersion { version, .. } => (version == VERSION).then_some(())?,
+            Operation::ExpectAbsent { .. } => value.is_none().then_some(())?,
+        }
+    }
+    (values.iter().flatten().map(Vec::len).sum::<usize>() <= MAX_VALUE_BYTES).then_some(values)
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation<'static>> {
+    static BYTES: [u8; 24] = *b"\x01\0\0\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xffabcdefgh";
+    let record = || prop_oneof![30 => 0..RECORD_COUNT, 1 => Just(RECORD_COUNT)];
+    let offset = || prop_oneof![6 => Just(0), 3 => 0..10u32, 1 => Just(u32::MAX)];
+    let bytes =
+        || (0..8usize, 0..=16usize).prop_map(|(start, length)| &BYTES[start..start + length]);
+    let version = prop_oneof![
+        Just(VERSION),
+        any::<(u64, u64)>().prop_map(|(number, sequence)| Version::Executor {
+            delegation: DelegationNumber(number),
+            sequence
+        })
+    ];
+    prop_oneof![
+        3 => (record(), offset(), bytes()).prop_map(|(record, offset, bytes)| Operation::Patch { record, offset, bytes }),
+        6 => (record(), bytes()).prop_map(|(record, value)| Operation::Put { record, value }),
+        2 => record().prop_map(|record| Operation::Delete { record }),
+        3 => (record(), offset(), prop_oneof![-3..9i64, any::<i64>(), Just(i64::MIN)]).prop_map(|(record, offset, delta)| Operation::Add { record, offset, delta }),
+        3 => (record(), offset(), record(), offset(), prop_oneof![0..4u64, any::<u64>()])
+            .prop_map(|(record, offset, target, target_offset, amount)| Operation::Transfer { record, offset, target, target_offset, amount }),
+        1 => (record(), bytes()).prop_map(|(record, value)| Operation::ExpectValue { record, value }),
+        1 => (record(), version).prop_map(|(record, version)| Operation::ExpectVersion { record, version }),
+        1 => record().prop_map(|record| Operation::ExpectAbsent { record }),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn applies_all_operations_or_none(transactions in vec(vec(generate_operation(), 0..5), 1..60)) {
+        let mut model: Values = vec![None; RECORD_COUNT.into()];
+        let mut records: RecordSet = model.iter().cloned().collect();
+        for operations in &transactions {
+            let result = apply_encoding(&mut records, &encode_operations(operations), None);
+            let expected = apply_to_model(model.clone(), operations);
+            prop_assert_eq!(result.is_ok(), expected.is_some(), "{:?}", result);
+            if let (Ok(changed), Some(values)) = (result, expected) {
+                for record in 0..RECORD_COUNT {
+                    prop_assert!(changed.contains(&record) || values[usize::from(record)] == model[usize::from(record)]);
+                }
+                model = values;
+            }
+            let rebuilt: RecordSet = model.iter().cloned().collect();
+            prop_assert_eq!(&records, &rebuilt);
+            prop_assert_eq!(records.get_value_bytes(), rebuilt.get_value_bytes());
+            prop_assert_eq!(records.compute_checksum(), rebuilt.compute_checksum());
+        }
+    }
+
+    #[test]
+    fn decodes_what_it_encodes(operations in vec(generate_operation(), 0..8)) {
+        let encoding = encode_operations(&operations);
+        prop_assert_eq!(decode_operations(&encoding).collect::<Result<Vec<_>, _>>(), Ok(operations));
+    }
+
+    #[test]
+    fn leaves_records_unchanged_after_refusing_arbitrary_bytes(encoding in vec(0..10u8, 0..24)) {
+        let original: RecordSet = [Some([7; 9]), None, Some([1; 9]), None].into_iter().collect();
+        let mut records = original.clone();
+        if apply_encoding(&mut records, &encoding, None).is_err() {
+            prop_assert_eq!(records, original);
+        }
+    }
+}
+
+#[test]
+fn confines_a_writer_to_its_scope() {
+    let scope = Scope::new(Some(&[0, 1]), Some(&[OperationKind::Transfer]), false);
+    let mut records: RecordSet = [Some(5u64.to_le_bytes()); 4].into_iter().collect();
+    let mut get_code = |operation| {
+        apply_encoding(&mut records, &encode_operations(&[operation]), Some(&scope))
+            .err()
+            .map(|error| error.get_code())
+    };
+    let create_transfer = |record, target| Operation::Transfer {
+        record,
+        offset: 0,
+        target,
+        target_offset: 0,
+        amount: 1,
+    };
+    assert_eq!(get_code(create_transfer(0, 1)), None);
+    assert_eq!(get_code(Operation::ExpectVersion { record: 3, version: VERSION }), None);
+    assert_eq!(get_code(create_transfer(0, 2)), Some("unauthorized"));
+    assert_eq!(get_code(create_transfer(2, 0)), Some("unauthorized"));
+    assert_eq!(get_code(Operation::Add { record: 0, offset: 0, delta: 1 }), Some("unauthorized"));
+}
+
+#[test]
+fn names_the_key_the_size_and_the_limit_in_errors() {
+    let mut records: RecordSet = [None::<&[u8]>; 4].into_iter().collect();
+    let mut get_message = |operation| {
+        apply_encoding(&mut records, &encode_operations(&[operation]), None)
+            .unwrap_err()
+            .to_string()
+    };
+    assert_eq!(
+        get_message(Operation::Add { record: 2, offset: 0, delta: -4 }),
+        "operation 0 on key \"key/2\" failed: the balance 0 is less than 4"
+    );
+    assert_eq!(
+        get_message(Operation::Put { record: 0, value: &[0; MAX_VALUE_BYTES + 1] }),
+        "the total size of the records in bytes is 57, above the limit of 56"
+    );
+}
