@@ -1,0 +1,175 @@
+//! Nodes, blocks, parameters and principals.
+
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{
+    self as protocol, Budget, ChainId, Error, NodeRole, NodeStatus, Permission, PrincipalInfo,
+    SignedTransaction,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Base64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub name: String,
+    /// The node's position in the deployment: the voters first, then the read replicas.
+    pub index: u16,
+    pub role: Role,
+    /// The index of the leader, if this node knows one.
+    pub leader: Option<u16>,
+    pub term: u64,
+    pub height: u64,
+    /// The hash of the ledger's state at `height`, in hexadecimal.
+    pub state_hash: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Follower,
+    Replica,
+    Recovering,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    pub height: u64,
+    /// The leader's wall clock when it sealed the block.
+    pub sealed_unix_ms: u64,
+    pub write_count: u32,
+    pub transactions: Vec<BlockTransaction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockTransaction {
+    pub id: String,
+    #[schema(example = "commit")]
+    pub kind: String,
+    /// The length of `raw`.
+    pub bytes: u32,
+    /// The distinct record keys and delegation numbers that the transaction names.
+    pub items: u32,
+    pub delegations: u32,
+    pub write_count: u32,
+    /// The whole encoding, signature included.
+    pub raw: Base64,
+}
+
+/// The settings that are fixed for the life of the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Parameters {
+    pub chain_id: String,
+    pub block_time_ms: u32,
+    pub writes_per_block: u32,
+    pub max_write_bytes: u32,
+    pub max_delegations_per_write: u32,
+    /// The limit on the sum of one delegation's value lengths.
+    pub max_delegation_bytes: u32,
+    pub lease_ttl_blocks: u64,
+    pub max_leases: u32,
+    pub max_checkpoint_interval_s: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Principal {
+    pub id: u32,
+    pub name: String,
+    /// ed25519 public keys in hexadecimal.
+    pub keys: Vec<String>,
+    pub may_administer: bool,
+    pub may_execute: bool,
+    /// The key prefixes under which the principal may write and delegate.
+    pub write_prefixes: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PrincipalsResponse {
+    pub height: u64,
+    pub principals: Vec<Principal>,
+}
+
+impl From<&NodeStatus> for Status {
+    fn from(status: &NodeStatus) -> Self {
+        Self {
+            name: status.name.clone(),
+            index: status.index,
+            role: match status.role {
+                NodeRole::Leader => Role::Leader,
+                NodeRole::Follower => Role::Follower,
+                NodeRole::Replica => Role::Replica,
+                NodeRole::Recovering => Role::Recovering,
+            },
+            leader: status.leader,
+            term: status.term,
+            height: status.height,
+            state_hash: status.state_hash.to_string(),
+        }
+    }
+}
+
+impl Block {
+    /// Decodes the transactions of `block`, and computes what `budget` charges for each.
+    pub fn new(block: &protocol::Block, budget: &Budget) -> Result<Self, Error> {
+        let transactions = (block.transactions.iter().cloned())
+            .map(|encoding| Ok(BlockTransaction::new(SignedTransaction::decode(encoding)?, budget)))
+            .collect::<Result<Vec<_>, Error>>()?;
+        Ok(Self {
+            height: block.height,
+            sealed_unix_ms: block.sealed_unix_ms,
+            write_count: transactions.iter().map(|transaction| transaction.write_count).sum(),
+            transactions,
+        })
+    }
+}
+
+impl BlockTransaction {
+    fn new(signed: SignedTransaction, budget: &Budget) -> Self {
+        let footprint = signed.get_footprint();
+        Self {
+            id: signed.id.to_string(),
+            kind: signed.transaction.body.get_kind().to_owned(),
+            bytes: footprint.bytes,
+            items: footprint.items,
+            delegations: footprint.delegations,
+            write_count: budget.count_writes(footprint),
+            raw: Base64(signed.encoding),
+        }
+    }
+}
+
+impl Parameters {
+    pub fn new(chain_id: ChainId, parameters: &protocol::Parameters) -> Self {
+        let budget = parameters.budget;
+        Self {
+            chain_id: chain_id.to_string(),
+            block_time_ms: BLOCK_TIME.as_millis() as u32,
+            writes_per_block: budget.get_block_writes(),
+            max_write_bytes: budget.max_write_bytes,
+            max_delegations_per_write: budget.max_delegations_per_write,
+            max_delegation_bytes: budget.get_max_delegation_bytes() as u32,
+            lease_ttl_blocks: parameters.lease_ttl_blocks,
+            max_leases: parameters.max_leases,
+            max_checkpoint_interval_s: parameters.max_checkpoint_interval_s,
+        }
+    }
+}
+
+impl From<&PrincipalInfo> for Principal {
+    fn from(PrincipalInfo { id, principal }: &PrincipalInfo) -> Self {
+        let permissions = &principal.permissions;
+        let write_prefixes = permissions.iter().filter_map(|permission| match permission {
+            Permission::Write(prefix) => Some(prefix.clone()),
+            _ => None,
+        });
+        Self {
+            id: id.0,
+            name: principal.name.clone(),
+            keys: principal.keys.iter().map(ToString::to_string).collect(),
+            may_administer: permissions.contains(&Permission::Administer),
+            may_execute: permissions.contains(&Permission::Execute),
+            write_prefixes: write_prefixes.collect(),
+        }
+    }
+}

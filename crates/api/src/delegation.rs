@@ -1,0 +1,240 @@
+//! Delegations, their outcomes, and leases.
+
+use leasehold_protocol::{self as protocol, AbandonCause, Continuation, DelegationInfo, LeaseInfo};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Base64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Delegation {
+    pub number: u64,
+    pub name: String,
+    /// The ID of the principal that delegated the records.
+    pub owner: u32,
+    /// The executor's name.
+    pub executor: String,
+    pub lease: u64,
+    pub state: DelegationState,
+    /// Null while the delegation is active.
+    pub reason: Option<EndReason>,
+    pub resumable: bool,
+    /// The number of transactions in the last checkpoint, those of predecessors included.
+    pub committed_sequence: u64,
+    pub committed_height: u64,
+    /// Null in listings and watches, and once the keys are no longer retained.
+    pub keys: Option<Vec<String>>,
+    /// The number of the delegation that continues this one.
+    pub successor: Option<u64>,
+    /// The number of the first delegation with this name.
+    pub origin: u64,
+    pub start_height: u64,
+    /// The height at which the executor is asked to hand the records back.
+    pub end_height: u64,
+    pub revoke_height: Option<u64>,
+    /// The height at which the records became writable again.
+    pub ended_height: Option<u64>,
+    pub checkpoint_interval_ms: u32,
+    pub weight: u8,
+    /// Set if the name ended with this delegation.
+    pub outcome: Option<Outcome>,
+}
+
+/// `returned` follows a final checkpoint. `reverted` has rolled back to the last committed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DelegationState {
+    Active,
+    Returned,
+    Reverted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EndReason {
+    Finished,
+    TimedOut,
+    Moved,
+    Revoked,
+    LeaseExpired,
+}
+
+/// How a name ended. Each name has exactly one outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Outcome {
+    Finished {
+        result: Base64,
+    },
+    TimedOut,
+    Abandoned {
+        cause: Abandonment,
+        /// With `keys_changed`: the keys that were changed or delegated again.
+        changed_keys: Vec<String>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Abandonment {
+    Closed,
+    NotResumed,
+    KeysChanged,
+}
+
+/// A delegation at one height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DelegationResponse {
+    pub height: u64,
+    #[serde(flatten)]
+    pub delegation: Delegation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DelegationPage {
+    pub height: u64,
+    pub delegations: Vec<Delegation>,
+    /// If true, the last number is the `after` of the next page.
+    pub has_more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OutcomeEntry {
+    /// Starts at 1 and increases by 1 across all owners.
+    pub cursor: u64,
+    pub height: u64,
+    pub owner: u32,
+    pub name: String,
+    /// The last delegation with this name.
+    pub number: u64,
+    pub committed_sequence: u64,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OutcomePage {
+    pub height: u64,
+    pub outcomes: Vec<OutcomeEntry>,
+    /// The `after` of the next request, also if `outcomes` is empty.
+    pub next_cursor: u64,
+}
+
+/// The live lease of one executor process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lease {
+    pub id: u64,
+    pub executor: String,
+    pub address: String,
+    pub capacity: u32,
+    pub delegation_count: u32,
+    pub renewal_height: u64,
+    pub expiry_height: u64,
+    pub is_draining: bool,
+    pub is_cordoned: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LeasesResponse {
+    pub height: u64,
+    pub leases: Vec<Lease>,
+}
+
+impl From<&DelegationInfo> for Delegation {
+    fn from(info: &DelegationInfo) -> Self {
+        let end = info.end.as_ref();
+        let continuation = end.map(|end| &end.continuation);
+        Self {
+            number: info.assignment.number.0,
+            name: info.name.clone(),
+            owner: info.owner.0,
+            executor: info.executor.clone(),
+            lease: info.assignment.lease.0,
+            state: match end {
+                None => DelegationState::Active,
+                Some(end) if end.is_reverted => DelegationState::Reverted,
+                Some(_) => DelegationState::Returned,
+            },
+            reason: end.map(|end| end.reason.into()),
+            resumable: continuation == Some(&Continuation::Resumable),
+            committed_sequence: info.committed_sequence,
+            committed_height: info.committed_height,
+            keys: info.keys.as_ref().map(|keys| keys.iter().map(str::to_owned).collect()),
+            successor: match continuation {
+                Some(Continuation::Successor(successor)) => Some(successor.number.0),
+                _ => None,
+            },
+            origin: info.assignment.origin.0,
+            start_height: info.assignment.start_height,
+            end_height: info.terms.end_height,
+            revoke_height: info.revoke_height,
+            ended_height: end.map(|end| end.height),
+            checkpoint_interval_ms: info.terms.checkpoint_interval_ms,
+            weight: info.terms.weight,
+            outcome: match continuation {
+                Some(Continuation::Terminal(outcome)) => Some(outcome.into()),
+                _ => None,
+            },
+        }
+    }
+}
+
+impl From<protocol::EndReason> for EndReason {
+    fn from(reason: protocol::EndReason) -> Self {
+        match reason {
+            protocol::EndReason::Finished => Self::Finished,
+            protocol::EndReason::TimedOut => Self::TimedOut,
+            protocol::EndReason::Moved => Self::Moved,
+            protocol::EndReason::Revoked => Self::Revoked,
+            protocol::EndReason::LeaseExpired => Self::LeaseExpired,
+        }
+    }
+}
+
+impl From<&protocol::Outcome> for Outcome {
+    fn from(outcome: &protocol::Outcome) -> Self {
+        match outcome {
+            protocol::Outcome::Finished { result } => {
+                Self::Finished { result: Base64(result.clone()) }
+            }
+            protocol::Outcome::TimedOut => Self::TimedOut,
+            protocol::Outcome::Abandoned(cause) => {
+                let (cause, changed_keys) = match cause {
+                    AbandonCause::Closed => (Abandonment::Closed, Vec::new()),
+                    AbandonCause::NotResumed => (Abandonment::NotResumed, Vec::new()),
+                    AbandonCause::KeysChanged(keys) => (Abandonment::KeysChanged, keys.clone()),
+                };
+                Self::Abandoned { cause, changed_keys }
+            }
+        }
+    }
+}
+
+impl From<&protocol::OutcomeEntry> for OutcomeEntry {
+    fn from(entry: &protocol::OutcomeEntry) -> Self {
+        Self {
+            cursor: entry.cursor,
+            height: entry.height,
+            owner: entry.owner.0,
+            name: entry.name.clone(),
+            number: entry.number.0,
+            committed_sequence: entry.committed_sequence,
+            outcome: (&entry.outcome).into(),
+        }
+    }
+}
+
+impl From<&LeaseInfo> for Lease {
+    fn from(lease: &LeaseInfo) -> Self {
+        Self {
+            id: lease.id.0,
+            executor: lease.executor.clone(),
+            address: lease.address.clone(),
+            capacity: lease.capacity,
+            delegation_count: lease.delegation_count,
+            renewal_height: lease.renewal_height,
+            expiry_height: lease.expiry_height,
+            is_draining: lease.is_draining,
+            is_cordoned: lease.is_cordoned,
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! The JSON shapes of the HTTP API and of the command line's `--json` output.
+//!
+//! Each type is also a schema of `/openapi.json`, so its doc comments are user documentation.
+//! A field without a value is `null`, never omitted.
+
+mod base64_bytes;
+mod chain;
+mod delegation;
+mod error;
+mod record;
+mod transaction;
+
+pub use base64_bytes::*;
+pub use chain::*;
+pub use delegation::*;
+pub use error::*;
+pub use record::*;
+pub use transaction::*;

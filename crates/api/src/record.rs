@@ -1,0 +1,102 @@
+//! Records, listings and watch events.
+
+use leasehold_protocol::{CommittedState, RecordMetadata, Records, WatchBlock};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Base64, Delegation};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Record {
+    pub key: String,
+    /// Null if the record is absent.
+    pub value: Option<Base64>,
+    /// `HEIGHT.INDEX` of the transaction that last changed the record. Null if it is absent.
+    #[schema(example = "1042.7")]
+    pub version: Option<String>,
+    /// The number of the active delegation that locks the key.
+    pub delegation: Option<u64>,
+    /// That delegation's committed sequence.
+    pub sequence: Option<u64>,
+}
+
+/// Records at one height, in the order of the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordsResponse {
+    pub height: u64,
+    pub records: Vec<Record>,
+}
+
+/// Present records in key order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordPage {
+    pub height: u64,
+    pub records: Vec<Record>,
+    /// If true, the last key is the `after` of the next page.
+    pub has_more: bool,
+}
+
+/// The last committed values of a delegation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CheckpointResponse {
+    pub height: u64,
+    pub sequence: u64,
+    pub records: Vec<KeyValue>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyValue {
+    pub key: String,
+    /// Null if the record is absent.
+    pub value: Option<Base64>,
+}
+
+/// What one block changed within a watch's filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WatchEvent {
+    pub height: u64,
+    pub records: Vec<Record>,
+    /// Empty in a watch of a prefix.
+    pub delegations: Vec<Delegation>,
+}
+
+impl Record {
+    pub fn new(key: &str, value: Option<&[u8]>, metadata: RecordMetadata) -> Self {
+        Self {
+            key: key.to_owned(),
+            value: value.map(Base64::from),
+            version: metadata.version.map(|version| version.to_string()),
+            delegation: metadata.delegation.map(|(number, _)| number.0),
+            sequence: metadata.delegation.map(|(_, sequence)| sequence),
+        }
+    }
+}
+
+/// Pairs each of `records` with its key.
+pub fn convert_records(
+    keys: impl IntoIterator<Item = impl AsRef<str>>,
+    records: &Records,
+) -> Vec<Record> {
+    std::iter::zip(keys, records.values.iter().zip(&records.metadata))
+        .map(|(key, (value, &metadata))| Record::new(key.as_ref(), value, metadata))
+        .collect()
+}
+
+impl CheckpointResponse {
+    pub fn new(height: u64, state: &CommittedState) -> Self {
+        let records = std::iter::zip(state.keys.iter(), state.records.iter())
+            .map(|(key, value)| KeyValue { key: key.to_owned(), value: value.map(Base64::from) })
+            .collect();
+        Self { height, sequence: state.sequence, records }
+    }
+}
+
+impl From<&WatchBlock> for WatchEvent {
+    fn from(block: &WatchBlock) -> Self {
+        Self {
+            height: block.height,
+            records: convert_records(&block.keys, &block.records),
+            delegations: block.delegations.iter().map(Delegation::from).collect(),
+        }
+    }
+}
