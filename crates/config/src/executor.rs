@@ -1,0 +1,82 @@
+//! The configuration of an executor.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use leasehold_net::rustls::{ClientConfig, ServerConfig};
+use leasehold_net::{ListenerLimits, TlsFiles};
+use leasehold_protocol::{ChainId, SigningKey};
+use serde::{Deserialize, Serialize};
+
+use crate::checks::{
+    check_address, check_listen_address, check_name, check_voters, resolve_path, resolve_tls_paths,
+};
+use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml};
+
+pub const DEFAULT_EXECUTOR_CAPACITY: u32 = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExecutorConfig {
+    pub version: u32,
+    pub name: String,
+    pub chain_id: ChainId,
+    /// The key file of a principal with the executor permission.
+    pub key: PathBuf,
+    pub listen: SocketAddr,
+    /// The `HOST:PORT` that the ledger gives to clients.
+    pub advertised_address: String,
+    /// Serves metrics, health and readiness.
+    pub http_listen: SocketAddr,
+    /// The client address of each voter, by index.
+    pub voters: Vec<String>,
+    /// The most delegations that the ledger places here.
+    #[serde(default = "get_default_capacity")]
+    pub capacity: u32,
+    /// The processor core to which the event loop is pinned.
+    pub core: Option<usize>,
+    pub tls: Option<TlsFiles>,
+    #[serde(default)]
+    pub limits: ListenerLimits,
+}
+
+fn get_default_capacity() -> u32 {
+    DEFAULT_EXECUTOR_CAPACITY
+}
+
+impl ExecutorConfig {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load_versioned_toml(path, |config: &mut Self| {
+            resolve_path(path, &mut config.key);
+            resolve_tls_paths(path, &mut config.tls);
+            config.validate()
+        })
+    }
+
+    fn validate(&self) -> Result<(), InvalidKey> {
+        check_name("name", &self.name)?;
+        check_listen_address("listen", self.listen, &self.tls)?;
+        check_listen_address("http_listen", self.http_listen, &self.tls)?;
+        check_address("advertised_address", &self.advertised_address)?;
+        if self.capacity == 0 {
+            return Err(InvalidKey::new("capacity", "expected at least 1"));
+        }
+        check_voters("voters", &self.voters)
+    }
+
+    pub fn load_key(&self) -> io::Result<SigningKey> {
+        load_signing_key(&self.key)
+    }
+
+    /// For `listen` and `http_listen`.
+    pub fn load_server_tls(&self) -> io::Result<Option<Arc<ServerConfig>>> {
+        self.tls.as_ref().map(TlsFiles::load_server_config).transpose()
+    }
+
+    /// For connections to `voters`.
+    pub fn load_client_tls(&self) -> io::Result<Option<Arc<ClientConfig>>> {
+        self.tls.as_ref().map(|tls| leasehold_net::load_client_config(&tls.ca)).transpose()
+    }
+}

@@ -1,0 +1,73 @@
+//! The genesis file, which is the same on every ledger node of a chain.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use leasehold_protocol::{ChainId, FileHash, Genesis, Parameters, Permission, Principal};
+use serde::{Deserialize, Serialize};
+
+use crate::checks::{check_name, resolve_path};
+use crate::{ConfigError, InvalidKey, load_versioned_toml};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisFile {
+    pub version: u32,
+    pub chain_id: ChainId,
+    #[serde(default)]
+    pub parameters: Parameters,
+    /// The records that the chain starts with, in the format of `leasehold_protocol::import`.
+    pub import: Option<HashedFile>,
+    pub principals: Vec<Principal>,
+}
+
+/// A file that must be identical on all nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HashedFile {
+    pub path: PathBuf,
+    pub hash: FileHash,
+}
+
+impl GenesisFile {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load_versioned_toml(path, |file: &mut Self| {
+            file.import.iter_mut().for_each(|import| resolve_path(path, &mut import.path));
+            file.validate()
+        })
+    }
+
+    pub fn to_genesis(&self) -> Genesis {
+        Genesis {
+            chain_id: self.chain_id,
+            parameters: self.parameters,
+            principals: self.principals.clone(),
+            import_hash: self.import.as_ref().map(|import| import.hash),
+        }
+    }
+
+    fn validate(&self) -> Result<(), InvalidKey> {
+        self.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
+        let (mut names, mut keys) = (HashSet::new(), HashSet::new());
+        for (index, principal) in self.principals.iter().enumerate() {
+            let name_key = format!("principals[{index}].name");
+            check_name(&name_key, &principal.name)?;
+            if !names.insert(&principal.name) {
+                let message = format!("{:?} is the name of an earlier principal", principal.name);
+                return Err(InvalidKey::new(name_key, message));
+            }
+            if let Some(key) = principal.keys.iter().find(|key| !keys.insert(*key)) {
+                let message = format!("key {key} is listed twice");
+                return Err(InvalidKey::new(format!("principals[{index}].keys"), message));
+            }
+        }
+        let can_administer = |principal: &Principal| {
+            principal.permissions.contains(&Permission::Administer) && !principal.keys.is_empty()
+        };
+        if !self.principals.iter().any(can_administer) {
+            let message = "no principal has both a key and the permission \"administer\"";
+            return Err(InvalidKey::new("principals", message));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! The configuration of a ledger node.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use leasehold_net::{Connector, Listener, ListenerLimits, TlsFiles};
+use leasehold_protocol::NodeIndex;
+use leasehold_protocol::limits::VOTER_COUNT;
+use serde::{Deserialize, Serialize};
+
+use crate::checks::{
+    check_addresses, check_listen_address, check_name, check_voters, resolve_path,
+    resolve_tls_paths,
+};
+use crate::{ConfigError, GenesisFile, InvalidKey, load_versioned_toml};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerConfig {
+    pub version: u32,
+    pub name: String,
+    /// Below `VOTER_COUNT` for a voter. Any greater index is a read replica.
+    pub index: NodeIndex,
+    /// May be missing or empty: the node then fetches the state from its peers.
+    pub data_dir: PathBuf,
+    /// Outside `data_dir`, so that a node that lost its disk starts with the same command.
+    pub genesis: PathBuf,
+    pub client_listen: SocketAddr,
+    pub peer_listen: SocketAddr,
+    pub http_listen: SocketAddr,
+    /// The peer address of each node by index, this one included: the voters, then the replicas.
+    pub peers: Vec<String>,
+    /// The client address of each voter, through which the HTTP API reaches the leader.
+    pub voters: Vec<String>,
+    pub tls: Option<TlsFiles>,
+    /// Apply to the client listener and to the HTTP listener separately.
+    #[serde(default)]
+    pub limits: ListenerLimits,
+}
+
+impl LedgerConfig {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load_versioned_toml(path, |config: &mut Self| {
+            resolve_path(path, &mut config.data_dir);
+            resolve_path(path, &mut config.genesis);
+            resolve_tls_paths(path, &mut config.tls);
+            config.validate()
+        })
+    }
+
+    fn validate(&self) -> Result<(), InvalidKey> {
+        check_name("name", &self.name)?;
+        check_listen_address("client_listen", self.client_listen, &self.tls)?;
+        check_listen_address("peer_listen", self.peer_listen, &self.tls)?;
+        check_listen_address("http_listen", self.http_listen, &self.tls)?;
+        check_voters("peers", self.peers.get(..VOTER_COUNT).unwrap_or(&self.peers))?;
+        check_addresses("peers", &self.peers)?;
+        check_voters("voters", &self.voters)?;
+        if usize::from(self.index) >= self.peers.len() {
+            let message = format!("`peers` has no address at index {}", self.index);
+            return Err(InvalidKey::new("index", message));
+        }
+        if self.genesis.starts_with(&self.data_dir) {
+            return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
+        }
+        Ok(())
+    }
+
+    pub fn is_replica(&self) -> bool {
+        usize::from(self.index) >= VOTER_COUNT
+    }
+
+    pub fn load_genesis(&self) -> Result<GenesisFile, ConfigError> {
+        GenesisFile::load(&self.genesis)
+    }
+
+    /// The `bind` functions must be called inside a tokio runtime.
+    pub fn bind_client_listener(&self) -> io::Result<Listener> {
+        self.bind_public_listener(self.client_listen)
+    }
+
+    pub fn bind_http_listener(&self) -> io::Result<Listener> {
+        self.bind_public_listener(self.http_listen)
+    }
+
+    /// With TLS, the listener accepts only holders of a ledger node's certificate.
+    pub fn bind_peer_listener(&self) -> io::Result<Listener> {
+        let tls = self.tls.as_ref().map(TlsFiles::load_peer_server_config).transpose()?;
+        let limits = ListenerLimits { max_connections: 1024, max_connections_per_host: 128 };
+        Listener::bind(self.peer_listen, tls, limits)
+    }
+
+    /// Connects to `peers` and to `voters`.
+    pub fn create_peer_connector(&self) -> io::Result<Connector> {
+        self.tls.as_ref().map(TlsFiles::load_peer_client_config).transpose().map(Connector::new)
+    }
+
+    fn bind_public_listener(&self, address: SocketAddr) -> io::Result<Listener> {
+        let tls = self.tls.as_ref().map(TlsFiles::load_server_config).transpose()?;
+        Listener::bind(address, tls, self.limits)
+    }
+}

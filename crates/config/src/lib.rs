@@ -1,0 +1,19 @@
+//! The files that configure Leasehold: node configuration, client profiles, keys and genesis.
+//!
+//! A relative path in a file is relative to that file's directory. The `load` functions resolve it.
+
+mod checks;
+mod executor;
+mod genesis;
+mod keys;
+mod ledger;
+mod loader;
+mod profile;
+
+pub use executor::*;
+pub use genesis::*;
+pub use keys::*;
+pub use leasehold_net::{ListenerLimits, TlsFiles};
+pub use ledger::*;
+pub use loader::*;
+pub use profile::*;

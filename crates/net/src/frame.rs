@@ -1,0 +1,157 @@
+//! Frames: a little-endian `u32` length and a payload.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use leasehold_protocol::wire::FRAME_HEADER_BYTES;
+use leasehold_protocol::{Error, check_limit};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+/// How long a server waits for the rest of a client's frame.
+pub const FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+/// The size of the read buffer. Larger frames get their own, which is charged to a `FrameBudget`.
+const BUFFER_BYTES: usize = 32 * 1024;
+
+/// The memory that the large incomplete frames of many connections may occupy together.
+#[derive(Clone, Debug)]
+pub struct FrameBudget(Arc<Semaphore>);
+
+impl FrameBudget {
+    pub fn new(max_bytes: usize) -> Self {
+        Self(Arc::new(Semaphore::new(max_bytes)))
+    }
+}
+
+#[derive(Debug)]
+pub struct FrameReader<R> {
+    input: R,
+    buffer: BytesMut,
+    max_frame_bytes: usize,
+    frame_timeout: Option<Duration>,
+    budget: Option<FrameBudget>,
+    /// These two belong to the incomplete frame at the start of `buffer`.
+    deadline: Option<Instant>,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(input: R, max_frame_bytes: usize) -> Self {
+        Self {
+            input,
+            buffer: BytesMut::new(),
+            max_frame_bytes,
+            frame_timeout: None,
+            budget: None,
+            deadline: None,
+            permit: None,
+        }
+    }
+
+    /// Limits the time from a frame's first byte to its last. An idle connection never times out.
+    pub fn set_frame_timeout(&mut self, frame_timeout: Option<Duration>) {
+        self.frame_timeout = frame_timeout;
+    }
+
+    /// A server sets a budget on anonymous connections and removes it after authentication, so
+    /// that anonymous clients can neither exhaust its memory nor delay an executor's commits.
+    pub fn set_budget(&mut self, budget: Option<FrameBudget>) {
+        self.budget = budget;
+    }
+
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.max_frame_bytes = max_frame_bytes;
+    }
+
+    pub fn get_mut(&mut self) -> &mut R {
+        &mut self.input
+    }
+
+    /// Returns the next payload, or `None` if the peer closed the connection between frames.
+    /// Cancel-safe. After an error, [`find_protocol_error`] gives the reason to send to the peer.
+    pub async fn read_frame(&mut self) -> io::Result<Option<Bytes>> {
+        loop {
+            if let Some(payload) = self.take_buffered_frame()? {
+                return Ok(Some(payload));
+            }
+            let byte_count = match self.frame_timeout.filter(|_| !self.buffer.is_empty()) {
+                None => self.fill_buffer().await?,
+                Some(timeout) => {
+                    let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
+                    tokio::time::timeout_at(deadline, self.fill_buffer()).await.map_err(
+                        |_| {
+                            let message = format!("a frame was not complete after {timeout:?}");
+                            io::Error::new(io::ErrorKind::TimedOut, Error::Malformed(message))
+                        },
+                    )??
+                }
+            };
+            if byte_count == 0 && self.buffer.is_empty() {
+                return Ok(None);
+            } else if byte_count == 0 {
+                let error = Error::Malformed("the connection ended inside a frame".to_owned());
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, error));
+            }
+        }
+    }
+
+    /// Returns the next payload if it has been received already.
+    pub fn take_buffered_frame(&mut self) -> io::Result<Option<Bytes>> {
+        let frame_bytes = self.get_frame_bytes()?;
+        if self.buffer.len() < frame_bytes {
+            return Ok(None);
+        }
+        let mut frame = self.buffer.split_to(frame_bytes).freeze();
+        frame.advance(FRAME_HEADER_BYTES);
+        if frame_bytes > BUFFER_BYTES {
+            // Otherwise an idle connection would keep the large allocation.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        (self.deadline, self.permit) = (None, None);
+        Ok(Some(frame))
+    }
+
+    /// Returns the size of the first frame with its header, or of the header until that is known.
+    fn get_frame_bytes(&self) -> io::Result<usize> {
+        let length = self.buffer.first_chunk().map_or(0, |header| u32::from_le_bytes(*header));
+        check_limit("the frame's size in bytes", length as usize, self.max_frame_bytes)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        Ok(FRAME_HEADER_BYTES + length as usize)
+    }
+
+    async fn fill_buffer(&mut self) -> io::Result<usize> {
+        let frame_bytes = self.get_frame_bytes()?;
+        if frame_bytes > BUFFER_BYTES
+            && self.permit.is_none()
+            && let Some(FrameBudget(semaphore)) = &self.budget
+        {
+            let byte_count = u32::try_from(frame_bytes).unwrap_or(u32::MAX);
+            let permit = semaphore.clone().acquire_many_owned(byte_count).await;
+            self.permit = Some(permit.map_err(io::Error::other)?);
+        }
+        let missing_bytes = frame_bytes - self.buffer.len();
+        if self.buffer.capacity() - self.buffer.len() < missing_bytes {
+            self.buffer.reserve(frame_bytes.max(BUFFER_BYTES) - self.buffer.len());
+        }
+        match self.input.read_buf(&mut self.buffer).await {
+            // A peer that exits sends no TLS close_notify. Lengths reveal truncation without it.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(0),
+            result => result,
+        }
+    }
+}
+
+/// Returns the peer's mistake, if that is what made `read_frame` fail.
+pub fn find_protocol_error(error: &io::Error) -> Option<&Error> {
+    error.get_ref()?.downcast_ref()
+}
+
+/// Writes one frame and flushes it. To send several at once, use `wire::append_frame`.
+pub async fn write_frame(output: &mut (impl AsyncWrite + Unpin), payload: &[u8]) -> io::Result<()> {
+    let header = u32::try_from(payload.len()).map_err(io::Error::other)?.to_le_bytes();
+    output.write_all_buf(&mut Buf::chain(&header[..], payload)).await?;
+    output.flush().await
+}

@@ -1,0 +1,25 @@
+//! TCP, TLS and framing for Leasehold nodes and clients.
+//!
+//! [`Connector`], [`Listener`] and [`FrameReader`] need a tokio runtime. [`bind_socket`],
+//! [`ConnectionLimiter`], [`parse_server_name`] and the TLS configurations do not, so that the
+//! executor's own event loop follows the same rules.
+
+mod connector;
+mod frame;
+mod limiter;
+mod listener;
+mod stream;
+mod tls;
+
+pub use connector::*;
+pub use frame::*;
+pub use limiter::*;
+pub use listener::*;
+pub use rustls;
+pub use stream::*;
+pub use tls::*;
+
+/// Prefixes the message of `error` with `context`, and keeps its kind.
+fn add_context(error: std::io::Error, context: impl std::fmt::Display) -> std::io::Error {
+    std::io::Error::new(error.kind(), format!("{context}: {error}"))
+}

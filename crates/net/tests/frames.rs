@@ -1,0 +1,80 @@
+use std::io::ErrorKind;
+
+use leasehold_net::{FRAME_TIMEOUT, FrameBudget, FrameReader, find_protocol_error, write_frame};
+use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
+use tokio::time::{Instant, sleep, timeout};
+
+const MAX_FRAME_BYTES: usize = 100_000;
+
+fn create_pair(pipe_bytes: usize) -> (DuplexStream, FrameReader<DuplexStream>) {
+    let (output, input) = duplex(pipe_bytes);
+    (output, FrameReader::new(input, MAX_FRAME_BYTES))
+}
+
+#[tokio::test]
+async fn reassembles_frames_of_every_size() {
+    let payloads = [0, 1, 32_764, 32_765, MAX_FRAME_BYTES, 5].map(|size| vec![size as u8; size]);
+    for pipe_bytes in [3, 1 << 20] {
+        let (mut output, mut reader) = create_pair(pipe_bytes);
+        let sent = payloads.clone();
+        tokio::spawn(async move {
+            for payload in sent {
+                write_frame(&mut output, &payload).await.unwrap();
+            }
+        });
+        for expected in &payloads {
+            assert_eq!(reader.read_frame().await.unwrap().unwrap(), expected);
+        }
+        assert_eq!(reader.read_frame().await.unwrap(), None);
+    }
+}
+
+#[tokio::test]
+async fn refuses_an_oversized_frame_from_its_header() {
+    let (mut output, mut reader) = create_pair(64);
+    output.write_u32_le(MAX_FRAME_BYTES as u32 + 1).await.unwrap();
+    let error = reader.read_frame().await.unwrap_err();
+    assert_eq!(find_protocol_error(&error).unwrap().get_code(), "too_large");
+}
+
+#[tokio::test]
+async fn reports_a_truncated_frame() {
+    let (mut output, mut reader) = create_pair(64);
+    output.write_all(&[9, 0, 0, 0, 1]).await.unwrap();
+    drop(output);
+    assert_eq!(reader.read_frame().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+}
+
+#[tokio::test(start_paused = true)]
+async fn times_out_a_slow_frame_but_not_an_idle_connection() {
+    let (mut output, mut reader) = create_pair(64);
+    reader.set_frame_timeout(Some(FRAME_TIMEOUT));
+    assert!(timeout(FRAME_TIMEOUT * 10, reader.read_frame()).await.is_err());
+    tokio::spawn(async move {
+        output.write_u32_le(1000).await.unwrap();
+        while output.write_u8(0).await.is_ok() {
+            sleep(FRAME_TIMEOUT / 4).await;
+        }
+    });
+    let start = Instant::now();
+    assert_eq!(reader.read_frame().await.unwrap_err().kind(), ErrorKind::TimedOut);
+    assert_eq!(start.elapsed(), FRAME_TIMEOUT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delays_only_large_frames_while_the_budget_is_taken() {
+    let budget = FrameBudget::new(MAX_FRAME_BYTES + 4);
+    let (mut stalled_output, mut stalled_reader) = create_pair(64);
+    let (mut output, mut reader) = create_pair(1 << 20);
+    stalled_reader.set_budget(Some(budget.clone()));
+    reader.set_budget(Some(budget));
+    stalled_output.write_u32_le(MAX_FRAME_BYTES as u32).await.unwrap();
+    assert!(timeout(FRAME_TIMEOUT, stalled_reader.read_frame()).await.is_err());
+
+    write_frame(&mut output, b"small").await.unwrap();
+    write_frame(&mut output, &[0; MAX_FRAME_BYTES]).await.unwrap();
+    assert_eq!(reader.read_frame().await.unwrap().unwrap(), &b"small"[..]);
+    assert!(timeout(FRAME_TIMEOUT, reader.read_frame()).await.is_err());
+    drop(stalled_reader);
+    assert_eq!(reader.read_frame().await.unwrap().unwrap().len(), MAX_FRAME_BYTES);
+}
