@@ -1,0 +1,184 @@
+//! The checks of a transaction that need no record or delegation.
+
+use leasehold_protocol::limits::{
+    MAX_BATCH_DELEGATIONS, MAX_NAME_BYTES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
+};
+use leasehold_protocol::{
+    Body, Commit, Delegate, DelegationNumber, Error, Height, KeyList, Permission, Placement,
+    Principal, PrincipalId, PublicKey, SignedTransaction, Transaction, check_limit,
+};
+
+use crate::State;
+
+impl State {
+    /// Checks a submitted transaction for the next block, except for its signature, and returns its
+    /// signer. Call `find_receipt` first: a transaction that took effect may no longer pass.
+    pub fn check_transaction(&self, signed: &SignedTransaction) -> Result<PrincipalId, Error> {
+        self.check_envelope(signed, self.get_height() + 1)?;
+        self.check_request(&signed.transaction)
+    }
+
+    /// Returns the transaction's cost in writes.
+    pub(crate) fn check_envelope(
+        &self,
+        signed: &SignedTransaction,
+        height: Height,
+    ) -> Result<u32, Error> {
+        let Transaction { chain_id, valid_until_height, .. } = signed.transaction;
+        if chain_id != self.get_chain_id() {
+            return Err(Error::Unauthorized(format!(
+                "the transaction is for chain {chain_id}, not {}",
+                self.get_chain_id()
+            )));
+        }
+        if valid_until_height < height {
+            return Err(Error::Expired { valid_until_height, height: height - 1 });
+        }
+        if valid_until_height - height > MAX_VALIDITY_BLOCKS {
+            return Err(Error::Invalid(format!(
+                "valid_until_height {valid_until_height} is more than {MAX_VALIDITY_BLOCKS} blocks \
+                 above height {height}"
+            )));
+        }
+        let budget = &self.get_parameters().budget;
+        let write_count = budget.count_writes(signed.get_footprint());
+        let limit = budget.get_max_transaction_writes();
+        check_limit("the transaction's cost in writes", write_count as usize, limit as usize)?;
+        Ok(write_count)
+    }
+
+    pub(crate) fn check_request(&self, transaction: &Transaction) -> Result<PrincipalId, Error> {
+        let Transaction { signer, body, .. } = transaction;
+        let id = self
+            .find_principal(signer)
+            .ok_or_else(|| Error::Unauthorized(format!("key {signer} belongs to no principal")))?;
+        check_role(self.get_principal(id), body)?;
+        if let Body::Commit(commit) = body {
+            self.check_lease_key(commit, signer)?;
+        }
+        self.check_body(body)?;
+        Ok(id)
+    }
+
+    fn check_lease_key(&self, commit: &Commit, signer: &PublicKey) -> Result<(), Error> {
+        if self.get_live_lease(commit.lease)?.key == *signer {
+            return Ok(());
+        }
+        Err(Error::Unauthorized(format!("key {signer} did not register lease {}", commit.lease)))
+    }
+
+    pub(crate) fn get_live_lease(
+        &self,
+        id: leasehold_protocol::LeaseId,
+    ) -> Result<&crate::Lease, Error> {
+        self.find_lease(id).ok_or_else(|| match self.has_lease_ended(id) {
+            true => Error::LeaseEnded(id),
+            false => Error::NotFound(format!("lease {id}")),
+        })
+    }
+
+    fn check_body(&self, body: &Body) -> Result<(), Error> {
+        match body {
+            Body::Write { keys, .. } => check_keys(keys),
+            Body::Delegate(request) => {
+                self.check_placement(&request.placement)?;
+                check_delegate(request)
+            }
+            Body::Extend(extensions) => check_batch(extensions.iter().map(|&(number, _)| number)),
+            Body::Revoke(numbers) | Body::Close(numbers) => check_batch(numbers.iter().copied()),
+            Body::Resume { delegations, placement } => {
+                self.check_placement(placement)?;
+                check_batch(delegations.iter().copied())
+            }
+            Body::Commit(commit) => {
+                check_batch(commit.checkpoints.iter().map(|checkpoint| checkpoint.delegation))
+            }
+            Body::Register { executor, address, capacity } => {
+                check_name("executor name", executor)?;
+                check_name("executor address", address)?;
+                check_positive("capacity", (*capacity).into())
+            }
+            Body::Administer { principal, .. } => check_name("principal name", principal),
+            Body::Cordon { executor, .. } => check_name("executor name", executor),
+            Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
+        }
+    }
+
+    fn check_placement(&self, placement: &Placement) -> Result<(), Error> {
+        let max_leases = self.get_parameters().max_leases as usize;
+        check_limit("the number of avoided leases", placement.avoid.len(), max_leases.max(1024))?;
+        match &placement.executor {
+            Some(executor) => check_name("executor name", executor),
+            None if placement.is_required => {
+                Err(Error::Invalid("is_required is set, but no executor is named".to_owned()))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
+    let permissions = &principal.permissions;
+    let (is_allowed, permission) = match body {
+        Body::Register { .. } | Body::Commit(_) => {
+            (permissions.contains(&Permission::Execute), "execute")
+        }
+        Body::Administer { .. } | Body::Cordon { .. } => {
+            (permissions.contains(&Permission::Administer), "administer")
+        }
+        Body::Write { .. } | Body::Delegate(_) | Body::Extend(_) | Body::Resume { .. } => {
+            (permissions.iter().any(|held| matches!(held, Permission::Write(_))), "write")
+        }
+        // An owner whose permission was withdrawn can still hand its records back.
+        Body::Revoke(_) | Body::RevokeLease(_) | Body::Close(_) | Body::CloseSlots { .. } => {
+            return Ok(());
+        }
+        Body::Expire(_) => {
+            return Err(Error::Unauthorized("only the block builder creates expiries".to_owned()));
+        }
+    };
+    if is_allowed {
+        return Ok(());
+    }
+    Err(Error::Unauthorized(format!(
+        "principal {:?} has no {permission} permission",
+        principal.name
+    )))
+}
+
+fn check_delegate(request: &Delegate) -> Result<(), Error> {
+    check_name("delegation name", &request.name)?;
+    check_keys(&request.keys)?;
+    check_positive("duration_blocks", request.duration_blocks)?;
+    if !(1..=MAX_WEIGHT).contains(&request.weight) {
+        let weight = request.weight;
+        return Err(Error::Invalid(format!("weight is {weight}, outside 1..={MAX_WEIGHT}")));
+    }
+    Ok(())
+}
+
+fn check_keys(keys: &KeyList) -> Result<(), Error> {
+    check_positive("the number of keys", keys.len() as u64)?;
+    keys.check_distinct()
+}
+
+fn check_batch(numbers: impl ExactSizeIterator<Item = DelegationNumber>) -> Result<(), Error> {
+    check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
+    let mut numbers: Vec<_> = numbers.collect();
+    numbers.sort_unstable();
+    match numbers.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(Error::Invalid(format!("delegation {} is listed twice", pair[0]))),
+        None => Ok(()),
+    }
+}
+
+fn check_positive(subject: &str, value: u64) -> Result<(), Error> {
+    if value > 0 { Ok(()) } else { Err(Error::Invalid(format!("{subject} must not be 0"))) }
+}
+
+pub(crate) fn check_name(subject: &str, name: &str) -> Result<(), Error> {
+    if name.is_empty() {
+        return Err(Error::Invalid(format!("the {subject} must not be empty")));
+    }
+    check_limit(&format!("the size in bytes of the {subject}"), name.len(), MAX_NAME_BYTES)
+}

@@ -1,0 +1,185 @@
+//! What one block changed, and its projections for lease feeds and watches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+
+use leasehold_protocol::{
+    Assignment, DelegationNumber, FeedBlock, Footprint, Height, KeyList, LeaseEvent, LeaseId,
+    Receipt, RecordIndex, TransactionId, WatchBlock, WatchFilter,
+};
+
+use crate::State;
+use crate::delegation::Lineage;
+use crate::records::collect_records;
+
+pub struct BlockEffects {
+    state: State,
+    log: EffectLog,
+    /// Built by the first watch that needs it, so that a node without watches does not pay for it.
+    watch_index: OnceLock<WatchIndex>,
+}
+
+#[derive(Clone, Debug)]
+pub struct IncludedTransaction {
+    pub id: TransactionId,
+    pub kind: &'static str,
+    pub footprint: Footprint,
+    pub write_count: u32,
+    pub receipt: Receipt,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockCounts {
+    pub checkpoints: u64,
+    pub failed_checkpoints: u64,
+    /// New delegations and successors.
+    pub started: u64,
+    pub returned: u64,
+    pub reverted: u64,
+    pub expired_leases: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct EffectLog {
+    pub transactions: Vec<IncludedTransaction>,
+    pub counts: BlockCounts,
+    pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
+    pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
+    pub delegation_changes: Vec<DelegationChange>,
+}
+
+pub(crate) struct DelegationChange {
+    pub assignment: Assignment,
+    pub lineage: Arc<Lineage>,
+    pub records: ChangedRecords,
+}
+
+pub(crate) enum ChangedRecords {
+    None,
+    Values(Vec<RecordIndex>),
+    /// The delegation started or ended, which changed the lock of every key.
+    Locks,
+}
+
+/// The values are indexes into `EffectLog::delegation_changes`.
+#[derive(Default)]
+struct WatchIndex {
+    by_origin: BTreeMap<DelegationNumber, Vec<usize>>,
+    by_key_prefix: BTreeMap<Box<str>, Vec<usize>>,
+    written_keys: BTreeSet<Box<str>>,
+}
+
+impl EffectLog {
+    pub fn push_event(&mut self, lease: LeaseId, event: LeaseEvent) {
+        self.lease_events.entry(lease).or_default().push(event);
+    }
+}
+
+impl DelegationChange {
+    fn list_keys(&self) -> Vec<&str> {
+        let keys = &self.lineage.keys;
+        match &self.records {
+            ChangedRecords::None => Vec::new(),
+            ChangedRecords::Values(indexes) => indexes.iter().map(|&i| keys.get_key(i)).collect(),
+            ChangedRecords::Locks => keys.iter().collect(),
+        }
+    }
+}
+
+impl BlockEffects {
+    pub(crate) fn new(state: State, log: EffectLog) -> Self {
+        Self { state, log, watch_index: OnceLock::new() }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.state.get_height()
+    }
+
+    /// Returns the state after the block.
+    pub fn get_state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn get_transactions(&self) -> &[IncludedTransaction] {
+        &self.log.transactions
+    }
+
+    pub fn get_write_count(&self) -> u32 {
+        self.log.transactions.iter().map(|transaction| transaction.write_count).sum()
+    }
+
+    pub fn get_counts(&self) -> BlockCounts {
+        self.log.counts
+    }
+
+    pub fn to_feed_block(&self, lease: LeaseId) -> FeedBlock {
+        let events = self.log.lease_events.get(&lease).cloned().unwrap_or_default();
+        FeedBlock { height: self.get_height(), events }
+    }
+
+    /// The keys are in ascending order, and so are the delegations.
+    pub fn to_watch_block(&self, filter: &WatchFilter) -> WatchBlock {
+        let (mut keys, numbers) = match filter {
+            WatchFilter::Prefix(prefix) => (self.list_changed_keys(prefix), BTreeSet::new()),
+            WatchFilter::Delegation(number) => self.list_lineage_changes(*number),
+        };
+        keys.sort_unstable();
+        keys.dedup();
+        let infos = numbers.into_iter().filter_map(|number| self.state.find_info(number, false));
+        WatchBlock {
+            height: self.get_height(),
+            records: collect_records(&self.state.read_views(keys.iter().copied())),
+            keys: keys.into_iter().map(str::to_owned).collect(),
+            delegations: infos.collect(),
+        }
+    }
+
+    fn list_changed_keys(&self, prefix: &str) -> Vec<&str> {
+        use std::ops::Bound::{Included, Unbounded};
+        let index = self.get_watch_index();
+        let from_prefix = (Included(prefix), Unbounded);
+        // A delegation can have a matching key if its common prefix extends `prefix` or begins it.
+        let longer = index
+            .by_key_prefix
+            .range::<str, _>(from_prefix)
+            .map_while(|(common, changes)| common.starts_with(prefix).then_some(changes));
+        let shorter =
+            prefix.char_indices().filter_map(|(end, _)| index.by_key_prefix.get(&prefix[..end]));
+        let delegated = longer
+            .chain(shorter)
+            .flatten()
+            .flat_map(|&change| self.log.delegation_changes[change].list_keys())
+            .filter(|key| key.starts_with(prefix));
+        let written = index.written_keys.range::<str, _>(from_prefix).map(Box::as_ref);
+        written.take_while(|key| key.starts_with(prefix)).chain(delegated).collect()
+    }
+
+    fn list_lineage_changes(
+        &self,
+        first: DelegationNumber,
+    ) -> (Vec<&str>, BTreeSet<DelegationNumber>) {
+        let indexes = self.get_watch_index().by_origin.get(&self.state.find_origin(first));
+        let changes = indexes
+            .into_iter()
+            .flatten()
+            .map(|&change| &self.log.delegation_changes[change])
+            .filter(|change| change.assignment.number >= first);
+        let keys = changes.clone().flat_map(DelegationChange::list_keys).collect();
+        (keys, changes.map(|change| change.assignment.number).collect())
+    }
+
+    fn get_watch_index(&self) -> &WatchIndex {
+        self.watch_index.get_or_init(|| {
+            let mut index = WatchIndex::default();
+            for (position, change) in self.log.delegation_changes.iter().enumerate() {
+                index.by_origin.entry(change.assignment.origin).or_default().push(position);
+                let key_prefix = change.lineage.key_prefix.clone();
+                index.by_key_prefix.entry(key_prefix).or_default().push(position);
+            }
+            for (keys, changed) in &self.log.writes {
+                index.written_keys.extend(changed.iter().map(|&i| keys.get_key(i).into()));
+            }
+            index
+        })
+    }
+}

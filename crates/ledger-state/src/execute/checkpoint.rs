@@ -1,0 +1,153 @@
+//! Derives a delegation's next row from a checkpoint. This changes no state, so the checkpoints of
+//! many commits are prepared in parallel.
+
+use std::sync::Arc;
+
+use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
+use leasehold_protocol::{
+    Body, Checkpoint, Ending, Error, LeaseId, RecordIndex, SignedTransaction, SlotState,
+    SlotUpdate, check_limit,
+};
+
+use super::{PendingBlock, map_inputs};
+use crate::State;
+use crate::delegation::{Contents, Delegation};
+use crate::records::{PackedVersion, pack_version};
+
+pub(super) struct PreparedCheckpoint {
+    /// The preparation holds only while this is the current row, and for this version.
+    base: Arc<Delegation>,
+    version: PackedVersion,
+    pub row: Arc<Delegation>,
+    pub changed: Vec<RecordIndex>,
+}
+
+impl PendingBlock {
+    /// Returns one element per checkpoint of each transaction, on the assumption that all of
+    /// `transactions` will be included. `None` leaves the checkpoint to `resolve_checkpoint`.
+    pub(super) fn prepare_checkpoints(
+        &self,
+        transactions: &[&SignedTransaction],
+    ) -> Vec<Vec<Option<PreparedCheckpoint>>> {
+        let (mut inputs, mut counts, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for (index, signed) in (self.get_next_index()..).zip(transactions) {
+            let start = inputs.len();
+            if let Body::Commit(commit) = &signed.transaction.body {
+                let version = pack_version(self.get_height(), index);
+                inputs.extend(commit.checkpoints.iter().map(|each| (commit.lease, each, version)));
+                byte_count += signed.encoding.len();
+            }
+            counts.push(inputs.len() - start);
+        }
+        let state = &self.state;
+        let prepared = map_inputs(&inputs, byte_count, |&(lease, checkpoint, version)| {
+            prepare_checkpoint(state, lease, checkpoint, version).ok()
+        });
+        let mut prepared = prepared.into_iter();
+        counts.into_iter().map(|count| prepared.by_ref().take(count).collect()).collect()
+    }
+
+    /// Returns `prepared` if its assumptions held, and otherwise prepares the checkpoint again.
+    pub(super) fn resolve_checkpoint(
+        &self,
+        lease: LeaseId,
+        checkpoint: &Checkpoint,
+        prepared: Option<PreparedCheckpoint>,
+    ) -> Result<PreparedCheckpoint, Error> {
+        let version = self.get_version();
+        let current = self.state.delegations.get_row(checkpoint.delegation.0);
+        match prepared.zip(current) {
+            Some((prepared, current))
+                if Arc::ptr_eq(&prepared.base, current) && prepared.version == version =>
+            {
+                Ok(prepared)
+            }
+            _ => prepare_checkpoint(&self.state, lease, checkpoint, version),
+        }
+    }
+}
+
+fn prepare_checkpoint(
+    state: &State,
+    lease: LeaseId,
+    checkpoint: &Checkpoint,
+    version: PackedVersion,
+) -> Result<PreparedCheckpoint, Error> {
+    let base = state
+        .delegations
+        .get_row(checkpoint.delegation.0)
+        .filter(|row| row.is_active() && row.assignment.lease == lease)
+        .ok_or(Error::StaleDelegation(checkpoint.delegation))?;
+    check_progress(state, base, checkpoint)?;
+    let slots = update_slots(&base.slots, &checkpoint.slots)?;
+    let result = checkpoint.apply_to(&base.contents.records)?;
+    check_limit(
+        "the total size of the records in bytes",
+        result.records.get_value_bytes(),
+        state.get_parameters().budget.get_max_delegation_bytes(),
+    )?;
+    let mut versions: Arc<[PackedVersion]> = base.contents.versions.as_ref().into();
+    let new_versions = Arc::get_mut(&mut versions).expect("the copy is not shared");
+    result.changed.iter().for_each(|&index| new_versions[usize::from(index)] = version);
+    let row = Delegation {
+        lineage: base.lineage.clone(),
+        executor: base.executor.clone(),
+        sequence: checkpoint.get_sequence(),
+        committed_height: state.get_height(),
+        slots,
+        contents: Contents::new(Arc::new(result.records), result.checksum, versions),
+        end: None,
+        ..**base
+    };
+    Ok(PreparedCheckpoint { base: base.clone(), version, row: row.into(), changed: result.changed })
+}
+
+fn check_progress(state: &State, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {
+    let Checkpoint { delegation, base_sequence, transaction_count, ending, .. } = checkpoint;
+    let problem = match ending {
+        _ if *base_sequence != row.sequence => {
+            format!("has base sequence {base_sequence}, but the ledger has {}", row.sequence)
+        }
+        None if *transaction_count == 0 => "is not final and has no transaction".to_owned(),
+        Some(Ending::Finished { result }) => {
+            return check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES);
+        }
+        Some(Ending::TimedOut) if state.get_height() < row.terms.end_height => {
+            format!("times out before end_height {}", row.terms.end_height)
+        }
+        Some(Ending::Revoked) if row.revoke_height.is_none() => {
+            "answers a revoke that did not happen".to_owned()
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(format!("the checkpoint of delegation {delegation} {problem}")))
+}
+
+fn update_slots(old: &[SlotState], updates: &[SlotUpdate]) -> Result<Arc<[SlotState]>, Error> {
+    if !updates.is_sorted_by(|left, right| left.slot < right.slot) {
+        return Err(Error::Invalid("a checkpoint's slots are not in ascending order".to_owned()));
+    }
+    let mut slots = old.to_vec();
+    for &SlotUpdate { slot, count, ref new_epochs } in updates {
+        check_limit("the slot index", slot.into(), MAX_SLOTS - 1)?;
+        let index = match (slots.binary_search_by_key(&slot, |state| state.slot), new_epochs) {
+            (Ok(index), _) => index,
+            (Err(index), &Some((_, rank))) => {
+                slots.insert(index, SlotState { slot, count: 0, epoch_starts: Vec::new(), rank });
+                index
+            }
+            (Err(_), None) => return Err(Error::Invalid(format!("slot {slot} has no epoch"))),
+        };
+        let state = &mut slots[index];
+        let starts = new_epochs.as_ref().map_or(&[][..], |(starts, _)| starts);
+        if ![state.count].iter().chain(starts).chain([&count]).is_sorted() {
+            return Err(Error::Invalid(format!("the counts of slot {slot} decrease")));
+        }
+        state.count = count;
+        state.epoch_starts.extend(starts);
+        state.rank = new_epochs.as_ref().map_or(state.rank, |&(_, rank)| rank);
+    }
+    let epoch_count = slots.iter().map(|state| state.epoch_starts.len()).sum();
+    check_limit("the number of slot epochs", epoch_count, MAX_SLOT_EPOCHS)?;
+    Ok(slots.into())
+}

@@ -1,0 +1,142 @@
+//! Retention: the tasks that a block runs once they are due, within a quota.
+//!
+//! Work is counted in units of one task, one key or one KiB of values. A block's quota is
+//! `BASE_QUOTA` plus an upper bound of all the work that its own transactions will ever cause. So
+//! while any task is overdue, the outstanding work falls by at least `BASE_QUOTA` per block under
+//! any load, and a block's cleanup never takes much longer than its transactions did.
+
+use leasehold_protocol::limits::OUTCOME_RETENTION_BLOCKS;
+use leasehold_protocol::{
+    AbandonCause, Continuation, DelegationInfo, DelegationNumber, End, Height, OutcomeEntry,
+    SignedTransaction,
+};
+
+use super::PendingBlock;
+use crate::delegation::Delegation;
+use crate::records::{decode_lock, store_value};
+use crate::state::encode_name;
+use crate::store::encode_tuple;
+
+/// About 2 ms of work, and the keys of 200 matches a second.
+const BASE_QUOTA: usize = 4096;
+const UNIT_BYTES: usize = 1024;
+/// A delegation causes at most one task of each kind other than `ForgetReceipt`.
+pub(super) const DELEGATION_WORK: usize = 4;
+
+/// In order of priority. The discriminant is stored.
+#[derive(Clone, Copy)]
+pub(super) enum Task {
+    /// Ends the time in which a delegation can be resumed.
+    Abandon,
+    /// Copies an ended delegation's values back to the record map, and drops its keys and values.
+    Archive,
+    ForgetReceipt,
+    ForgetOutcome,
+    ForgetDelegation,
+}
+
+impl Task {
+    const ALL: [Self; 5] = [
+        Self::Abandon,
+        Self::Archive,
+        Self::ForgetReceipt,
+        Self::ForgetOutcome,
+        Self::ForgetDelegation,
+    ];
+}
+
+/// Covers the receipt, and the bytes by which checkpoints can have grown their delegations.
+pub(super) fn count_transaction_work(signed: &SignedTransaction) -> usize {
+    1 + signed.encoding.len().div_ceil(UNIT_BYTES)
+}
+
+/// Returns the work of copying the delegation's values back, rounded up.
+pub(super) fn count_release_work(row: &Delegation) -> usize {
+    row.lineage.keys.len() + row.contents.records.get_value_bytes().div_ceil(UNIT_BYTES)
+}
+
+impl PendingBlock {
+    pub(super) fn schedule_task(&mut self, task: Task, due_height: Height, subject: &[u8]) {
+        let mut key = encode_tuple(&[task as u64, due_height]);
+        key.extend_from_slice(subject);
+        self.state.maps.tasks.insert(&key, &[]);
+    }
+
+    pub(super) fn run_cleanup(&mut self) {
+        let mut quota = BASE_QUOTA + self.created_work;
+        for task in Task::ALL {
+            let start = encode_tuple(&[task as u64]);
+            let end = encode_tuple(&[task as u64, self.get_height() + 1]);
+            while quota > 0 {
+                let first = self.state.maps.tasks.iterate_from(&start).next();
+                let Some((key, _)) = first.filter(|&(key, _)| key < &end[..]) else { break };
+                let key = key.to_vec();
+                self.state.maps.tasks.remove(&key);
+                quota = quota.saturating_sub(1 + self.run_task(task, &key[end.len()..]));
+            }
+        }
+    }
+
+    /// Returns the work done beyond the task's own unit.
+    fn run_task(&mut self, task: Task, subject: &[u8]) -> usize {
+        let get_number = || {
+            DelegationNumber(u64::from_be_bytes(subject.try_into().expect("the subject is a u64")))
+        };
+        match task {
+            Task::Abandon => {
+                if self.get_row(get_number()).is_resumable() {
+                    self.abandon_delegation(get_number(), AbandonCause::NotResumed);
+                }
+                self.schedule_task(Task::Archive, self.get_height(), subject);
+            }
+            Task::Archive => return self.archive_delegation(get_number()),
+            Task::ForgetReceipt => self.state.maps.receipts.remove(subject),
+            Task::ForgetOutcome => self.forget_outcome(subject),
+            Task::ForgetDelegation => self.forget_delegation(subject),
+        }
+        0
+    }
+
+    fn archive_delegation(&mut self, number: DelegationNumber) -> usize {
+        let row = self.state.delegations.remove_row(number.0).expect("a row is archived once");
+        let key = encode_tuple(&[number.0]);
+        self.state.maps.archive.insert_encoded(&key, &row.to_info(false));
+        let due_height = self.get_height() + OUTCOME_RETENTION_BLOCKS;
+        self.schedule_task(Task::ForgetDelegation, due_height, &key);
+        if !is_terminal(row.end.as_ref()) {
+            return 0;
+        }
+        let records = &mut self.state.maps.records;
+        let values = row.contents.records.iter().zip(row.contents.versions.iter());
+        for (key, (value, version)) in row.lineage.keys.iter().zip(values) {
+            let lock = records.get_value(key.as_bytes()).and_then(decode_lock);
+            if lock.is_some_and(|(origin, _)| origin == row.assignment.origin) {
+                store_value(records, key, version, value);
+            }
+        }
+        count_release_work(&row)
+    }
+
+    fn forget_outcome(&mut self, key: &[u8]) {
+        let maps = &mut self.state.maps;
+        let entry: OutcomeEntry = maps.outcomes.get_decoded(key).expect("the outcome is retained");
+        maps.outcomes.remove(key);
+        maps.owner_outcomes.remove_tuple(&[entry.owner.0.into(), entry.cursor]);
+    }
+
+    /// A name is free again only after its outcome has left the feed, since that task is due no
+    /// later and has priority.
+    fn forget_delegation(&mut self, key: &[u8]) {
+        let maps = &mut self.state.maps;
+        let info: DelegationInfo = maps.archive.get_decoded(key).expect("the row is archived");
+        maps.archive.remove(key);
+        if is_terminal(info.end.as_ref()) {
+            maps.names.remove(&encode_name(info.owner, &info.name));
+            maps.latest_numbers.remove_tuple(&[info.assignment.origin.0]);
+        }
+    }
+}
+
+fn is_terminal(end: Option<&End>) -> bool {
+    matches!(end, Some(End { continuation: Continuation::Terminal(_), .. }))
+}

@@ -1,0 +1,87 @@
+//! The `Commit` transaction: a lease's renewal and its checkpoints.
+
+use leasehold_protocol::{
+    Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error, LeaseEvent, LeaseId,
+    Outcome, TransactionId,
+};
+
+use super::PendingBlock;
+use super::checkpoint::PreparedCheckpoint;
+use crate::effects::{ChangedRecords, DelegationChange};
+
+impl PendingBlock {
+    pub(super) fn apply_commit(
+        &mut self,
+        id: TransactionId,
+        commit: &Commit,
+        prepared: Vec<Option<PreparedCheckpoint>>,
+    ) -> Result<Effect, Error> {
+        let (height, lease) = (self.get_height(), commit.lease);
+        if commit.reference_height >= height {
+            return Err(Error::Invalid(format!(
+                "reference_height {} is not below the including block's height {height}",
+                commit.reference_height
+            )));
+        }
+        let (mut accepted, mut failures) = (Vec::with_capacity(prepared.len()), Vec::new());
+        for (checkpoint, prepared) in commit.checkpoints.iter().zip(prepared) {
+            match self.resolve_checkpoint(lease, checkpoint, prepared) {
+                Ok(prepared) => accepted.push((checkpoint, prepared)),
+                Err(error) => failures.push((checkpoint.delegation, error)),
+            }
+        }
+        let info = &self.state.get_live_lease(lease)?.info;
+        let ttl_blocks = self.state.get_parameters().lease_ttl_blocks;
+        let expiry_height = info.expiry_height.max(commit.reference_height + ttl_blocks);
+        let is_draining = info.is_draining || commit.is_draining;
+        // A commit that was delayed past the end of all its delegations must not use the budget.
+        if let Some((_, error)) = failures.first()
+            && accepted.is_empty()
+            && (expiry_height, is_draining) == (info.expiry_height, info.is_draining)
+            && failures.iter().all(|(_, error)| matches!(error, Error::StaleDelegation(_)))
+        {
+            return Err(error.clone());
+        }
+
+        self.update_lease(lease, |info| {
+            (info.renewal_height, info.expiry_height) = (height, expiry_height);
+            info.is_draining = is_draining;
+        });
+        self.log.counts.checkpoints += accepted.len() as u64;
+        self.log.counts.failed_checkpoints += failures.len() as u64;
+        let event = LeaseEvent::Committed { id, expiry_height, failures: failures.clone() };
+        self.log.push_event(lease, event);
+        for (checkpoint, prepared) in accepted {
+            self.store_checkpoint(lease, checkpoint, prepared);
+        }
+        Ok(if failures.is_empty() { Effect::Done } else { Effect::Batch { failures } })
+    }
+
+    fn store_checkpoint(
+        &mut self,
+        lease: LeaseId,
+        checkpoint: &Checkpoint,
+        prepared: PreparedCheckpoint,
+    ) {
+        let PreparedCheckpoint { row, changed, .. } = prepared;
+        let (number, is_revoked) = (checkpoint.delegation, row.revoke_height.is_some());
+        self.log.delegation_changes.push(DelegationChange {
+            assignment: row.assignment,
+            lineage: row.lineage.clone(),
+            records: ChangedRecords::Values(changed),
+        });
+        self.state.delegations.insert_row(row);
+        let Some(ending) = &checkpoint.ending else { return };
+        let (reason, continuation) = match ending {
+            Ending::Finished { result } => {
+                let outcome = Outcome::Finished { result: result.to_vec().into() };
+                (EndReason::Finished, Continuation::Terminal(outcome))
+            }
+            Ending::TimedOut => (EndReason::TimedOut, Continuation::Terminal(Outcome::TimedOut)),
+            // A move that crosses a revoke must not lock the records again.
+            Ending::Moved if !is_revoked => (EndReason::Moved, self.move_delegation(number, lease)),
+            Ending::Moved | Ending::Revoked => (EndReason::Revoked, Continuation::Resumable),
+        };
+        self.end_on_live_lease(number, false, reason, continuation);
+    }
+}

@@ -1,0 +1,178 @@
+//! The registration, cordoning and expiry of leases.
+
+use leasehold_protocol::{
+    Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry, Height,
+    LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
+};
+
+use super::{PendingBlock, create_overload_error};
+use crate::{Lease, State};
+
+/// The signer of expiries.
+pub(super) const BUILDER_KEY: PublicKey = PublicKey([0; 32]);
+
+impl State {
+    /// Returns what [`PendingBlock::list_due_expiries`] would for an empty next block.
+    pub fn list_due_expiries(&self, grace_blocks: u64) -> Vec<SignedTransaction> {
+        self.list_expiries_at(self.get_height() + 1, grace_blocks)
+    }
+
+    fn list_expiries_at(&self, height: Height, grace_blocks: u64) -> Vec<SignedTransaction> {
+        let is_overdue = |info: &LeaseInfo| info.expiry_height + grace_blocks <= height;
+        let infos = self.iterate_leases().map(|lease| &lease.info).filter(|info| is_overdue(info));
+        let mut due: Vec<_> =
+            infos.map(|info| (info.expiry_height, Expiry::Lease(info.id))).collect();
+        // Visits only the earliest revocation of each lease and owner.
+        let mut start = [0, 0];
+        while let Some([lease, owner, revoke_height, _]) =
+            self.maps.revocations.iterate_tuples(&start).next()
+        {
+            start = [lease, owner + 1];
+            let (lease, owner) = (LeaseId(lease), PrincipalId(owner as u32));
+            let deadline = revoke_height + self.get_parameters().lease_ttl_blocks;
+            if deadline <= height && self.find_lease(lease).is_some_and(|l| !is_overdue(&l.info)) {
+                due.push((deadline, Expiry::Revoked { lease, owner }));
+            }
+        }
+        due.sort_by_key(|&(deadline, _)| deadline);
+        let to_transaction = |(_, expiry)| Transaction {
+            chain_id: self.get_chain_id(),
+            signer: BUILDER_KEY,
+            valid_until_height: height,
+            nonce: 0,
+            body: Body::Expire(expiry),
+        };
+        due.into_iter().map(to_transaction).map(Transaction::leave_unsigned).collect()
+    }
+
+    /// Returns the active delegations of a lease, or only those of one owner.
+    pub(super) fn list_lease_delegations(
+        &self,
+        lease: LeaseId,
+        owner: Option<PrincipalId>,
+    ) -> Vec<DelegationNumber> {
+        let prefix: Vec<u64> = [lease.0].into_iter().chain(owner.map(|id| id.0.into())).collect();
+        let entries = self.maps.lease_delegations.iterate_tuples::<3>(&prefix);
+        let entries = entries.take_while(|entry| entry.starts_with(&prefix));
+        entries.map(|[_, _, number]| DelegationNumber(number)).collect()
+    }
+}
+
+impl PendingBlock {
+    /// Returns the expiries that this block can apply now, earliest first. Each costs one write.
+    /// A lease is listed once it is `grace_blocks` past its expiry height.
+    pub fn list_due_expiries(&self, grace_blocks: u64) -> Vec<SignedTransaction> {
+        self.state.list_expiries_at(self.get_height(), grace_blocks)
+    }
+
+    pub(super) fn apply_register(
+        &mut self,
+        (principal, key): (PrincipalId, PublicKey),
+        executor: &str,
+        address: &str,
+        capacity: u32,
+    ) -> Result<Effect, Error> {
+        let parameters = self.state.header.parameters;
+        if self.state.leases.len() >= parameters.max_leases as usize {
+            let reason = format!("the ledger has max_leases = {} leases", parameters.max_leases);
+            return Err(create_overload_error(reason));
+        }
+        self.state.header.last_lease_id += 1;
+        let id = LeaseId(self.state.header.last_lease_id);
+        let expiry_height = self.get_height() + parameters.lease_ttl_blocks;
+        let info = LeaseInfo {
+            id,
+            executor: executor.to_owned(),
+            address: address.to_owned(),
+            capacity,
+            delegation_count: 0,
+            renewal_height: self.get_height(),
+            expiry_height,
+            is_draining: false,
+            is_cordoned: self.state.maps.cordons.get_value(executor.as_bytes()).is_some(),
+        };
+        let lease = Lease { info, key, principal };
+        if let Some(ranking) = &mut self.ranking {
+            ranking.insert_lease(&lease);
+        }
+        self.state.leases.insert_row(lease);
+        Ok(Effect::Registered { lease: id, expiry_height })
+    }
+
+    pub(super) fn apply_cordon(&mut self, executor: &str, is_cordoned: bool) -> Effect {
+        match is_cordoned {
+            true => self.state.maps.cordons.insert(executor.as_bytes(), &[]),
+            false => self.state.maps.cordons.remove(executor.as_bytes()),
+        }
+        let named = self.state.iterate_leases().filter(|lease| lease.info.executor == executor);
+        for id in named.map(|lease| lease.info.id).collect::<Vec<_>>() {
+            self.update_lease(id, |info| info.is_cordoned = is_cordoned);
+        }
+        Effect::Done
+    }
+
+    pub(super) fn apply_expiry(&mut self, expiry: &Expiry) -> Result<Effect, Error> {
+        match *expiry {
+            Expiry::Lease(lease) => {
+                let expiry_height = self.state.get_live_lease(lease)?.info.expiry_height;
+                if self.get_height() < expiry_height {
+                    let message = format!("lease {lease} is valid until height {expiry_height}");
+                    return Err(Error::Invalid(message));
+                }
+                self.end_lease(lease);
+            }
+            Expiry::Revoked { lease, owner } => self.revert_revoked(lease, owner)?,
+        }
+        Ok(Effect::Done)
+    }
+
+    pub(super) fn end_lease(&mut self, id: LeaseId) {
+        let lease = self.state.leases.remove_row(id.0).expect("the caller found the lease");
+        if let Some(ranking) = &mut self.ranking {
+            ranking.remove_lease(&lease);
+        }
+        for number in self.state.list_lease_delegations(id, None) {
+            let end = End {
+                height: self.get_height(),
+                is_reverted: true,
+                reason: EndReason::LeaseExpired,
+                continuation: Continuation::Resumable,
+            };
+            self.end_delegation(number, end);
+        }
+        self.log.counts.expired_leases += 1;
+        self.log.push_event(id, LeaseEvent::LeaseExpired);
+    }
+
+    /// Returns the changed lease.
+    pub(super) fn update_lease(
+        &mut self,
+        id: LeaseId,
+        update: impl FnOnce(&mut LeaseInfo),
+    ) -> &LeaseInfo {
+        let lease = self.state.leases.update_row(id.0, |lease| match &mut self.ranking {
+            Some(ranking) => ranking.update_lease(lease, update),
+            None => update(&mut lease.info),
+        });
+        &lease.info
+    }
+
+    fn revert_revoked(&mut self, lease: LeaseId, owner: PrincipalId) -> Result<(), Error> {
+        let prefix = [lease.0, owner.0.into()];
+        let ttl_blocks = self.state.get_parameters().lease_ttl_blocks;
+        let entries = self.state.maps.revocations.iterate_tuples::<4>(&prefix);
+        let overdue = entries.take_while(|entry @ &[_, _, revoke_height, _]| {
+            entry.starts_with(&prefix) && revoke_height + ttl_blocks <= self.get_height()
+        });
+        let numbers: Vec<_> = overdue.map(|[.., number]| DelegationNumber(number)).collect();
+        if numbers.is_empty() {
+            return Err(Error::Invalid(format!(
+                "principal {owner} has no overdue revoked delegation on lease {lease}"
+            )));
+        }
+        for number in numbers {
+            self.end_on_live_lease(number, true, EndReason::Revoked, Continuation::Resumable);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,187 @@
+//! The transitions of a delegation. Each keeps the indexes, the feeds and the cleanup tasks in step.
+
+use std::sync::Arc;
+
+use leasehold_protocol::limits::{OUTCOME_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
+use leasehold_protocol::{
+    AbandonCause, Assignment, Continuation, DelegationNumber, End, EndReason, LeaseEvent, LeaseId,
+    Outcome, OutcomeEntry, Placement, SlotState,
+};
+
+use super::PendingBlock;
+use super::cleanup::{DELEGATION_WORK, Task};
+use super::placement::PlacementRequest;
+use crate::delegation::Delegation;
+use crate::effects::{ChangedRecords, DelegationChange};
+use crate::store::encode_tuple;
+
+impl PendingBlock {
+    /// Takes the next number. Returns it with the name of the lease's executor.
+    pub(super) fn assign_lease(
+        &mut self,
+        lease: LeaseId,
+        origin: Option<DelegationNumber>,
+    ) -> (Assignment, Arc<str>) {
+        self.state.header.last_delegation_number += 1;
+        let number = DelegationNumber(self.state.header.last_delegation_number);
+        let (origin, start_height) = (origin.unwrap_or(number), self.get_height());
+        let executor = self.update_lease(lease, |info| info.delegation_count += 1);
+        (Assignment { number, origin, lease, start_height }, executor.executor.as_str().into())
+    }
+
+    pub(super) fn start_delegation(&mut self, row: Delegation) {
+        let (lease, owner) = (row.assignment.lease, row.lineage.owner);
+        if self.announced_owners.insert((lease, owner)) {
+            let keys = self.state.get_principal(owner).keys.clone();
+            self.log.push_event(lease, LeaseEvent::OwnerKeys { owner, keys });
+        }
+        self.log.push_event(lease, LeaseEvent::Granted(row.to_grant()));
+        self.log.counts.started += 1;
+        self.log_change(&row, ChangedRecords::Locks);
+        self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
+        self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
+        self.state.delegations.insert_row(row);
+        self.created_work += DELEGATION_WORK;
+    }
+
+    /// The caller records the successor in the predecessor's `End`.
+    pub(super) fn start_successor(
+        &mut self,
+        number: DelegationNumber,
+        lease: LeaseId,
+    ) -> Assignment {
+        let predecessor = self.get_row(number);
+        let origin = predecessor.assignment.origin;
+        let (assignment, executor) = self.assign_lease(lease, Some(origin));
+        let inherit_slot = |old: &SlotState| SlotState { count: 0, epoch_starts: vec![], ..*old };
+        self.start_delegation(Delegation {
+            lineage: predecessor.lineage.clone(),
+            assignment,
+            executor,
+            terms: predecessor.terms,
+            revoke_height: None,
+            sequence: predecessor.sequence,
+            committed_height: assignment.start_height,
+            slots: predecessor.slots.iter().map(inherit_slot).collect(),
+            contents: predecessor.contents.clone(),
+            end: None,
+        });
+        let origin_key = encode_tuple(&[origin.0]);
+        self.state.maps.latest_numbers.insert_encoded(&origin_key, &assignment.number);
+        assignment
+    }
+
+    /// Starts a successor on a lease other than `lease`, if one is usable.
+    pub(super) fn move_delegation(
+        &mut self,
+        number: DelegationNumber,
+        lease: LeaseId,
+    ) -> Continuation {
+        match self.choose_lease(&PlacementRequest::new(&Placement::default()), Some(lease)) {
+            Ok(target) if target != lease => {
+                Continuation::Successor(self.start_successor(number, target))
+            }
+            _ => Continuation::Resumable,
+        }
+    }
+
+    pub(super) fn end_on_live_lease(
+        &mut self,
+        number: DelegationNumber,
+        is_reverted: bool,
+        reason: EndReason,
+        continuation: Continuation,
+    ) {
+        let end = End { height: self.get_height(), is_reverted, reason, continuation };
+        let lease = self.end_delegation(number, end.clone());
+        self.update_lease(lease, |info| info.delegation_count -= 1);
+        self.log.push_event(lease, LeaseEvent::Ended { number, end });
+    }
+
+    /// Makes the records writable without touching their locks. Returns the delegation's lease.
+    pub(super) fn end_delegation(&mut self, number: DelegationNumber, end: End) -> LeaseId {
+        match end.is_reverted {
+            true => self.log.counts.reverted += 1,
+            false => self.log.counts.returned += 1,
+        }
+        // A client may still need the values to which it was rolled back.
+        let (task, due_height) = match end.continuation {
+            Continuation::Terminal(_) => (Task::Archive, end.height),
+            Continuation::Successor(_) => (Task::Archive, end.height + RESUMABLE_BLOCKS),
+            Continuation::Resumable => (Task::Abandon, end.height + RESUMABLE_BLOCKS),
+        };
+        self.schedule_task(task, due_height, &number.0.to_be_bytes());
+        let row = self.update_delegation(number, ChangedRecords::Locks, |row| row.end = Some(end));
+        self.state.maps.lease_delegations.remove_tuple(&row.get_lease_entry());
+        if let Some(entry) = row.get_revocation_entry() {
+            self.state.maps.revocations.remove_tuple(&entry);
+        }
+        self.record_continuation(&row);
+        row.assignment.lease
+    }
+
+    /// Replaces `Continuation::Resumable`.
+    pub(super) fn set_continuation(
+        &mut self,
+        number: DelegationNumber,
+        continuation: Continuation,
+    ) {
+        let row = self.update_delegation(number, ChangedRecords::None, |row| {
+            assert!(row.is_resumable(), "delegation {number} already has its continuation");
+            row.end.as_mut().expect("a resumable delegation has ended").continuation = continuation;
+        });
+        self.record_continuation(&row);
+    }
+
+    pub(super) fn abandon_delegation(&mut self, number: DelegationNumber, cause: AbandonCause) {
+        self.set_continuation(number, Continuation::Terminal(Outcome::Abandoned(cause)));
+    }
+
+    /// Panics if the delegation has no row.
+    pub(super) fn get_row(&self, number: DelegationNumber) -> Arc<Delegation> {
+        self.state.delegations.get_row(number.0).expect("the caller found the row").clone()
+    }
+
+    pub(super) fn update_delegation(
+        &mut self,
+        number: DelegationNumber,
+        records: ChangedRecords,
+        update: impl FnOnce(&mut Delegation),
+    ) -> Arc<Delegation> {
+        let row = self.state.delegations.update_row(number.0, update).clone();
+        self.log_change(&row, records);
+        row
+    }
+
+    fn log_change(&mut self, row: &Delegation, records: ChangedRecords) {
+        let (assignment, lineage) = (row.assignment, row.lineage.clone());
+        self.log.delegation_changes.push(DelegationChange { assignment, lineage, records });
+    }
+
+    /// A row's continuation becomes final once, and only a name's last row becomes terminal. So
+    /// each name gets exactly one outcome.
+    fn record_continuation(&mut self, row: &Delegation) {
+        if row.is_resumable() {
+            return;
+        }
+        self.state.maps.owner_delegations.remove_tuple(&row.get_owner_entry());
+        let Some(End { continuation: Continuation::Terminal(outcome), .. }) = &row.end else {
+            return;
+        };
+        self.state.header.last_outcome_cursor += 1;
+        let (cursor, height) = (self.state.header.last_outcome_cursor, self.get_height());
+        let entry = OutcomeEntry {
+            cursor,
+            height,
+            owner: row.lineage.owner,
+            name: row.lineage.name.clone(),
+            number: row.get_number(),
+            committed_sequence: row.sequence,
+            outcome: outcome.clone(),
+        };
+        self.state.maps.outcomes.insert_encoded(&encode_tuple(&[cursor]), &entry);
+        self.state.maps.owner_outcomes.insert_tuple(&[entry.owner.0.into(), cursor]);
+        let due_height = height + OUTCOME_RETENTION_BLOCKS;
+        self.schedule_task(Task::ForgetOutcome, due_height, &cursor.to_be_bytes());
+    }
+}

@@ -1,0 +1,236 @@
+//! The execution of blocks.
+//!
+//! Every handler makes all of its checks before its first change, so a refused transaction needs no
+//! undo and leaves no trace.
+
+mod checkpoint;
+mod cleanup;
+mod commit;
+mod lease;
+mod life_cycle;
+mod owner;
+mod placement;
+mod principal;
+mod write;
+
+use std::collections::BTreeSet;
+
+use leasehold_protocol::limits::RECEIPT_RETENTION_BLOCKS;
+use leasehold_protocol::{
+    Block, Body, Effect, Error, Height, LeaseId, PrincipalId, Receipt, SignedTransaction,
+    Transaction,
+};
+use rayon::prelude::*;
+
+use self::checkpoint::PreparedCheckpoint;
+use self::cleanup::Task;
+use self::placement::LeaseRanking;
+use crate::effects::{EffectLog, IncludedTransaction};
+use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
+use crate::{BlockEffects, State};
+
+/// Less input than this is processed on the calling thread, which is faster than waking others.
+const PARALLEL_MIN_BYTES: usize = 64 * 1024;
+
+/// A block in progress. Dropping it discards all of its changes.
+pub struct PendingBlock {
+    /// Its height is already that of this block.
+    state: State,
+    block: Block,
+    remaining_writes: u32,
+    log: EffectLog,
+    /// Built by the first placement, and then kept up to date.
+    ranking: Option<LeaseRanking>,
+    /// The leases whose feed has an owner's current keys in this block.
+    announced_owners: BTreeSet<(LeaseId, PrincipalId)>,
+    /// The cleanup work that this block has created: see [`cleanup`].
+    created_work: usize,
+}
+
+/// Maps `inputs` in order, on several threads if `byte_count` makes that worthwhile.
+fn map_inputs<T: Sync, U: Send>(
+    inputs: &[T],
+    byte_count: usize,
+    map: impl Fn(&T) -> U + Send + Sync,
+) -> Vec<U> {
+    if byte_count < PARALLEL_MIN_BYTES {
+        return inputs.iter().map(map).collect();
+    }
+    let min_length = (inputs.len() * PARALLEL_MIN_BYTES / 4).div_ceil(byte_count);
+    inputs.par_iter().with_min_len(min_length).map(map).collect()
+}
+
+impl State {
+    pub fn begin_block(&self) -> PendingBlock {
+        let mut state = self.clone();
+        state.header.height += 1;
+        let block_writes = self.get_parameters().budget.get_block_writes();
+        let mut pending = PendingBlock {
+            block: Block {
+                height: state.get_height(),
+                sealed_unix_ms: 0,
+                transactions: Vec::new(),
+            },
+            state,
+            remaining_writes: block_writes.min(MAX_BLOCK_TRANSACTIONS),
+            log: EffectLog::default(),
+            ranking: None,
+            announced_owners: BTreeSet::new(),
+            created_work: 0,
+        };
+        if self.get_height() == self.chain.start_height {
+            self.iterate_leases().for_each(|lease| pending.end_lease(lease.info.id));
+        }
+        pending
+    }
+
+    /// Executes a block that a leader built. A leader includes only transactions that succeed and
+    /// fit the budget, so an error means that this node has diverged and must stop.
+    pub fn apply_block(&self, block: &Block) -> Result<(State, BlockEffects), Error> {
+        let mut pending = self.begin_block();
+        let height = block.height;
+        if height != pending.get_height() {
+            let current = self.get_height();
+            return Err(Error::Invalid(format!("block {height} does not follow height {current}")));
+        }
+        let byte_count = block.transactions.iter().map(|encoding| encoding.len()).sum();
+        let decoded = map_inputs(&block.transactions, byte_count, |encoding| {
+            SignedTransaction::decode(encoding.clone())
+        });
+        let decoded = decoded.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let results = pending.apply_transactions(&decoded.iter().collect::<Vec<_>>());
+        for (index, result) in (0..).zip(results) {
+            let problem = match result {
+                Ok(receipt) if (receipt.height, receipt.index) == (height, index) => continue,
+                Ok(receipt) => format!("repeats one of block {}", receipt.height),
+                Err(error) => format!("fails: {error}"),
+            };
+            return Err(Error::Invalid(format!("transaction {index} of block {height} {problem}")));
+        }
+        let (state, _, effects) = pending.finish(block.sealed_unix_ms);
+        Ok((state, effects))
+    }
+}
+
+impl PendingBlock {
+    pub fn get_height(&self) -> Height {
+        self.state.get_height()
+    }
+
+    /// Returns the state with the transactions applied so far.
+    pub fn get_state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn get_remaining_writes(&self) -> u32 {
+        self.remaining_writes
+    }
+
+    /// Adds a transaction to the block. After an error, the block is unchanged. So it is after a
+    /// duplicate, for which the original receipt is returned. The signature is not checked.
+    pub fn apply_transaction(&mut self, signed: &SignedTransaction) -> Result<Receipt, Error> {
+        self.apply_transactions(&[signed]).pop().expect("each transaction has a result")
+    }
+
+    /// Has the results of `apply_transaction` on each, but applies their deltas in parallel.
+    pub fn apply_transactions(
+        &mut self,
+        transactions: &[&SignedTransaction],
+    ) -> Vec<Result<Receipt, Error>> {
+        let prepared = self.prepare_checkpoints(transactions);
+        let results = transactions.iter().zip(prepared);
+        results.map(|(signed, prepared)| self.include_transaction(signed, prepared)).collect()
+    }
+
+    /// Runs the cleanup, and returns the next state with the block that leads to it.
+    pub fn finish(mut self, sealed_unix_ms: u64) -> (State, Block, BlockEffects) {
+        self.run_cleanup();
+        let block = Block { sealed_unix_ms, ..self.block };
+        (self.state.clone(), block, BlockEffects::new(self.state, self.log))
+    }
+
+    fn get_next_index(&self) -> u32 {
+        self.block.transactions.len() as u32
+    }
+
+    /// Returns the version of the records that the current transaction changes.
+    fn get_version(&self) -> PackedVersion {
+        pack_version(self.get_height(), self.get_next_index())
+    }
+
+    fn include_transaction(
+        &mut self,
+        signed: &SignedTransaction,
+        prepared: Vec<Option<PreparedCheckpoint>>,
+    ) -> Result<Receipt, Error> {
+        if let Some(receipt) = self.state.find_receipt(&signed.id) {
+            return Ok(receipt);
+        }
+        let write_count = self.state.check_envelope(signed, self.get_height())?;
+        if write_count > self.remaining_writes {
+            return Err(create_overload_error(format!(
+                "the transaction costs {write_count} writes, and the block has {} left",
+                self.remaining_writes
+            )));
+        }
+        let effect = self.execute_body(signed, prepared)?;
+        let receipt =
+            Receipt { height: self.get_height(), index: self.get_next_index(), result: Ok(effect) };
+        let Transaction { valid_until_height, ref body, .. } = signed.transaction;
+        self.state.maps.receipts.insert_encoded(&signed.id.0, &receipt);
+        let due_height = valid_until_height + RECEIPT_RETENTION_BLOCKS + 1;
+        self.schedule_task(Task::ForgetReceipt, due_height, &signed.id.0);
+        self.created_work += cleanup::count_transaction_work(signed);
+        self.remaining_writes -= write_count;
+        self.block.transactions.push(signed.encoding.clone());
+        self.log.transactions.push(IncludedTransaction {
+            id: signed.id,
+            kind: body.get_kind(),
+            footprint: signed.get_footprint(),
+            write_count,
+            receipt: receipt.clone(),
+        });
+        Ok(receipt)
+    }
+
+    fn execute_body(
+        &mut self,
+        signed: &SignedTransaction,
+        prepared: Vec<Option<PreparedCheckpoint>>,
+    ) -> Result<Effect, Error> {
+        let transaction = &signed.transaction;
+        let signer = match &transaction.body {
+            Body::Expire(expiry) if transaction.signer == lease::BUILDER_KEY => {
+                return self.apply_expiry(expiry);
+            }
+            _ => self.state.check_request(transaction)?,
+        };
+        match &transaction.body {
+            Body::Write { keys, operations } => self.apply_write(signer, keys, operations),
+            Body::Delegate(request) => self.apply_delegate(signer, request),
+            Body::Extend(extensions) => Ok(self.apply_extend(signer, extensions)),
+            Body::Revoke(numbers) => Ok(self.apply_revoke(signer, numbers)),
+            Body::RevokeLease(lease) => self.apply_revoke_lease(signer, *lease),
+            Body::Resume { delegations, placement } => {
+                self.apply_resume(signer, delegations, placement)
+            }
+            Body::Close(numbers) => Ok(self.apply_close(signer, numbers)),
+            Body::CloseSlots { delegation, slots } => {
+                self.apply_close_slots(signer, *delegation, *slots)
+            }
+            Body::Register { executor, address, capacity } => {
+                self.apply_register((signer, transaction.signer), executor, address, *capacity)
+            }
+            Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),
+            Body::Administer { principal, changes } => self.apply_administer(principal, changes),
+            Body::Cordon { executor, is_cordoned } => Ok(self.apply_cordon(executor, *is_cordoned)),
+            Body::Expire(_) => unreachable!("check_request refuses an expiry"),
+        }
+    }
+}
+
+/// The retry time is one block, the earliest at which anything can have changed.
+fn create_overload_error(reason: String) -> Error {
+    let retry_after_ms = leasehold_protocol::limits::BLOCK_TIME.as_millis() as u32;
+    Error::Overloaded { reason, retry_after_ms }
+}

@@ -1,0 +1,226 @@
+//! An owner's transactions on existing delegations. Each named delegation succeeds or fails alone.
+
+use leasehold_protocol::{
+    AbandonCause, Assignment, Continuation, DelegationNumber, Effect, End, Error, Height,
+    LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, Terms,
+};
+
+use super::PendingBlock;
+use super::placement::PlacementRequest;
+use super::write::check_permission;
+use crate::delegation::Delegation;
+use crate::effects::ChangedRecords;
+
+/// Beyond this size a receipt names only the first changed key of each conflict, since receipts are
+/// retained. The delegation's outcome still has them all.
+const MAX_RECEIPT_KEY_BYTES: usize = 16 * 1024;
+
+impl PendingBlock {
+    pub(super) fn apply_extend(
+        &mut self,
+        owner: PrincipalId,
+        extensions: &[(DelegationNumber, Height)],
+    ) -> Effect {
+        let extend = |&(number, height): &_| (number, self.extend_one(owner, number, height));
+        collect_failures(extensions.iter().map(extend))
+    }
+
+    pub(super) fn apply_revoke(
+        &mut self,
+        owner: PrincipalId,
+        numbers: &[DelegationNumber],
+    ) -> Effect {
+        collect_failures(numbers.iter().map(|&number| (number, self.revoke_one(owner, number))))
+    }
+
+    pub(super) fn apply_revoke_lease(
+        &mut self,
+        owner: PrincipalId,
+        lease: LeaseId,
+    ) -> Result<Effect, Error> {
+        self.state.get_live_lease(lease)?;
+        Ok(self.apply_revoke(owner, &self.state.list_lease_delegations(lease, Some(owner))))
+    }
+
+    pub(super) fn apply_close(
+        &mut self,
+        owner: PrincipalId,
+        numbers: &[DelegationNumber],
+    ) -> Effect {
+        collect_failures(numbers.iter().map(|&number| (number, self.close_one(owner, number))))
+    }
+
+    pub(super) fn apply_resume(
+        &mut self,
+        owner: PrincipalId,
+        numbers: &[DelegationNumber],
+        placement: &Placement,
+    ) -> Result<Effect, Error> {
+        let request = PlacementRequest::new(placement);
+        let mut results: Vec<_> =
+            numbers.iter().map(|&number| self.resume_one(owner, number, &request)).collect();
+        // Retries while no executor is usable must not use the budget.
+        if let Some(Err(error)) = results.first()
+            && results.iter().all(|result| matches!(result, Err(Error::Overloaded { .. })))
+        {
+            return Err(error.clone());
+        }
+        let mut key_bytes = 0;
+        for result in &mut results {
+            if let Err(Error::ResumeConflict { keys, .. }) = result {
+                if key_bytes > MAX_RECEIPT_KEY_BYTES {
+                    keys.truncate(1);
+                }
+                key_bytes += keys.iter().map(String::len).sum::<usize>();
+            }
+        }
+        Ok(Effect::Resumed(results))
+    }
+
+    pub(super) fn apply_close_slots(
+        &mut self,
+        owner: PrincipalId,
+        number: DelegationNumber,
+        slots: u64,
+    ) -> Result<Effect, Error> {
+        let latest = self.state.find_latest_number(self.state.find_origin(number));
+        if let Some(End { continuation: Continuation::Terminal(_), .. }) =
+            self.find_owned_end(owner, latest)?
+        {
+            return Err(Error::StaleDelegation(latest));
+        }
+        self.update_terms(latest, |terms| terms.closed_slots |= slots);
+        Ok(Effect::Done)
+    }
+
+    fn extend_one(
+        &mut self,
+        owner: PrincipalId,
+        number: DelegationNumber,
+        end_height: Height,
+    ) -> Result<(), Error> {
+        let row = self.find_active_row(owner, number)?;
+        if row.revoke_height.is_some() || row.terms.end_height <= self.get_height() {
+            return Err(Error::Ending(number));
+        }
+        let principal = self.state.get_principal(owner);
+        check_permission(principal, row.lineage.find_forbidden_key(principal))?;
+        self.update_terms(number, |terms| terms.end_height = end_height);
+        Ok(())
+    }
+
+    fn revoke_one(&mut self, owner: PrincipalId, number: DelegationNumber) -> Result<(), Error> {
+        // Repeating a revoke must not postpone its deadline.
+        if self.find_active_row(owner, number)?.revoke_height.is_some() {
+            return Ok(());
+        }
+        let height = Some(self.get_height());
+        let row =
+            self.update_delegation(number, ChangedRecords::None, |row| row.revoke_height = height);
+        let entry = row.get_revocation_entry().expect("revoke_height is set");
+        self.state.maps.revocations.insert_tuple(&entry);
+        self.log.push_event(row.assignment.lease, LeaseEvent::Revoked(number));
+        Ok(())
+    }
+
+    fn close_one(&mut self, owner: PrincipalId, number: DelegationNumber) -> Result<(), Error> {
+        match self.find_owned_end(owner, number)?.map(|end| end.continuation) {
+            Some(Continuation::Resumable) => self.abandon_delegation(number, AbandonCause::Closed),
+            Some(Continuation::Terminal(Outcome::Abandoned(_))) => {}
+            other => {
+                let reason = describe_continuation(other.as_ref());
+                let message = format!("delegation {number} cannot be closed: {reason}");
+                return Err(Error::Invalid(message));
+            }
+        }
+        Ok(())
+    }
+
+    fn resume_one(
+        &mut self,
+        owner: PrincipalId,
+        delegation: DelegationNumber,
+        request: &PlacementRequest<'_>,
+    ) -> Result<Assignment, Error> {
+        match self.find_owned_end(owner, delegation)?.map(|end| end.continuation) {
+            Some(Continuation::Resumable) => {}
+            Some(Continuation::Successor(assignment)) => return Ok(assignment),
+            Some(Continuation::Terminal(Outcome::Abandoned(AbandonCause::KeysChanged(keys)))) => {
+                return Err(Error::ResumeConflict { delegation, keys });
+            }
+            other => {
+                let reason = describe_continuation(other.as_ref());
+                return Err(Error::NotResumable { delegation, reason });
+            }
+        }
+        let (row, principal) = (self.get_row(delegation), self.state.get_principal(owner));
+        check_permission(principal, row.lineage.find_forbidden_key(principal))?;
+        let lease = self.choose_lease(request, Some(row.assignment.lease))?;
+        let successor = self.start_successor(delegation, lease);
+        self.set_continuation(delegation, Continuation::Successor(successor));
+        Ok(successor)
+    }
+
+    fn update_terms(&mut self, number: DelegationNumber, update: impl FnOnce(&mut Terms)) {
+        let row =
+            self.update_delegation(number, ChangedRecords::None, |row| update(&mut row.terms));
+        if row.is_active() {
+            let event = LeaseEvent::TermsChanged { number, terms: row.terms };
+            self.log.push_event(row.assignment.lease, event);
+        }
+    }
+
+    /// Checks that the delegation is `signer`'s. Returns `None` while it is active.
+    fn find_owned_end(
+        &self,
+        signer: PrincipalId,
+        number: DelegationNumber,
+    ) -> Result<Option<End>, Error> {
+        let row =
+            self.state.find_delegation(number).map(|row| (row.lineage.owner, row.end.clone()));
+        let (owner, end) = row
+            .or_else(|| self.state.find_info(number, false).map(|info| (info.owner, info.end)))
+            .ok_or_else(|| Error::NotFound(format!("delegation {number}")))?;
+        if owner != signer {
+            let name = &self.state.get_principal(signer).name;
+            let message = format!("principal {name:?} does not own delegation {number}");
+            return Err(Error::Unauthorized(message));
+        }
+        Ok(end)
+    }
+
+    fn find_active_row(
+        &self,
+        signer: PrincipalId,
+        number: DelegationNumber,
+    ) -> Result<&Delegation, Error> {
+        self.find_owned_end(signer, number)?;
+        let row = self.state.find_delegation(number).filter(|row| row.is_active());
+        row.ok_or(Error::StaleDelegation(number))
+    }
+}
+
+fn collect_failures(
+    results: impl Iterator<Item = (DelegationNumber, Result<(), Error>)>,
+) -> Effect {
+    let failures = results.filter_map(|(number, result)| Some((number, result.err()?)));
+    Effect::Batch { failures: failures.collect() }
+}
+
+fn describe_continuation(continuation: Option<&Continuation>) -> String {
+    let description = match continuation {
+        None => "it is still active",
+        Some(Continuation::Resumable) => "it is resumable",
+        Some(Continuation::Successor(successor)) => {
+            return format!("delegation {} continues it", successor.number);
+        }
+        Some(Continuation::Terminal(outcome)) => match outcome {
+            Outcome::Finished { .. } => "it finished",
+            Outcome::TimedOut => "it timed out",
+            Outcome::Abandoned(AbandonCause::Closed) => "its owner closed it",
+            Outcome::Abandoned(AbandonCause::NotResumed) => "it was not resumed in time",
+            Outcome::Abandoned(AbandonCause::KeysChanged(_)) => "its keys changed",
+        },
+    };
+    description.to_owned()
+}

@@ -1,0 +1,176 @@
+//! The transactions that name keys: `Write` and `Delegate`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use leasehold_protocol::{
+    AbandonCause, Constraints, Delegate, DelegationNumber, Effect, Error, KeyList, Operation,
+    Principal, PrincipalId, RecordIndex, RecordSet, Terms, Transition, decode_operations,
+};
+
+use super::PendingBlock;
+use super::cleanup::count_release_work;
+use super::placement::PlacementRequest;
+use crate::delegation::{Delegation, Lineage};
+use crate::records::{RecordView, collect_values, store_lock, store_value, unpack_version};
+use crate::state::{NameEntry, encode_name};
+
+/// An outcome is retained for a day, so it names no more changed keys than one write pays for.
+const MAX_CONFLICT_KEYS: usize = leasehold_protocol::limits::ITEMS_PER_WRITE as usize;
+
+/// The keys that a transaction takes from each resumable delegation.
+type Conflicts = BTreeMap<DelegationNumber, Vec<String>>;
+
+impl PendingBlock {
+    pub(super) fn apply_write(
+        &mut self,
+        signer: PrincipalId,
+        keys: &KeyList,
+        operations: &[u8],
+    ) -> Result<Effect, Error> {
+        let written = list_written_records(operations, keys.len())?;
+        let principal = self.state.get_principal(signer);
+        let mut written_keys = written.iter().map(|&index| keys.get_key(index));
+        check_permission(principal, written_keys.find(|key| !principal.may_write(key)))?;
+        let views = self.state.read_views(keys.iter());
+        let conflicts = check_locks(keys, &views, written.iter().copied())?;
+        let values = run_operations(keys, &views, operations, usize::MAX)?;
+
+        self.abandon_conflicts(conflicts);
+        let version = self.get_version();
+        for &index in &written {
+            let (key, value) = (keys.get_key(index), values.get_value(index));
+            store_value(&mut self.state.maps.records, key, &version, value);
+        }
+        self.log.writes.push((keys.clone(), written));
+        Ok(Effect::Done)
+    }
+
+    pub(super) fn apply_delegate(
+        &mut self,
+        owner: PrincipalId,
+        request: &Delegate,
+    ) -> Result<Effect, Error> {
+        let keys = &request.keys;
+        let lineage = Lineage::from((owner, request.name.clone(), keys.clone()));
+        let principal = self.state.get_principal(owner);
+        check_permission(principal, lineage.find_forbidden_key(principal))?;
+        if let Some(entry) = self.state.find_name(owner, &request.name) {
+            return self.repeat_delegate(&lineage, &entry);
+        }
+        let views = self.state.read_views(keys.iter());
+        let conflicts = check_locks(keys, &views, 0..keys.len() as RecordIndex)?;
+        let max_bytes = self.state.get_parameters().budget.get_max_delegation_bytes();
+        let values = run_operations(keys, &views, &request.operations, max_bytes)?.to_compact();
+        let mut versions: Vec<_> = views.iter().map(|view| view.version).collect();
+        for index in list_written_records(&request.operations, keys.len())? {
+            versions[usize::from(index)] = self.get_version();
+        }
+        let lease = self.choose_lease(&PlacementRequest::new(&request.placement), None)?;
+
+        self.abandon_conflicts(conflicts);
+        let (assignment, executor) = self.assign_lease(lease, None);
+        for (index, key) in (0..).zip(keys.iter()) {
+            store_lock(&mut self.state.maps.records, key, assignment.origin, index);
+        }
+        let entry = NameEntry { origin: assignment.origin, lineage_digest: lineage.digest };
+        self.state.maps.names.insert_encoded(&encode_name(owner, &request.name), &entry);
+        let row = Delegation {
+            lineage: Arc::new(lineage),
+            assignment,
+            executor,
+            terms: Terms {
+                end_height: assignment.start_height.saturating_add(request.duration_blocks),
+                checkpoint_interval_ms: request.checkpoint_interval_ms,
+                weight: request.weight,
+                closed_slots: 0,
+            },
+            revoke_height: None,
+            sequence: 0,
+            committed_height: assignment.start_height,
+            slots: Arc::default(),
+            contents: (values, versions.into()).into(),
+            end: None,
+        };
+        self.created_work += count_release_work(&row) + 1;
+        self.start_delegation(row);
+        Ok(Effect::Delegated { assignment, is_new: true })
+    }
+
+    fn repeat_delegate(&self, lineage: &Lineage, entry: &NameEntry) -> Result<Effect, Error> {
+        let delegation = self.state.find_latest_number(entry.origin);
+        if entry.lineage_digest != lineage.digest {
+            return Err(Error::NameConflict { name: lineage.name.clone(), delegation });
+        }
+        let info = self.state.find_info(delegation, false).expect("a name goes with its last row");
+        Ok(Effect::Delegated { assignment: info.assignment, is_new: false })
+    }
+
+    fn abandon_conflicts(&mut self, conflicts: Conflicts) {
+        for (number, keys) in conflicts {
+            self.abandon_delegation(number, AbandonCause::KeysChanged(keys));
+        }
+    }
+}
+
+pub(super) fn check_permission(
+    principal: &Principal,
+    forbidden_key: Option<&str>,
+) -> Result<(), Error> {
+    let Some(key) = forbidden_key else { return Ok(()) };
+    Err(Error::Unauthorized(format!("principal {:?} may not write key {key:?}", principal.name)))
+}
+
+/// Returns the distinct records that `operations` would write, in ascending order. They are needed
+/// before the operations run, so that a locked key is reported as such whatever its value.
+fn list_written_records(operations: &[u8], key_count: usize) -> Result<Vec<RecordIndex>, Error> {
+    let mut written = Vec::new();
+    for operation in decode_operations(operations) {
+        match operation? {
+            Operation::Transfer { record, target, .. } => written.extend([record, target]),
+            operation if operation.is_guard() => {}
+            operation => written.push(operation.get_header().1),
+        }
+    }
+    written.sort_unstable();
+    written.dedup();
+    // Running the operations reports an index that is out of range.
+    written.retain(|&index| usize::from(index) < key_count);
+    Ok(written)
+}
+
+fn check_locks(
+    keys: &KeyList,
+    views: &[RecordView<'_>],
+    indexes: impl Iterator<Item = RecordIndex>,
+) -> Result<Conflicts, Error> {
+    let mut conflicts = Conflicts::new();
+    for index in indexes {
+        let Some(holder) = views[usize::from(index)].holder else { continue };
+        let (key, delegation) = (keys.get_key(index), holder.get_number());
+        if holder.is_active() {
+            return Err(Error::Delegated { key: key.to_owned(), delegation });
+        }
+        if holder.is_resumable() {
+            let changed_keys = conflicts.entry(delegation).or_default();
+            changed_keys.extend((changed_keys.len() < MAX_CONFLICT_KEYS).then(|| key.to_owned()));
+        }
+    }
+    Ok(conflicts)
+}
+
+fn run_operations(
+    keys: &KeyList,
+    views: &[RecordView<'_>],
+    operations: &[u8],
+    max_value_bytes: usize,
+) -> Result<RecordSet, Error> {
+    let mut values = collect_values(views);
+    let has_version = |index: RecordIndex, expected| {
+        let view = &views[usize::from(index)];
+        view.value.is_some() && unpack_version(&view.version) == expected
+    };
+    let constraints = Constraints { keys, scope: None, max_value_bytes, has_version };
+    Transition::default().apply_operations(&mut values, operations, &constraints)?;
+    Ok(values)
+}

@@ -1,0 +1,19 @@
+//! The ledger's state machine. It is deterministic, does no I/O, and has the height as its clock.
+//!
+//! [`State`] is a persistent value: a clone is O(1) and never changes with its original. A leader
+//! derives the next state through a [`PendingBlock`], and a follower with [`State::apply_block`].
+
+mod admission;
+mod delegation;
+mod effects;
+mod execute;
+mod genesis;
+mod query;
+mod records;
+mod snapshot;
+mod state;
+mod store;
+
+pub use effects::{BlockCounts, BlockEffects, IncludedTransaction};
+pub use execute::PendingBlock;
+pub use state::{Lease, Load, State};

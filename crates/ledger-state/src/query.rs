@@ -1,0 +1,160 @@
+//! Answers queries from one state, so that every answer is as of one height.
+
+use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
+use leasehold_protocol::{
+    Answer, CommittedState, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey,
+    Query, check_limit,
+};
+
+use crate::State;
+use crate::records::{RecordReader, collect_records};
+use crate::store::{ByteMap, encode_tuple};
+
+/// The delegations or outcomes of one page.
+const MAX_PAGE_ENTRIES: usize = 1024;
+/// A listing ends with the record that brings its values to this size.
+const MAX_LISTING_BYTES: usize = 4 * 1024 * 1024;
+
+impl State {
+    pub fn answer_query(&self, query: &Query) -> Result<Answer, Error> {
+        Ok(match query {
+            Query::Records(keys) => Answer::Records(collect_records(&self.read_views(keys.iter()))),
+            Query::ListRecords { prefix, after, limit } => {
+                self.list_records(prefix, after.as_deref(), clamp_limit(*limit, MAX_RECORDS)?)?
+            }
+            Query::Delegations { numbers, with_keys } => {
+                check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
+                let infos = numbers.iter().map(|&number| self.find_info(number, *with_keys));
+                Answer::Delegations(infos.collect())
+            }
+            Query::DelegationByName { owner, name } => {
+                let origin = self.find_name(*owner, name).map(|entry| entry.origin);
+                let number = origin.map(|origin| self.find_latest_number(origin));
+                Answer::Delegations(vec![number.and_then(|number| self.find_info(number, true))])
+            }
+            Query::ListDelegations { owner, after, limit } => {
+                self.list_delegations(*owner, *after, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)
+            }
+            Query::Checkpoint(number) => {
+                Answer::Checkpoint(self.find_delegation(*number).map(|row| CommittedState {
+                    sequence: row.sequence,
+                    keys: row.lineage.keys.clone(),
+                    records: row.contents.records.clone(),
+                }))
+            }
+            Query::Outcomes { owner, after_cursor, limit } => {
+                self.list_outcomes(*owner, *after_cursor, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)?
+            }
+            Query::Leases(ids) => self.list_leases(ids.as_deref())?,
+            Query::Receipt(id) => Answer::Receipt(self.find_receipt(id)),
+            Query::Principals(key) => self.list_principals(key.as_ref()),
+            Query::Parameters => Answer::Parameters(*self.get_parameters()),
+        })
+    }
+
+    fn list_records(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Answer, Error> {
+        let mut reader = RecordReader::new(self);
+        let mut present = self
+            .maps
+            .records
+            .iterate_from(after.unwrap_or_default().max(prefix).as_bytes())
+            .skip_while(|&(key, _)| Some(key) == after.map(str::as_bytes))
+            .take_while(|(key, _)| key.starts_with(prefix.as_bytes()))
+            .map(|(key, entry)| (key, reader.resolve_entry(entry)))
+            .filter(|(_, view)| view.value.is_some());
+        let (mut keys, mut views, mut value_bytes) = (Vec::new(), Vec::new(), 0);
+        while keys.len() < limit
+            && value_bytes < MAX_LISTING_BYTES
+            && let Some((key, view)) = present.next()
+        {
+            keys.push(String::from_utf8_lossy(key));
+            value_bytes += view.value.map_or(0, <[u8]>::len);
+            views.push(view);
+        }
+        let has_more = present.next().is_some();
+        Ok(Answer::Listing {
+            keys: KeyList::new(keys)?,
+            records: collect_records(&views),
+            has_more,
+        })
+    }
+
+    fn list_delegations(
+        &self,
+        owner: PrincipalId,
+        after: Option<DelegationNumber>,
+        limit: usize,
+    ) -> Answer {
+        let after = after.map_or(0, |number| number.0);
+        let mut numbers = iterate_owned(&self.maps.owner_delegations, owner, after);
+        let infos = numbers.by_ref().take(limit).map(|number| {
+            self.find_info(DelegationNumber(number), false).expect("a listed delegation exists")
+        });
+        Answer::DelegationPage { delegations: infos.collect(), has_more: numbers.next().is_some() }
+    }
+
+    fn list_outcomes(
+        &self,
+        owner: Option<PrincipalId>,
+        after_cursor: u64,
+        limit: usize,
+    ) -> Result<Answer, Error> {
+        let (outcomes, last) = (&self.maps.outcomes, self.header.last_outcome_cursor);
+        let oldest = outcomes.iterate_tuples(&[]).next().map_or(last + 1, |[cursor]| cursor);
+        if after_cursor > last {
+            // A node that is behind the reader has nothing to add.
+            return Ok(Answer::Outcomes { entries: Vec::new(), next_cursor: after_cursor });
+        }
+        if after_cursor != 0 && after_cursor + 1 < oldest {
+            return Err(Error::Gap { oldest });
+        }
+        let cursors: Vec<u64> = match owner {
+            Some(owner) => {
+                iterate_owned(&self.maps.owner_outcomes, owner, after_cursor).take(limit).collect()
+            }
+            None => (oldest.max(after_cursor + 1)..=last).take(limit).collect(),
+        };
+        let entries = cursors.iter().map(|&cursor| {
+            outcomes.get_decoded(&encode_tuple(&[cursor])).expect("retained cursors have no gaps")
+        });
+        let next_cursor = cursors.get(limit - 1).copied().unwrap_or(last);
+        Ok(Answer::Outcomes { entries: entries.collect(), next_cursor })
+    }
+
+    fn list_leases(&self, ids: Option<&[LeaseId]>) -> Result<Answer, Error> {
+        let Some(ids) = ids else {
+            return Ok(Answer::Leases(self.iterate_leases().map(|l| l.info.clone()).collect()));
+        };
+        check_limit("the number of leases", ids.len(), MAX_BATCH_DELEGATIONS)?;
+        let leases = ids.iter().filter_map(|&id| self.find_lease(id));
+        Ok(Answer::Leases(leases.map(|lease| lease.info.clone()).collect()))
+    }
+
+    fn list_principals(&self, key: Option<&PublicKey>) -> Answer {
+        let Some(key) = key else {
+            return Answer::Principals(self.principals.iterate_rows().cloned().collect());
+        };
+        let row = self.find_principal(key).and_then(|id| self.principals.get_row(id.0.into()));
+        Answer::Principals(row.map(|row| row.as_ref().clone()).into_iter().collect())
+    }
+}
+
+/// Yields the second fields above `after` from a set of `(owner, field)`.
+fn iterate_owned(set: &ByteMap, owner: PrincipalId, after: u64) -> impl Iterator<Item = u64> {
+    let owner = u64::from(owner.0);
+    set.iterate_tuples(&[owner, after])
+        .map_while(move |[entry_owner, field]| (entry_owner == owner).then_some(field))
+        .skip_while(move |&field| field == after)
+}
+
+fn clamp_limit(limit: u32, max: usize) -> Result<usize, Error> {
+    match limit {
+        0 => Err(Error::Invalid("limit must not be 0".to_owned())),
+        _ => Ok(max.min(limit as usize)),
+    }
+}

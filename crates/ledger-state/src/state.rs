@@ -1,0 +1,288 @@
+//! The ledger's state at one height.
+
+use std::sync::Arc;
+
+use leasehold_protocol::limits::RENEWAL_BLOCKS;
+use leasehold_protocol::{
+    ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo, Parameters, Principal,
+    PrincipalId, PrincipalInfo, PublicKey, Receipt, StateHash, TransactionId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::delegation::Delegation;
+use crate::store::{ByteMap, Digest, Row, Table, compute_digest, encode_tuple};
+
+/// A lease with no commit for longer is late. A punctual renewal can miss two blocks in transit.
+const LATE_RENEWAL_BLOCKS: u64 = RENEWAL_BLOCKS + 2;
+
+#[derive(Clone)]
+pub struct State {
+    pub(crate) chain: Chain,
+    pub(crate) header: Header,
+    pub(crate) principals: Table<PrincipalInfo>,
+    pub(crate) leases: Table<Lease>,
+    /// Those that are active, and ended ones until cleanup moves them to `Maps::archive`.
+    pub(crate) delegations: Table<Delegation>,
+    pub(crate) maps: Maps,
+}
+
+/// Outside the state hash, so that a restored backup has the hash of its original.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    pub id: ChainId,
+    /// The height of the chain's first state: 0, or that of the backup that it continues.
+    pub start_height: Height,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub parameters: Parameters,
+    pub height: Height,
+    pub last_delegation_number: u64,
+    pub last_lease_id: u64,
+    pub last_outcome_cursor: u64,
+}
+
+/// A parenthesized key is a tuple of `encode_tuple`.
+#[derive(Clone, Default)]
+pub(crate) struct Maps {
+    /// Key to value or lock: see [`crate::records`].
+    pub records: ByteMap,
+    /// `(origin)` to the latest number, for the names that have had a successor.
+    pub latest_numbers: ByteMap,
+    /// `encode_name` to [`NameEntry`].
+    pub names: ByteMap,
+    /// `(number)` to `DelegationInfo`.
+    pub archive: ByteMap,
+    /// The set of `(lease, owner, number)` of active delegations.
+    pub lease_delegations: ByteMap,
+    /// The set of `(owner, number)` of active and resumable delegations.
+    pub owner_delegations: ByteMap,
+    /// The set of `(lease, owner, revoke_height, number)` of revoked, active delegations.
+    pub revocations: ByteMap,
+    /// `(cursor)` to `OutcomeEntry`.
+    pub outcomes: ByteMap,
+    /// The set of `(owner, cursor)`.
+    pub owner_outcomes: ByteMap,
+    /// Transaction ID to `Receipt`.
+    pub receipts: ByteMap,
+    /// `(task, due_height)` and the task's subject: see `execute::cleanup`.
+    pub tasks: ByteMap,
+    /// Public key to `PrincipalId`.
+    pub principal_keys: ByteMap,
+    /// Name to `PrincipalId`.
+    pub principal_names: ByteMap,
+    /// The set of cordoned executor names.
+    pub cordons: ByteMap,
+}
+
+impl Maps {
+    pub const COUNT: usize = 14;
+
+    /// The order is part of the snapshot format and of the state hash.
+    pub fn into_array(self) -> [ByteMap; Self::COUNT] {
+        let mut maps = self;
+        maps.list_fields().map(std::mem::take)
+    }
+
+    pub fn list_fields(&mut self) -> [&mut ByteMap; Self::COUNT] {
+        [
+            &mut self.records,
+            &mut self.latest_numbers,
+            &mut self.names,
+            &mut self.archive,
+            &mut self.lease_delegations,
+            &mut self.owner_delegations,
+            &mut self.revocations,
+            &mut self.outcomes,
+            &mut self.owner_outcomes,
+            &mut self.receipts,
+            &mut self.tasks,
+            &mut self.principal_keys,
+            &mut self.principal_names,
+            &mut self.cordons,
+        ]
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NameEntry {
+    pub origin: DelegationNumber,
+    /// Recognizes a repeated request after the key list has been dropped.
+    pub lineage_digest: Digest,
+}
+
+pub(crate) fn encode_name(owner: PrincipalId, name: &str) -> Vec<u8> {
+    [&owner.0.to_be_bytes(), name.as_bytes()].concat()
+}
+
+/// A live lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub info: LeaseInfo,
+    /// The key that registered the lease, and that signs its commits.
+    pub key: PublicKey,
+    pub principal: PrincipalId,
+}
+
+impl Lease {
+    /// Whether block `height` may place a delegation on this lease.
+    pub(crate) fn is_usable(&self, height: Height) -> bool {
+        let info = &self.info;
+        !info.is_draining
+            && !info.is_cordoned
+            && info.delegation_count < info.capacity
+            && height <= info.renewal_height + LATE_RENEWAL_BLOCKS
+            && height < info.expiry_height
+    }
+}
+
+impl Row for Lease {
+    fn get_id(&self) -> u64 {
+        self.info.id.0
+    }
+
+    fn compute_digest(&self) -> Digest {
+        compute_digest(self)
+    }
+}
+
+impl Row for PrincipalInfo {
+    fn get_id(&self) -> u64 {
+        self.id.0.into()
+    }
+
+    fn compute_digest(&self) -> Digest {
+        compute_digest(self)
+    }
+}
+
+/// The counts for admission control.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    pub active_delegation_count: u64,
+    pub lease_count: u32,
+    /// The delegations that the next block could still place.
+    pub free_capacity: u64,
+}
+
+impl State {
+    pub(crate) fn new(chain: Chain, header: Header) -> Self {
+        Self {
+            chain,
+            header,
+            principals: Table::default(),
+            leases: Table::default(),
+            delegations: Table::default(),
+            maps: Maps::default(),
+        }
+    }
+
+    /// Returns this state, a backup, as the first state of a new chain, with the same height and
+    /// hash. No executor follows the new chain, so its first block expires every lease.
+    pub fn restore_as_chain(&self, id: ChainId) -> Self {
+        Self { chain: Chain { id, start_height: self.get_height() }, ..self.clone() }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.header.height
+    }
+
+    pub fn get_chain_id(&self) -> ChainId {
+        self.chain.id
+    }
+
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.header.parameters
+    }
+
+    /// Takes constant time.
+    pub fn get_hash(&self) -> StateHash {
+        let tables =
+            [self.principals.get_digest(), self.leases.get_digest(), self.delegations.get_digest()];
+        let maps = self.maps.clone().list_fields().map(|map| map.get_digest());
+        StateHash(compute_digest(&(&self.header, tables, maps)).to_le_bytes())
+    }
+
+    /// Takes time in proportion to the number of leases.
+    pub fn get_load(&self) -> Load {
+        let mut load = Load::default();
+        for lease in self.iterate_leases() {
+            load.lease_count += 1;
+            load.active_delegation_count += u64::from(lease.info.delegation_count);
+            if lease.is_usable(self.get_height() + 1) {
+                load.free_capacity += u64::from(lease.info.capacity - lease.info.delegation_count);
+            }
+        }
+        load
+    }
+
+    pub fn find_receipt(&self, id: &TransactionId) -> Option<Receipt> {
+        self.maps.receipts.get_decoded(&id.0)
+    }
+
+    pub fn find_principal(&self, key: &PublicKey) -> Option<PrincipalId> {
+        self.maps.principal_keys.get_decoded(&key.0)
+    }
+
+    pub fn find_lease(&self, id: LeaseId) -> Option<&Lease> {
+        self.leases.get_row(id.0).map(Arc::as_ref)
+    }
+
+    pub fn iterate_leases(&self) -> impl Iterator<Item = &Lease> {
+        self.leases.iterate_rows()
+    }
+
+    /// Returns false for a live lease, and for an ID that has not been issued yet.
+    pub fn has_lease_ended(&self, id: LeaseId) -> bool {
+        id.0 <= self.header.last_lease_id && self.find_lease(id).is_none()
+    }
+
+    /// If true, a `Delegate` with this name starts no delegation.
+    pub fn has_name(&self, owner: PrincipalId, name: &str) -> bool {
+        self.find_name(owner, name).is_some()
+    }
+
+    pub fn is_active(&self, number: DelegationNumber) -> bool {
+        self.find_delegation(number).is_some_and(Delegation::is_active)
+    }
+
+    /// Whether the delegation is active and revoked.
+    pub fn is_revoked(&self, number: DelegationNumber) -> bool {
+        self.find_delegation(number)
+            .is_some_and(|row| row.is_active() && row.revoke_height.is_some())
+    }
+
+    pub(crate) fn get_principal(&self, id: PrincipalId) -> &Principal {
+        &self.principals.get_row(id.0.into()).expect("principals are never removed").principal
+    }
+
+    pub(crate) fn find_name(&self, owner: PrincipalId, name: &str) -> Option<NameEntry> {
+        self.maps.names.get_decoded(&encode_name(owner, name))
+    }
+
+    pub(crate) fn find_delegation(&self, number: DelegationNumber) -> Option<&Delegation> {
+        self.delegations.get_row(number.0).map(Arc::as_ref)
+    }
+
+    pub(crate) fn find_latest_number(&self, origin: DelegationNumber) -> DelegationNumber {
+        self.maps.latest_numbers.get_decoded(&encode_tuple(&[origin.0])).unwrap_or(origin)
+    }
+
+    /// Also finds archived delegations, which have no keys.
+    pub(crate) fn find_info(
+        &self,
+        number: DelegationNumber,
+        with_keys: bool,
+    ) -> Option<DelegationInfo> {
+        match self.find_delegation(number) {
+            Some(row) => Some(row.to_info(with_keys)),
+            None => self.maps.archive.get_decoded(&encode_tuple(&[number.0])),
+        }
+    }
+
+    /// Returns `number` itself if that delegation is unknown, since an origin outlives its row.
+    pub(crate) fn find_origin(&self, number: DelegationNumber) -> DelegationNumber {
+        self.find_info(number, false).map_or(number, |info| info.assignment.origin)
+    }
+}

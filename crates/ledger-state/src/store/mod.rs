@@ -1,0 +1,24 @@
+//! Persistent maps that maintain a digest of their contents.
+//!
+//! A map's digest is the wrapping sum of its entries' digests, so a change updates it in O(1) and
+//! it does not depend on the order of changes. It detects divergence between honest nodes, and is
+//! not meant to resist chosen collisions.
+
+mod byte_map;
+mod page;
+mod table;
+
+pub use byte_map::{ByteMap, Cursor, encode_tuple};
+use leasehold_protocol::wire::append_value;
+pub use page::Page;
+use serde::Serialize;
+pub use table::{Row, Table};
+use xxhash_rust::xxh3::xxh3_128;
+
+pub type Digest = u128;
+
+pub fn compute_digest(value: &impl Serialize) -> Digest {
+    let mut encoding = Vec::with_capacity(192);
+    append_value(&mut encoding, value);
+    xxh3_128(&encoding)
+}
