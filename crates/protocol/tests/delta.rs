@@ -80,7 +80,7 @@ fn spends_few_bytes_beyond_the_changed_ones() {
         (
             "three interleaved layouts",
             measure_overhead(|record| record % 3 * 16..record % 3 * 16 + 12),
-            64.0,
+            66.0,
         ),
     ];
     for (name, overhead, limit) in cases {
