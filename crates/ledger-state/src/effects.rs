@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use leasehold_protocol::{
-    Assignment, DelegationNumber, FeedBlock, Footprint, Height, KeyList, LeaseEvent, LeaseId,
-    Receipt, RecordIndex, TransactionId, WatchBlock, WatchFilter,
+    Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, Height, KeyList, LeaseEvent,
+    LeaseId, LeaseInfo, Receipt, RecordIndex, TransactionId, WatchBlock, WatchFilter,
 };
 
 use crate::State;
@@ -39,8 +39,19 @@ pub struct BlockCounts {
     pub expired_leases: u64,
 }
 
+/// The delegations of one lease that one expiry reverted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revert {
+    pub lease: LeaseId,
+    pub executor: String,
+    pub reason: EndReason,
+    pub delegation_count: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct EffectLog {
+    pub reverts: Vec<Revert>,
+    pub previous_committed_heights: Vec<Height>,
     pub transactions: Vec<IncludedTransaction>,
     pub counts: BlockCounts,
     pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
@@ -70,6 +81,12 @@ struct WatchIndex {
 }
 
 impl EffectLog {
+    pub fn push_revert(&mut self, info: &LeaseInfo, reason: EndReason, delegation_count: usize) {
+        let (lease, executor) = (info.id, info.executor.clone());
+        let delegation_count = delegation_count as u64;
+        self.reverts.push(Revert { lease, executor, reason, delegation_count });
+    }
+
     pub fn push_event(&mut self, lease: LeaseId, event: LeaseEvent) {
         self.lease_events.entry(lease).or_default().push(event);
     }
@@ -110,6 +127,15 @@ impl BlockEffects {
 
     pub fn get_counts(&self) -> BlockCounts {
         self.log.counts
+    }
+
+    pub fn get_reverts(&self) -> &[Revert] {
+        &self.log.reverts
+    }
+
+    /// Returns, for each checkpoint, the `committed_height` that it replaced.
+    pub fn get_previous_committed_heights(&self) -> &[Height] {
+        &self.log.previous_committed_heights
     }
 
     pub fn to_feed_block(&self, lease: LeaseId) -> FeedBlock {

@@ -14,6 +14,6 @@ mod snapshot;
 mod state;
 mod store;
 
-pub use effects::{BlockCounts, BlockEffects, IncludedTransaction};
+pub use effects::{BlockCounts, BlockEffects, IncludedTransaction, Revert};
 pub use execute::PendingBlock;
 pub use state::{Lease, Load, State};

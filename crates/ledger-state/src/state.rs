@@ -204,6 +204,15 @@ impl State {
         StateHash(compute_digest(&(&self.header, tables, maps)).to_le_bytes())
     }
 
+    /// Counts the keys that have a value or a lock.
+    pub fn get_key_count(&self) -> usize {
+        self.maps.records.len()
+    }
+
+    pub fn get_active_delegation_count(&self) -> usize {
+        self.maps.lease_delegations.len()
+    }
+
     /// Takes time in proportion to the number of leases.
     pub fn get_load(&self) -> Load {
         let mut load = Load::default();

@@ -16,7 +16,7 @@ use crate::records::{PackedVersion, pack_version};
 
 pub(super) struct PreparedCheckpoint {
     /// The preparation holds only while this is the current row, and for this version.
-    base: Arc<Delegation>,
+    pub base: Arc<Delegation>,
     version: PackedVersion,
     pub row: Arc<Delegation>,
     pub changed: Vec<RecordIndex>,

@@ -63,7 +63,8 @@ impl PendingBlock {
         checkpoint: &Checkpoint,
         prepared: PreparedCheckpoint,
     ) {
-        let PreparedCheckpoint { row, changed, .. } = prepared;
+        let PreparedCheckpoint { base, row, changed, .. } = prepared;
+        self.log.previous_committed_heights.push(base.committed_height);
         let (number, is_revoked) = (checkpoint.delegation, row.revoke_height.is_some());
         self.log.delegation_changes.push(DelegationChange {
             assignment: row.assignment,

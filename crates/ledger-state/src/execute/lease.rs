@@ -131,7 +131,9 @@ impl PendingBlock {
         if let Some(ranking) = &mut self.ranking {
             ranking.remove_lease(&lease);
         }
-        for number in self.state.list_lease_delegations(id, None) {
+        let numbers = self.state.list_lease_delegations(id, None);
+        self.log.push_revert(&lease.info, EndReason::LeaseExpired, numbers.len());
+        for number in numbers {
             let end = End {
                 height: self.get_height(),
                 is_reverted: true,
@@ -170,6 +172,8 @@ impl PendingBlock {
                 "principal {owner} has no overdue revoked delegation on lease {lease}"
             )));
         }
+        let info = &self.state.get_live_lease(lease)?.info;
+        self.log.push_revert(info, EndReason::Revoked, numbers.len());
         for number in numbers {
             self.end_on_live_lease(number, true, EndReason::Revoked, Continuation::Resumable);
         }

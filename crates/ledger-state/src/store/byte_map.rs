@@ -20,6 +20,7 @@ type Key = SmallVec<[u8; 24]>;
 pub struct ByteMap {
     /// By a lower bound of their keys. The first has the empty bound, and only it can be empty.
     pages: OrdMap<Key, Arc<Page>>,
+    entry_count: usize,
     digest: Digest,
 }
 
@@ -38,7 +39,7 @@ pub fn encode_tuple(fields: &[u64]) -> SmallVec<[u8; 32]> {
 
 impl Default for ByteMap {
     fn default() -> Self {
-        Self { pages: OrdMap::unit(Key::new(), Arc::default()), digest: 0 }
+        Self { pages: OrdMap::unit(Key::new(), Arc::default()), entry_count: 0, digest: 0 }
     }
 }
 
@@ -58,7 +59,12 @@ impl ByteMap {
                 Some(_) => return None,
             }
         }
-        Some(Self { pages: bounds.into_iter().zip(pages).collect(), digest })
+        let entry_count = pages.iter().map(|page| page.len()).sum();
+        Some(Self { pages: bounds.into_iter().zip(pages).collect(), entry_count, digest })
+    }
+
+    pub fn len(&self) -> usize {
+        self.entry_count
     }
 
     pub fn get_digest(&self) -> Digest {
@@ -99,6 +105,7 @@ impl ByteMap {
             Ok(_) => self.digest = self.digest.wrapping_sub(page.compute_entry_digest(index)),
             Err(_) => page.open_entry(index),
         }
+        self.entry_count += usize::from(position.is_err());
         page.set_entry(index, key, value_parts);
         self.digest = self.digest.wrapping_add(page.compute_entry_digest(index));
         if page.is_overfull() {
@@ -117,6 +124,7 @@ impl ByteMap {
         let page = Arc::make_mut(self.pages.get_mut(&bound).expect("the page was found"));
         self.digest = self.digest.wrapping_sub(page.compute_entry_digest(index));
         page.remove_entry(index);
+        self.entry_count -= 1;
         if page.is_empty() && !bound.is_empty() {
             self.pages.remove(&bound);
         } else if page.is_sparse() {
@@ -205,7 +213,7 @@ mod tests {
         let entries = expected.range(start.to_vec()..).map(|(key, value)| (&key[..], &value[..]));
         assert!(map.iterate_from(start).eq(entries));
         let digest = map.iterate_pages().map(Page::compute_digest).fold(0, Digest::wrapping_add);
-        assert_eq!(map.get_digest(), digest);
+        assert_eq!((map.get_digest(), map.len()), (digest, expected.len()));
         assert!(map.iterate_pages().all(|page| !page.is_overfull()));
     }
 
