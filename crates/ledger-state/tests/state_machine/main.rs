@@ -1,0 +1,12 @@
+//! Tests of the state machine through its public interface.
+
+mod blocks;
+mod fixture;
+mod life_cycle;
+mod model;
+mod permissions;
+mod placement;
+mod queries;
+mod random_history;
+mod snapshots;
+mod stale_commits;

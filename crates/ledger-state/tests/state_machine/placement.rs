@@ -1,0 +1,87 @@
+//! The choice of a lease.
+
+use crate::fixture::*;
+
+fn place_delegation(ledger: &mut Ledger, placement: Placement) -> Result<LeaseId, Error> {
+    ledger.advance_blocks(1);
+    let name = ledger.get_height().to_string();
+    let request = Delegate { placement, ..create_delegate(&name, &[&name]) };
+    ledger.submit_delegate(request).map(|assignment| assignment.lease)
+}
+
+fn name_executor(executor: &str, is_required: bool) -> Placement {
+    Placement { executor: Some(executor.to_owned()), is_required, avoid: Vec::new() }
+}
+
+fn list_counts(ledger: &Ledger) -> Vec<u32> {
+    ledger.state.iterate_leases().map(|lease| lease.info.delegation_count).collect()
+}
+
+fn create_delegates(count: usize) -> Vec<(PublicKey, Body)> {
+    let names = (0..count).map(|index| format!("match/{index}"));
+    names.map(|name| (OWNER, Body::Delegate(create_delegate(&name, &[&name])))).collect()
+}
+
+#[test]
+fn fills_leases_in_proportion_to_their_capacity_until_they_are_full() {
+    let mut ledger = Ledger::with_parameters(Parameters { max_leases: 2, ..Parameters::default() });
+    let registers = [10, 30, 1].map(|capacity| (EXECUTOR, create_register("name", capacity)));
+    assert_matches!(
+        &ledger.submit_all(registers.to_vec())[..],
+        [Ok(_), Ok(_), Err(Error::Overloaded { .. })]
+    );
+    ledger.submit_all(create_delegates(20));
+    assert_eq!((list_counts(&ledger), ledger.state.get_load().free_capacity), (vec![5, 15], 20));
+    let results = ledger.submit_all(create_delegates(41));
+    assert_matches!(&results[39..], [Ok(_), Err(Error::Overloaded { .. })]);
+    assert_eq!(list_counts(&ledger), [10, 30]);
+}
+
+#[test]
+fn skips_draining_cordoned_and_late_leases() {
+    let mut ledger = Ledger::new();
+    let cordon = |is_cordoned| Body::Cordon { executor: "cordoned".to_owned(), is_cordoned };
+    ledger.submit(ADMINISTRATOR, cordon(true)).unwrap();
+    let [draining, cordoned, usable, late] =
+        ["draining", "cordoned", "usable", "late"].map(|name| ledger.register_lease(name));
+    ledger.healthy_leases.retain(|&lease| lease != late);
+    let drain =
+        Commit { lease: draining, reference_height: 1, is_draining: true, checkpoints: vec![] };
+    ledger.submit(EXECUTOR, Body::Commit(drain)).unwrap();
+    ledger.advance_blocks(3);
+    for name in ["late", "draining", "cordoned"] {
+        let required = place_delegation(&mut ledger, name_executor(name, true));
+        assert_matches!(required, Err(Error::Overloaded { .. }));
+        assert_eq!(place_delegation(&mut ledger, name_executor(name, false)), Ok(usable));
+    }
+    let unknown = place_delegation(&mut ledger, name_executor("unknown", true));
+    assert_matches!(unknown, Err(Error::NotFound(_)));
+    ledger.submit(ADMINISTRATOR, cordon(false)).unwrap();
+    assert_eq!(place_delegation(&mut ledger, Placement::default()), Ok(cordoned));
+}
+
+#[test]
+fn prefers_the_newest_lease_of_a_name_and_uses_an_avoided_lease_last() {
+    let mut ledger = Ledger::new();
+    let [old, new] = ["name", "name"].map(|name| ledger.register_lease(name));
+    assert_eq!(place_delegation(&mut ledger, name_executor("name", true)), Ok(new));
+    let avoid = |avoid| Placement { avoid, ..Placement::default() };
+    assert_eq!(place_delegation(&mut ledger, avoid(vec![old])), Ok(new));
+    assert_eq!(place_delegation(&mut ledger, avoid(vec![old, new])), Ok(old));
+}
+
+#[test]
+fn resume_batch_spreads_over_the_other_leases() {
+    let mut ledger = Ledger::new();
+    let first = ledger.register_lease("first");
+    ledger.submit_all(create_delegates(600));
+    ledger.submit_batch(OWNER, Body::RevokeLease(first)).unwrap();
+    for name in ["second", "third", "fourth"] {
+        ledger.register_lease(name);
+    }
+    ledger.advance_blocks(TTL);
+    assert_eq!(list_counts(&ledger), [0; 4]);
+    let numbers: Vec<_> = (1..=600).map(DelegationNumber).collect();
+    ledger.submit(OWNER, create_resume(&numbers)).unwrap();
+    assert_eq!(list_counts(&ledger), [0, 200, 200, 200]);
+}

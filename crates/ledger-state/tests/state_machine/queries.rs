@@ -1,0 +1,90 @@
+//! Listings and watches.
+
+use crate::fixture::*;
+
+fn watch_keys(ledger: &Ledger, filter: &WatchFilter) -> (Vec<String>, Vec<DelegationNumber>) {
+    let block = ledger.get_effects().to_watch_block(filter);
+    assert_eq!(block.records, ledger.read_records(&block.keys));
+    (block.keys, block.delegations.iter().map(|info| info.assignment.number).collect())
+}
+
+#[test]
+fn record_listing_pages_through_present_records_of_a_prefix() {
+    let mut ledger = Ledger::new();
+    ledger.register_lease("first");
+    let keys = ["m", "m/1", "m/2", "m/4", "m0"];
+    ledger.submit_all(keys.map(|key| (OWNER, create_put(key, key))).to_vec());
+    ledger.delegate_keys("match", &["m/5", "m/3", "m/2"]);
+    let list = |after: Option<&str>| {
+        let (prefix, after) = ("m/".to_owned(), after.map(str::to_owned));
+        ledger.answer_query(Query::ListRecords { prefix, after, limit: 2 })
+    };
+    let expect = |keys: &[&str], has_more| Answer::Listing {
+        keys: KeyList::new(keys).unwrap(),
+        records: ledger.read_records(keys),
+        has_more,
+    };
+    assert_eq!(list(None), expect(&["m/1", "m/2"], true));
+    assert_eq!(list(Some("a")), list(None));
+    assert_eq!(list(Some("m/1")), expect(&["m/2", "m/4"], false));
+    assert_eq!(list(Some("m/4")), expect(&[], false));
+}
+
+#[test]
+fn delegations_and_outcomes_are_listed_by_owner() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    ledger.submit(OTHER_OWNER, Body::Delegate(create_delegate("match", &["other/a"]))).unwrap();
+    let other = ledger.find_info(DelegationNumber(2)).unwrap().assignment;
+    ledger.advance_blocks(1);
+    let [third, fourth, fifth] = ["c", "d", "e"].map(|key| ledger.delegate_keys(key, &[key]));
+    [third, other, fifth]
+        .into_iter()
+        .for_each(|each| ledger.commit_value(each, "1", create_finish("")));
+    ledger.commit_value(first, "1", Some(Ending::Moved));
+
+    let list =
+        |after| ledger.answer_query(Query::ListDelegations { owner: OWNER_ID, after, limit: 1 });
+    let expect = |number, has_more| Answer::DelegationPage {
+        delegations: vec![ledger.find_info(number).unwrap()],
+        has_more,
+    };
+    assert_eq!(list(None), expect(first.number, true));
+    assert_eq!(list(Some(first.number)), expect(fourth.number, false));
+
+    let list_cursors = |owner, after_cursor, limit| {
+        let answer = ledger.answer_query(Query::Outcomes { owner, after_cursor, limit });
+        let Answer::Outcomes { entries, next_cursor } = answer else { panic!() };
+        (entries.iter().map(|entry| entry.cursor).collect::<Vec<_>>(), next_cursor)
+    };
+    assert_eq!(list_cursors(None, 0, 2), (vec![1, 2], 2));
+    assert_eq!(list_cursors(Some(OWNER_ID), 1, 1), (vec![3], 3));
+    assert_eq!(list_cursors(Some(OTHER_OWNER_ID), 0, 9), (vec![2], 3));
+    assert_eq!(list_cursors(None, u64::MAX, 9), (vec![], u64::MAX));
+
+    let successor = ledger.resume_delegation(first.number).unwrap();
+    let by_name = Query::DelegationByName { owner: OWNER_ID, name: "match".to_owned() };
+    let keys = KeyList::new(["a", "b"]).ok();
+    let expected = DelegationInfo { keys, ..ledger.find_info(successor.number).unwrap() };
+    assert_eq!(ledger.answer_query(by_name), Answer::Delegations(vec![Some(expected)]));
+}
+
+#[test]
+fn delegation_watch_follows_successors() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    let filter = WatchFilter::Delegation(first.number);
+    let all_keys = vec!["a".to_owned(), "b".to_owned()];
+    assert_eq!(watch_keys(&ledger, &filter), (all_keys.clone(), vec![first.number]));
+    ledger.delegate_keys("unrelated", &["c"]);
+    assert_eq!(watch_keys(&ledger, &filter), (vec![], vec![]));
+    ledger.register_lease("second");
+    ledger.commit_value(first, "1", Some(Ending::Moved));
+    let successor = ledger.find_info(DelegationNumber(3)).unwrap().assignment;
+    assert_eq!(
+        watch_keys(&ledger, &filter),
+        (all_keys.clone(), vec![first.number, successor.number])
+    );
+    ledger.commit_value(successor, "2", None);
+    assert_eq!(watch_keys(&ledger, &filter), (vec!["a".to_owned()], vec![successor.number]));
+    ledger.commit_value(successor, "3", create_finish(""));
+    assert_eq!(watch_keys(&ledger, &filter), (all_keys, vec![successor.number]));
+}
