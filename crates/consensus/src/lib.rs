@@ -1,0 +1,21 @@
+//! Raft for the ledger, on raft-rs, without I/O. Entries are opaque bytes.
+//!
+//! [`Consensus`] adds what the library lacks: a safe restart from an old or empty disk,
+//! asynchronous log writes and reads, batched linearizable reads, delivery of entries before
+//! they commit, and read replicas that need no membership change.
+
+mod delivery;
+mod leader;
+mod log;
+mod memory_disk;
+mod message;
+mod node;
+mod reads;
+mod recovery;
+mod types;
+mod writes;
+
+pub use memory_disk::MemoryDisk;
+pub use message::{Body, Message, RaftKind, RaftMessage};
+pub use node::Consensus;
+pub use types::*;

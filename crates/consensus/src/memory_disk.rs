@@ -1,0 +1,59 @@
+//! The reference model of what a driver stores, for tests and simulation.
+
+use std::collections::BTreeMap;
+
+use crate::{Entry, EntryMetadata, HardState, LogIndex, LogWrite, SnapshotMetadata, StoredState};
+
+/// The synced contents of one node's disk, apart from the snapshot's bytes.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk {
+    hard_state: HardState,
+    restart_point: SnapshotMetadata,
+    entries: BTreeMap<LogIndex, Entry>,
+}
+
+impl MemoryDisk {
+    pub fn apply_write(&mut self, write: &LogWrite) {
+        self.apply_torn_write(write, write.entries.len());
+        self.hard_state = write.hard_state;
+    }
+
+    /// Applies a write that a crash ended after `entry_count` entries.
+    pub fn apply_torn_write(&mut self, write: &LogWrite, entry_count: usize) {
+        if let Some(position) = write.restart_point {
+            self.restart_point = SnapshotMetadata { position, byte_count: 0 };
+        }
+        if write.clear_log {
+            self.entries.clear();
+        }
+        if let Some(index) = write.compact_through {
+            self.entries = self.entries.split_off(&(index + 1));
+        }
+        for entry in write.entries.iter().take(entry_count) {
+            self.entries.split_off(&entry.position.index);
+            self.entries.insert(entry.position.index, entry.clone());
+        }
+    }
+
+    pub fn read_entries(&self, first: LogIndex, last: LogIndex) -> Vec<Entry> {
+        self.entries.range(first..=last).map(|(_, entry)| entry.clone()).collect()
+    }
+
+    pub fn get_entry(&self, index: LogIndex) -> Option<&Entry> {
+        self.entries.get(&index)
+    }
+
+    pub fn get_restart_index(&self) -> LogIndex {
+        self.restart_point.position.index
+    }
+
+    pub fn get_stored_state(&self) -> StoredState {
+        let entries = (self.entries.range(self.get_restart_index() + 1..))
+            .map(|(_, entry)| EntryMetadata {
+                term: entry.position.term,
+                byte_count: entry.data.len() as u32,
+            })
+            .collect();
+        StoredState { hard_state: self.hard_state, restart_point: self.restart_point, entries }
+    }
+}

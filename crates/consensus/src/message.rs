@@ -1,0 +1,180 @@
+//! Messages between ledger nodes. They have their own encoding, which keeps network input away
+//! from the protobuf parser of raft-rs.
+
+use leasehold_protocol::NodeIndex;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, LogIndex, LogPosition, ProcessId, ReadId, Term};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    pub sender_process: ProcessId,
+    /// The receiver's process from which the sender last heard. What the sender knows about that
+    /// process, such as the length of its log, may be false for a later one.
+    pub receiver_process: Option<ProcessId>,
+    pub body: Body,
+}
+
+impl Message {
+    /// Appends, empty ones too, share one connection so that they stay in order.
+    pub fn is_bulk(&self) -> bool {
+        matches!(&self.body, Body::Raft(message) if message.kind == RaftKind::Append)
+    }
+
+    pub fn get_entries(&self) -> &[Entry] {
+        match &self.body {
+            Body::Raft(message) => &message.entries,
+            _ => &[],
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    Raft(RaftMessage),
+    /// From a restarted voter, or from a replica that subscribes to the leader.
+    Poll {
+        round: u64,
+        needs_minimum: bool,
+    },
+    PollAnswer {
+        round: u64,
+        term: Term,
+        last_position: LogPosition,
+        leads: bool,
+    },
+    /// From the leader: a voter's stored barrier, or for a replica the last committed entry.
+    Minimum(LogPosition),
+    ReadRequest {
+        id: ReadId,
+    },
+    ReadResponse {
+        id: ReadId,
+        committed: LogPosition,
+    },
+    ConfirmRequest {
+        term: Term,
+        round: u64,
+    },
+    ConfirmResponse {
+        term: Term,
+        round: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftKind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    /// Names the leader's restart point in `log_term` and `index`. The follower fetches it.
+    SnapshotOffer,
+    TimeoutNow,
+}
+
+const KINDS: [(RaftKind, MessageType); 10] = [
+    (RaftKind::Append, MessageType::MsgAppend),
+    (RaftKind::AppendResponse, MessageType::MsgAppendResponse),
+    (RaftKind::Heartbeat, MessageType::MsgHeartbeat),
+    (RaftKind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (RaftKind::PreVote, MessageType::MsgRequestPreVote),
+    (RaftKind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (RaftKind::Vote, MessageType::MsgRequestVote),
+    (RaftKind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (RaftKind::SnapshotOffer, MessageType::MsgSnapshot),
+    (RaftKind::TimeoutNow, MessageType::MsgTimeoutNow),
+];
+
+/// The fields of `eraftpb::Message` that this crate's use of raft-rs needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: RaftKind,
+    pub term: Term,
+    pub log_term: Term,
+    pub index: LogIndex,
+    pub commit_index: LogIndex,
+    pub commit_term: Term,
+    pub is_rejection: bool,
+    pub rejection_hint: LogIndex,
+    pub is_transfer: bool,
+    pub entries: Vec<Entry>,
+}
+
+impl RaftMessage {
+    pub(crate) fn get_position(&self) -> LogPosition {
+        LogPosition { term: self.log_term, index: self.index }
+    }
+
+    pub(crate) fn from_raft(mut message: eraftpb::Message) -> Self {
+        let (kind, _) = *KINDS
+            .iter()
+            .find(|(_, message_type)| *message_type == message.msg_type)
+            .expect("proposals, reads and transfers are never forwarded through raft-rs");
+        if kind == RaftKind::SnapshotOffer {
+            let metadata = message.take_snapshot().take_metadata();
+            (message.log_term, message.index) = (metadata.term, metadata.index);
+        }
+        Self {
+            kind,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit_index: message.commit,
+            commit_term: message.commit_term,
+            is_rejection: message.reject,
+            rejection_hint: message.reject_hint,
+            is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
+            entries: message.take_entries().into_iter().map(Entry::from_raft).collect(),
+        }
+    }
+
+    pub(crate) fn into_raft(self, from: NodeIndex, to: NodeIndex) -> eraftpb::Message {
+        let mut message = eraftpb::Message {
+            msg_type: KINDS[self.kind as usize].1,
+            from: to_raft_id(from),
+            to: to_raft_id(to),
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit_index,
+            commit_term: self.commit_term,
+            reject: self.is_rejection,
+            reject_hint: self.rejection_hint,
+            ..Default::default()
+        };
+        if self.is_transfer {
+            message.context = raft::CAMPAIGN_TRANSFER.into();
+        }
+        if self.kind == RaftKind::SnapshotOffer {
+            message.set_snapshot(crate::log::build_snapshot(self.get_position(), to));
+        }
+        message.entries = self.entries.into_iter().map(Entry::into_raft).collect();
+        message
+    }
+}
+
+impl Entry {
+    pub(crate) fn from_raft(entry: eraftpb::Entry) -> Self {
+        Self { position: LogPosition { term: entry.term, index: entry.index }, data: entry.data }
+    }
+
+    pub(crate) fn into_raft(self) -> eraftpb::Entry {
+        let LogPosition { term, index } = self.position;
+        eraftpb::Entry { term, index, data: self.data, ..Default::default() }
+    }
+}
+
+/// raft-rs reserves ID 0.
+pub(crate) fn to_raft_id(node: NodeIndex) -> u64 {
+    u64::from(node) + 1
+}
+
+pub(crate) fn from_raft_id(id: u64) -> Option<NodeIndex> {
+    id.checked_sub(1).map(|node| node as NodeIndex)
+}

@@ -1,0 +1,177 @@
+//! The restart rules. A restarted node cannot tell whether its disk is old, so it takes no part
+//! in Raft until its peers have given it a term and a minimum log position.
+//! `journal/restart-rules.md` has the argument.
+
+use std::collections::BTreeMap;
+
+use leasehold_protocol::{NodeIndex, limits::VOTER_COUNT};
+
+use crate::message::to_raft_id;
+use crate::node::is_voter;
+use crate::{Body, Consensus, LogIndex, LogPosition, ProcessId, Term};
+
+const POLL_TICKS: u64 = 2;
+/// With a lowered `required_poll_answers`, a round still waits this long for all peers.
+const INCOMPLETE_ROUND_TICKS: u64 = 40;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    pub(crate) process_id: ProcessId,
+    pub(crate) term: Term,
+    pub(crate) last_position: LogPosition,
+}
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    minimum: Option<LogPosition>,
+    /// The last index of the log when it reached `minimum`.
+    pub(crate) completion_index: Option<LogIndex>,
+    /// With the process ID, this is the nonce of the current polls.
+    round: u64,
+    round_ticks: u64,
+    tick_count: u64,
+    answers: BTreeMap<NodeIndex, Answer>,
+    /// The answers of the previous round, if it was complete and nobody led.
+    previous_answers: BTreeMap<NodeIndex, Answer>,
+}
+
+impl Recovery {
+    pub(crate) fn has_minimum(&self) -> bool {
+        self.minimum.is_some()
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.completion_index.is_some()
+    }
+
+    pub(crate) fn permits_vote(&self, candidate_position: LogPosition) -> bool {
+        self.is_complete() || self.minimum.is_some_and(|minimum| candidate_position >= minimum)
+    }
+
+    pub(crate) fn observe_log(&mut self, last_position: LogPosition) {
+        if !self.is_complete() && self.minimum.is_some_and(|minimum| last_position >= minimum) {
+            self.completion_index = Some(last_position.index);
+        }
+    }
+
+    fn start_round(&mut self, previous_answers: BTreeMap<NodeIndex, Answer>) {
+        self.round += 1;
+        self.round_ticks = 0;
+        self.answers.clear();
+        self.previous_answers = previous_answers;
+    }
+}
+
+impl Consensus {
+    /// A voter below its minimum polls again while it has no leader, because the minimum may name
+    /// an unsynced entry that a crash has since removed from every log.
+    fn is_polling(&self) -> bool {
+        let may_need_peers = !self.recovery.is_complete() || !is_voter(self.config.node);
+        !self.recovery.has_minimum() || (may_need_peers && self.get_leader().is_none())
+    }
+
+    pub(crate) fn tick_recovery(&mut self) {
+        if !self.is_polling() {
+            self.recovery.start_round(BTreeMap::new());
+            return;
+        }
+        if self.recovery.tick_count.is_multiple_of(POLL_TICKS) {
+            self.send_polls();
+        }
+        self.recovery.tick_count += 1;
+        self.recovery.round_ticks += 1;
+        self.finish_round_if_complete();
+    }
+
+    fn send_polls(&mut self) {
+        let needs_minimum = !self.recovery.has_minimum();
+        self.send_to_voters(&Body::Poll { round: self.recovery.round, needs_minimum });
+    }
+
+    pub(crate) fn handle_poll(&mut self, from: NodeIndex, round: u64, needs_minimum: bool) {
+        let leads = self.is_leader();
+        if is_voter(from) {
+            let last_position = self.get_log().get_last_position();
+            self.send(from, Body::PollAnswer { round, term: self.raft.term, last_position, leads });
+            if leads && needs_minimum {
+                self.request_barrier(from);
+            }
+        } else if leads && self.raft.commit_to_current_term() {
+            self.send(from, Body::Minimum(self.get_commit_position()));
+            self.add_replica(from);
+        }
+    }
+
+    pub(crate) fn handle_poll_answer(
+        &mut self,
+        from: NodeIndex,
+        round: u64,
+        answer: Answer,
+        leads: bool,
+    ) {
+        if round != self.recovery.round || !self.is_polling() || !is_voter(from) {
+            return;
+        }
+        if leads {
+            self.recovery.start_round(BTreeMap::new());
+        } else {
+            self.recovery.answers.insert(from, answer);
+            self.finish_round_if_complete();
+        }
+    }
+
+    fn finish_round_if_complete(&mut self) {
+        let recovery = &mut self.recovery;
+        let required_count = if recovery.round_ticks < INCOMPLETE_ROUND_TICKS {
+            VOTER_COUNT - 1
+        } else {
+            self.config.required_poll_answers
+        };
+        if recovery.answers.len() < required_count {
+            return;
+        }
+        let answers = std::mem::take(&mut recovery.answers);
+        let repeated_count = answers
+            .iter()
+            .filter(|(node, answer)| {
+                let previous = recovery.previous_answers.get(node);
+                previous.is_some_and(|previous| previous.process_id == answer.process_id)
+            })
+            .count();
+        if repeated_count < self.config.required_poll_answers {
+            recovery.start_round(answers);
+            self.send_polls();
+        } else {
+            recovery.start_round(BTreeMap::new());
+            self.adopt_answers(&answers);
+        }
+    }
+
+    fn adopt_answers(&mut self, answers: &BTreeMap<NodeIndex, Answer>) {
+        if !self.recovery.has_minimum() {
+            // The lost state may include a vote in any term up to this one.
+            let term = answers.values().map(|answer| answer.term).fold(self.raft.term, Term::max);
+            self.raft.become_follower(term + 1, raft::INVALID_ID);
+            self.raft.vote = to_raft_id(self.config.node);
+        }
+        self.recovery.minimum = answers.values().map(|answer| answer.last_position).max();
+    }
+
+    pub(crate) fn handle_minimum(&mut self, position: LogPosition) {
+        if self.recovery.has_minimum() {
+            return;
+        }
+        if self.raft.term < position.term {
+            self.raft.become_follower(position.term, raft::INVALID_ID);
+        }
+        self.recovery.minimum = Some(position);
+        self.recovery.start_round(BTreeMap::new());
+    }
+
+    pub(crate) fn list_silent_voters(&self) -> Vec<NodeIndex> {
+        if self.recovery.has_minimum() || !is_voter(self.config.node) {
+            return Vec::new();
+        }
+        self.list_other_voters().filter(|voter| !self.is_responsive(*voter)).collect()
+    }
+}

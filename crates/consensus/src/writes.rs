@@ -1,0 +1,120 @@
+//! Asynchronous log writes, and the messages that wait for them.
+
+use std::collections::VecDeque;
+
+use leasehold_protocol::Time;
+
+use crate::log::get_charged_bytes;
+use crate::message::from_raft_id;
+use crate::{Action, Consensus, Entry, HardState, LogIndex, LogPosition, LogWrite, WriteId};
+
+/// With more unsynced bytes, a follower drops appends and a leader steps down.
+const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
+/// Further messages are dropped, which Raft tolerates.
+const MAX_MESSAGES_PER_WRITE: usize = 256;
+
+struct PendingWrite {
+    id: WriteId,
+    restored_index: Option<LogIndex>,
+    first_index: Option<LogIndex>,
+    last_position: Option<LogPosition>,
+    byte_count: u64,
+    waiting_sends: Vec<Action>,
+}
+
+pub(crate) struct Writes {
+    /// The next write, as far as it is known.
+    staged: LogWrite,
+    pending: VecDeque<PendingWrite>,
+    unsynced_bytes: u64,
+}
+
+impl Writes {
+    pub(crate) fn new(hard_state: HardState) -> Self {
+        let staged = LogWrite { hard_state, ..Default::default() };
+        Self { staged, pending: VecDeque::new(), unsynced_bytes: 0 }
+    }
+
+    pub(crate) fn stage_restart_point(&mut self, position: LogPosition, clear_log: bool) {
+        self.staged.restart_point = Some(position);
+        self.staged.clear_log = clear_log;
+    }
+
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.unsynced_bytes > MAX_UNSYNCED_BYTES
+    }
+
+    pub(crate) fn get_first_unsynced_index(&self) -> LogIndex {
+        self.pending.iter().filter_map(|write| write.first_index).min().unwrap_or(LogIndex::MAX)
+    }
+}
+
+impl Consensus {
+    pub(crate) fn flush_writes(&mut self) {
+        let hard_state = HardState {
+            term: self.raft.term,
+            vote: from_raft_id(self.raft.vote),
+            commit_index: self.raft.raft_log.committed,
+        };
+        let staged = &self.writes.staged;
+        let unstable_entries = self.raft.raft_log.unstable_entries();
+        // The commit index is only a hint, so it waits for the next write.
+        if unstable_entries.is_empty()
+            && staged.restart_point.is_none()
+            && (staged.hard_state.term, staged.hard_state.vote)
+                == (hard_state.term, hard_state.vote)
+        {
+            return;
+        }
+        let entries: Vec<Entry> = unstable_entries.iter().cloned().map(Entry::from_raft).collect();
+        let first_index = entries.first().map(|entry| entry.position.index);
+        let last_position = entries.last().map(|entry| entry.position);
+        if let (Some(first_index), Some(last)) = (first_index, last_position) {
+            entries.iter().for_each(|entry| self.raft.mut_store().append(entry));
+            self.raft.raft_log.stable_entries(last.index, last.term);
+            self.deliver_truncation(first_index);
+        }
+        let id = self.writes.staged.id;
+        let next = LogWrite { id: id + 1, hard_state, ..Default::default() };
+        let staged = std::mem::replace(&mut self.writes.staged, next);
+        let byte_count = entries.iter().map(|entry| get_charged_bytes(entry.data.len())).sum();
+        self.writes.unsynced_bytes += byte_count;
+        self.writes.pending.push_back(PendingWrite {
+            id,
+            restored_index: staged.restart_point.filter(|_| staged.clear_log).map(|at| at.index),
+            first_index,
+            last_position,
+            byte_count,
+            waiting_sends: Vec::new(),
+        });
+        let compact_through = self.raft.mut_store().compact(self.config.retained_log_bytes);
+        let write = LogWrite { compact_through, entries, hard_state, ..staged };
+        self.actions.push_back(Action::Write(write));
+    }
+
+    pub(crate) fn emit_after_sync(&mut self, action: Action) {
+        match self.writes.pending.back_mut() {
+            None => self.actions.push_back(action),
+            Some(write) if write.waiting_sends.len() < MAX_MESSAGES_PER_WRITE => {
+                write.waiting_sends.push(action);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Reports that the writes up to `id` are synced.
+    pub fn handle_persisted(&mut self, now: Time, id: WriteId) {
+        self.now = now;
+        while let Some(write) = self.writes.pending.pop_front_if(|write| write.id <= id) {
+            self.writes.unsynced_bytes -= write.byte_count;
+            if let Some(index) = write.restored_index {
+                self.raft.on_persist_snap(index);
+            }
+            if let Some(last) = write.last_position {
+                self.raft.on_persist_entries(last.index, last.term);
+            }
+            self.actions.extend(write.waiting_sends);
+        }
+        self.advance();
+    }
+}
