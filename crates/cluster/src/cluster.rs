@@ -1,0 +1,204 @@
+//! A local cluster: five voters, replicas and executors, each in its own process on loopback.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use leasehold_config::{Profile, write_file};
+use leasehold_net::Connector;
+use rustix::process::Signal;
+use serde::Serialize;
+
+use crate::layout::{self, Layout};
+use crate::ports::PortRange;
+use crate::process::NodeProcess;
+use crate::proxy::ProxyNetwork;
+use crate::runtime::BackgroundRuntime;
+use crate::{
+    ClusterOptions, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT, NodeId, NodeInfo, Proxies, ResourceUsage,
+};
+
+/// Every method blocks, and several threads may call them at once. Dropping kills all nodes.
+pub struct Cluster {
+    /// In the order of `nodes`. First, so that the processes end before anything is released.
+    processes: Vec<Mutex<NodeProcess>>,
+    nodes: Vec<NodeInfo>,
+    pub(crate) options: ClusterOptions,
+    profile: Profile,
+    pub(crate) connector: Connector,
+    pub(crate) network: ProxyNetwork,
+    pub(crate) runtime: BackgroundRuntime,
+    _ports: PortRange,
+    _directory_lock: File,
+}
+
+impl Cluster {
+    /// Returns once every ledger node answers reads, every executor holds a new lease, and
+    /// `nodes.json` and the profiles are written.
+    pub fn start(options: ClusterOptions) -> Result<Self> {
+        let cluster = Self::prepare(options)?;
+        let deadline = Instant::now() + cluster.options.ready_timeout;
+        cluster.list_ledgers().try_for_each(|node| cluster.restart_node(node))?;
+        let earlier_leases = cluster.wait_for_ledger(deadline)?;
+        cluster.list_executors().try_for_each(|node| cluster.restart_node(node))?;
+        cluster.wait_for_executors(&earlier_leases, deadline)?;
+        cluster.write_nodes_file()?;
+        Ok(cluster)
+    }
+
+    fn prepare(mut options: ClusterOptions) -> Result<Self> {
+        let ClusterOptions { executor_count, replica_count, .. } = options;
+        ensure!(
+            executor_count <= MAX_EXECUTOR_COUNT && replica_count <= MAX_REPLICA_COUNT,
+            "{executor_count} executors and {replica_count} replicas exceed the limits of \
+             {MAX_EXECUTOR_COUNT} and {MAX_REPLICA_COUNT}"
+        );
+        crate::raise_open_file_limit();
+        options.binary = std::path::absolute(&options.binary)?;
+        options.directory = std::path::absolute(&options.directory)?;
+        let directory_lock = lock_directory(&options.directory)?;
+        let ports = PortRange::reserve(options.base_port, layout::count_ports(&options) as u16)?;
+        let worker_count = if options.proxies == Proxies::default() { 1 } else { 4 };
+        let runtime = BackgroundRuntime::start(worker_count)?;
+        let network = ProxyNetwork::new(runtime.get_handle().clone());
+        let layout = Layout::open(&options, &ports, &network)?;
+        let nodes = layout.write_nodes()?;
+        layout.write_profiles()?;
+        let profile = Profile::load(&layout::get_profile_path(&options.directory, "client"))?;
+        Ok(Self {
+            processes: nodes.iter().map(|_| Mutex::default()).collect(),
+            nodes,
+            options,
+            connector: profile.create_connector()?,
+            profile,
+            network,
+            runtime,
+            _ports: ports,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Drains the executors, then stops the ledger. Kills what takes longer than `timeout` in
+    /// either step.
+    pub fn stop(self, timeout: Duration) {
+        for nodes in [self.list_executors().collect::<Vec<_>>(), self.list_ledgers().collect()] {
+            let deadline = Instant::now() + timeout;
+            for &node in &nodes {
+                self.lock_process(node).send_signal(Signal::TERM);
+                self.lock_process(node).send_signal(Signal::CONT);
+            }
+            for &node in &nodes {
+                drop(self.wait_for_exit(node, deadline.saturating_duration_since(Instant::now())));
+            }
+        }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.options.directory
+    }
+
+    /// Returns the profile of the principal `client`, which may write every key.
+    pub fn get_profile(&self) -> Profile {
+        self.profile.clone()
+    }
+
+    pub fn get_principal_profile(&self, principal: &str) -> Result<Profile> {
+        Ok(Profile::load(&self.get_profile_path(principal))?)
+    }
+
+    pub fn get_profile_path(&self, principal: &str) -> PathBuf {
+        layout::get_profile_path(&self.options.directory, principal)
+    }
+
+    /// Returns the voters, the replicas, then the executors.
+    pub fn list_nodes(&self) -> &[NodeInfo] {
+        &self.nodes
+    }
+
+    /// Returns the voters, then the replicas.
+    pub fn list_ledgers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.options.get_ledger_count()).map(NodeId::Ledger)
+    }
+
+    pub fn list_executors(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.options.executor_count).map(NodeId::Executor)
+    }
+
+    /// Panics if the cluster has no such node, as do all methods that take a `NodeId`.
+    pub fn get_node(&self, node: NodeId) -> &NodeInfo {
+        &self.nodes[self.find_index(node)]
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<NodeId> {
+        self.nodes.iter().find(|node| node.name == name).map(|node| node.id)
+    }
+
+    pub fn get_pid(&self, node: NodeId) -> Option<u32> {
+        self.lock_process(node).get_pid()
+    }
+
+    /// A paused node counts as running.
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.lock_process(node).is_running()
+    }
+
+    pub fn get_usage(&self, node: NodeId) -> ResourceUsage {
+        self.lock_process(node).measure_usage()
+    }
+
+    /// Returns each node that has ever exited without `kill_node` or `drain_node`.
+    pub fn list_unexpected_exits(&self) -> Vec<(NodeId, ExitStatus)> {
+        let find_exit = |id| Some((id, self.lock_process(id).get_unexpected_exit()?));
+        self.nodes.iter().filter_map(|node| find_exit(node.id)).collect()
+    }
+
+    /// Returns the last `line_count` lines that the node has logged.
+    pub fn read_log_tail(&self, node: NodeId, line_count: usize) -> String {
+        let log = fs::read_to_string(&self.get_node(node).log).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(line_count)..].join("\n")
+    }
+
+    pub(crate) fn lock_process(&self, node: NodeId) -> MutexGuard<'_, NodeProcess> {
+        self.processes[self.find_index(node)].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn find_index(&self, node: NodeId) -> usize {
+        let index = self.nodes.binary_search_by_key(&node, |node| node.id);
+        index.unwrap_or_else(|_| panic!("the cluster has no node {node}"))
+    }
+
+    fn write_nodes_file(&self) -> Result<()> {
+        #[derive(Serialize)]
+        struct Entry<'a> {
+            #[serde(flatten)]
+            node: &'a NodeInfo,
+            pid: Option<u32>,
+        }
+        let entries: Vec<_> =
+            self.nodes.iter().map(|node| Entry { node, pid: self.get_pid(node.id) }).collect();
+        let json = serde_json::to_string_pretty(&entries)? + "\n";
+        Ok(write_file(&self.options.directory.join("nodes.json"), json.as_bytes(), 0o644)?)
+    }
+}
+
+impl Drop for Cluster {
+    /// Kills all nodes before it waits for any, so that they release their memory in parallel.
+    fn drop(&mut self) {
+        for node in &self.nodes {
+            self.lock_process(node.id).send_signal(Signal::KILL);
+        }
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
+    let lock = fs::create_dir_all(directory).and_then(|()| File::create(directory.join("lock")));
+    let lock = lock.with_context(|| format!("cannot write to {}", directory.display()))?;
+    lock.try_lock().ok().with_context(|| {
+        format!("another process is running the cluster in {}", directory.display())
+    })?;
+    Ok(lock)
+}

@@ -1,0 +1,74 @@
+//! A connection to one chosen ledger node, with one request at a time and no retries.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use leasehold_net::{Connector, FrameReader, Stream, write_frame};
+use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
+use leasehold_protocol::wire::{
+    Hello, LedgerRequest, LedgerResponse, decode_messages, encode_value,
+};
+use leasehold_protocol::{Answer, ChainId, Consistency, NodeStatus, Query};
+
+pub struct NodeConnection {
+    reader: FrameReader<Stream>,
+    /// The nonce of the node's `Hello`.
+    pub nonce: [u8; 16],
+    received: std::vec::IntoIter<LedgerResponse>,
+}
+
+impl NodeConnection {
+    pub async fn open(connector: &Connector, address: &str, chain_id: ChainId) -> Result<Self> {
+        let mut stream = connector.connect(address).await?;
+        write_frame(&mut stream, &Hello { chain_id, nonce: rand::random() }.encode()).await?;
+        let mut reader = FrameReader::new(stream, MAX_RESPONSE_FRAME_BYTES);
+        let payload = reader.read_frame().await?.context("the node closed the connection")?;
+        let nonce = Hello::decode(&payload, chain_id)?.nonce;
+        Ok(Self { reader, nonce, received: Default::default() })
+    }
+
+    /// A refusal is an error that downcasts to `leasehold_protocol::Error`.
+    pub async fn send_request(&mut self, request: &LedgerRequest) -> Result<LedgerResponse> {
+        write_frame(self.reader.get_mut(), &encode_value(request)).await?;
+        self.receive_response().await
+    }
+
+    pub async fn receive_response(&mut self) -> Result<LedgerResponse> {
+        loop {
+            match self.received.next() {
+                Some(LedgerResponse::Refused { error, .. } | LedgerResponse::Disconnect(error)) => {
+                    return Err(error.into());
+                }
+                Some(response) => return Ok(response),
+                None => {}
+            }
+            let payload =
+                self.reader.read_frame().await?.context("the node closed the connection")?;
+            self.received = decode_messages(&payload).collect::<Result<Vec<_>, _>>()?.into_iter();
+        }
+    }
+
+    pub async fn get_status(&mut self) -> Result<NodeStatus> {
+        match self.send_request(&LedgerRequest::Status { id: 0 }).await? {
+            LedgerResponse::Status { status, .. } => Ok(status),
+            response => bail!("expected a status, received {response:?}"),
+        }
+    }
+
+    pub async fn run_query(&mut self, query: Query) -> Result<Answer> {
+        let consistency = Consistency::Linearizable;
+        match self.send_request(&LedgerRequest::Query { id: 0, consistency, query }).await? {
+            LedgerResponse::Answer { answer, .. } => Ok(answer),
+            response => bail!("expected an answer, received {response:?}"),
+        }
+    }
+}
+
+/// Fails if `future` takes longer than `timeout`.
+pub async fn limit_duration<T>(
+    timeout: Duration,
+    future: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let result = tokio::time::timeout(timeout, future).await.ok();
+    result.with_context(|| format!("no answer within {timeout:?}"))?
+}

@@ -1,0 +1,244 @@
+//! Writes the directory of a local cluster.
+//!
+//! The genesis file and the signing keys are written once. Everything that names a port is written
+//! on every start.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use leasehold_config::{
+    CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
+    TlsFiles, generate_signing_key, save_signing_key, save_toml,
+};
+use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{ChainId, NodeIndex, Permission, Principal, import};
+
+use crate::ports::PortRange;
+use crate::proxy::ProxyNetwork;
+use crate::{CertificateAuthority, CertificateRole, ClusterOptions, Endpoint, NodeId, NodeInfo};
+
+/// All connections come from loopback, and benchmarks open one for each player.
+const LIMITS: ListenerLimits =
+    ListenerLimits { max_connections: 65_536, max_connections_per_host: 65_536 };
+
+#[derive(Clone, Copy)]
+enum Service {
+    Http,
+    Client,
+    Peer,
+}
+
+pub struct Layout<'a> {
+    options: &'a ClusterOptions,
+    ports: &'a PortRange,
+    network: &'a ProxyNetwork,
+    genesis: GenesisFile,
+    ledger_tls: Option<TlsFiles>,
+    executor_tls: Option<TlsFiles>,
+}
+
+pub fn count_ports(options: &ClusterOptions) -> usize {
+    3 * options.get_ledger_count() + 2 * options.executor_count
+}
+
+pub fn get_profile_path(directory: &Path, principal: &str) -> PathBuf {
+    directory.join(format!("{principal}.toml"))
+}
+
+fn get_key_path(principal: &str) -> PathBuf {
+    format!("keys/{principal}.key").into()
+}
+
+impl<'a> Layout<'a> {
+    pub fn open(
+        options: &'a ClusterOptions,
+        ports: &'a PortRange,
+        network: &'a ProxyNetwork,
+    ) -> Result<Self> {
+        let genesis_path = options.directory.join("genesis.toml");
+        if !genesis_path.try_exists()? {
+            save_toml(&genesis_path, &create_genesis(options)?)?;
+        }
+        fs::create_dir_all(options.directory.join("logs"))?;
+        let issue_certificate = |role, name| {
+            let directory = options.directory.join("tls");
+            CertificateAuthority::open(&directory)?.issue_certificate(
+                role,
+                "127.0.0.1",
+                &directory,
+                name,
+            )
+        };
+        let create_tls = |role, name| options.use_tls.then(|| issue_certificate(role, name));
+        Ok(Self {
+            options,
+            ports,
+            network,
+            genesis: GenesisFile::load(&genesis_path)?,
+            ledger_tls: create_tls(CertificateRole::Ledger, "ledger").transpose()?,
+            executor_tls: create_tls(CertificateRole::Executor, "executor").transpose()?,
+        })
+    }
+
+    /// Returns the ledger nodes, then the executors.
+    pub fn write_nodes(&self) -> Result<Vec<NodeInfo>> {
+        let ledgers = (0..self.options.get_ledger_count()).map(|index| self.write_ledger(index));
+        let executors = (0..self.options.executor_count).map(|index| self.write_executor(index));
+        ledgers.chain(executors).collect()
+    }
+
+    pub fn write_profiles(&self) -> Result<()> {
+        let ledgers = || (0..self.options.get_ledger_count()).map(NodeId::Ledger);
+        let addresses: Vec<_> =
+            ledgers().map(|node| self.get_address(node, Service::Client).to_string()).collect();
+        for Principal { name, .. } in &self.genesis.principals {
+            let profile = Profile {
+                version: CONFIG_VERSION,
+                chain_id: self.genesis.chain_id,
+                key: Some(get_key_path(name)),
+                ca: self.options.use_tls.then(|| "tls/ca.pem".into()),
+                voters: addresses[..VOTER_COUNT].to_vec(),
+                replicas: addresses[VOTER_COUNT..].to_vec(),
+                http: ledgers().map(|node| self.get_url(node)).collect(),
+            };
+            save_toml(&get_profile_path(&self.options.directory, name), &profile)?;
+        }
+        Ok(())
+    }
+
+    fn write_ledger(&self, index: usize) -> Result<NodeInfo> {
+        let (id, directory) = (NodeId::Ledger(index), &self.options.directory);
+        let data_dir = directory.join(id.to_string());
+        let role = if index < VOTER_COUNT { "ledger" } else { "replica" };
+        let node =
+            NodeInfo { role, data_dir: Some(data_dir.clone()), ..self.describe_node(id, "ledger") };
+        let config = LedgerConfig {
+            version: CONFIG_VERSION,
+            name: node.name.clone(),
+            index: index as NodeIndex,
+            data_dir,
+            genesis: directory.join("genesis.toml"),
+            client_listen: self.get_address(id, Service::Client),
+            peer_listen: self.get_address(id, Service::Peer),
+            http_listen: self.get_address(id, Service::Http),
+            peers: self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Peer)?,
+            voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
+            tls: self.ledger_tls.clone(),
+            limits: LIMITS,
+        };
+        save_toml(&node.config, &config)?;
+        Ok(node)
+    }
+
+    fn write_executor(&self, index: usize) -> Result<NodeInfo> {
+        let id = NodeId::Executor(index);
+        let node = self.describe_node(id, "executor");
+        let config = ExecutorConfig {
+            version: CONFIG_VERSION,
+            name: node.name.clone(),
+            chain_id: self.genesis.chain_id,
+            key: self.options.directory.join(get_key_path("executor")),
+            listen: self.get_address(id, Service::Client),
+            advertised_address: self.create_route(Endpoint::Clients, id, Service::Client)?,
+            http_listen: self.get_address(id, Service::Http),
+            voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
+            capacity: self.options.executor_capacity,
+            core: self.options.executor_cores.get(index).copied(),
+            tls: self.executor_tls.clone(),
+            limits: LIMITS,
+        };
+        save_toml(&node.config, &config)?;
+        Ok(node)
+    }
+
+    fn describe_node(&self, id: NodeId, subcommand: &'static str) -> NodeInfo {
+        let config = self.options.directory.join(format!("config/{id}.toml"));
+        let (binary, config_argument) = (self.options.binary.display(), config.display());
+        NodeInfo {
+            id,
+            name: id.to_string(),
+            role: subcommand,
+            http: self.get_url(id),
+            address: self.get_address(id, Service::Client).to_string(),
+            data_dir: None,
+            log: self.options.directory.join(format!("logs/{id}.log")),
+            command: vec![
+                binary.to_string(),
+                subcommand.to_owned(),
+                "--config".to_owned(),
+                config_argument.to_string(),
+            ],
+            config,
+        }
+    }
+
+    fn get_address(&self, node: NodeId, service: Service) -> SocketAddr {
+        let ledger_count = self.options.get_ledger_count();
+        self.ports.get_address(match node {
+            NodeId::Ledger(index) => service as usize * ledger_count + index,
+            NodeId::Executor(index) => 3 * ledger_count + 2 * index + service as usize,
+        })
+    }
+
+    fn get_url(&self, node: NodeId) -> String {
+        let scheme = if self.options.use_tls { "https" } else { "http" };
+        format!("{scheme}://{}", self.get_address(node, Service::Http))
+    }
+
+    fn route_to_ledgers(
+        &self,
+        source: NodeId,
+        ledger_count: usize,
+        service: Service,
+    ) -> Result<Vec<String>> {
+        (0..ledger_count)
+            .map(|index| self.create_route(source.into(), NodeId::Ledger(index), service))
+            .collect()
+    }
+
+    /// Returns the address that `source` connects to, and starts a proxy there if one is required.
+    fn create_route(&self, source: Endpoint, target: NodeId, service: Service) -> Result<String> {
+        let proxies = self.options.proxies;
+        let has_proxy = match source {
+            Endpoint::Node(node @ NodeId::Ledger(_)) => proxies.ledger_to_ledger && node != target,
+            Endpoint::Node(NodeId::Executor(_)) => proxies.executor_to_ledger,
+            Endpoint::Clients => proxies.client_to_executor,
+        };
+        let mut address = self.get_address(target, service);
+        if has_proxy {
+            address = self.network.add_proxy((source, target.into()), address)?;
+        }
+        Ok(address.to_string())
+    }
+}
+
+fn create_genesis(options: &ClusterOptions) -> Result<GenesisFile> {
+    let standard_principals = [
+        ("admin".to_owned(), vec![Permission::Administer]),
+        ("executor".to_owned(), vec![Permission::Execute]),
+        ("client".to_owned(), vec![Permission::Write(String::new())]),
+    ];
+    let create_principal = |(name, permissions): &(String, Vec<Permission>)| {
+        let key = generate_signing_key();
+        save_signing_key(&options.directory.join(get_key_path(name)), &key)?;
+        let keys = vec![key.get_public_key()];
+        Ok(Principal { name: name.clone(), keys, permissions: permissions.clone() })
+    };
+    let principals = standard_principals.iter().chain(&options.principals).map(create_principal);
+    options.parameters.validate()?;
+    Ok(GenesisFile {
+        version: CONFIG_VERSION,
+        chain_id: ChainId(rand::random()),
+        parameters: options.parameters,
+        import: options.import.as_deref().map(hash_file).transpose()?,
+        principals: principals.collect::<Result<_>>()?,
+    })
+}
+
+pub fn hash_file(path: &Path) -> Result<HashedFile> {
+    let hash = File::open(path).and_then(import::compute_hash);
+    let hash = hash.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(HashedFile { path: std::path::absolute(path)?, hash })
+}

@@ -1,0 +1,20 @@
+//! Generates deployments, and runs local clusters of real processes with injected faults.
+
+mod certificates;
+mod cluster;
+mod connection;
+mod faults;
+mod layout;
+mod options;
+mod ports;
+mod process;
+mod proxy;
+mod readiness;
+mod runtime;
+
+pub use certificates::*;
+pub use cluster::*;
+pub use connection::*;
+pub use options::*;
+pub use process::{ResourceUsage, exit_with_parent, raise_open_file_limit};
+pub use proxy::{Endpoint, Partition};

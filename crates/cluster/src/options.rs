@@ -1,0 +1,119 @@
+//! Describes a local cluster and its nodes.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use leasehold_config::DEFAULT_EXECUTOR_CAPACITY;
+use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{Parameters, Permission};
+use serde::Serialize;
+
+pub const MAX_EXECUTOR_COUNT: usize = 1000;
+pub const MAX_REPLICA_COUNT: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The `leasehold` program.
+    pub binary: PathBuf,
+    /// If it holds a chain already, the cluster continues it, and ignores `parameters`,
+    /// `principals` and `import`.
+    pub directory: PathBuf,
+    pub executor_count: usize,
+    pub executor_capacity: u32,
+    /// Executor `i` is pinned to core `executor_cores[i]`, if there is one.
+    pub executor_cores: Vec<usize>,
+    pub replica_count: usize,
+    pub parameters: Parameters,
+    /// Follow the principals `admin`, `executor` and `client`, which may write every key.
+    /// Each gets a key and a profile.
+    pub principals: Vec<(String, Vec<Permission>)>,
+    /// A file in the format of `leasehold_protocol::import`. It must outlive the cluster.
+    pub import: Option<PathBuf>,
+    pub use_tls: bool,
+    pub base_port: BasePort,
+    pub proxies: Proxies,
+    pub ready_timeout: Duration,
+}
+
+impl ClusterOptions {
+    pub fn new(binary: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            directory: directory.into(),
+            executor_count: 2,
+            executor_capacity: DEFAULT_EXECUTOR_CAPACITY,
+            executor_cores: Vec::new(),
+            replica_count: 0,
+            parameters: Parameters::default(),
+            principals: Vec::new(),
+            import: None,
+            use_tls: false,
+            base_port: BasePort::Free,
+            proxies: Proxies::default(),
+            ready_timeout: Duration::from_secs(180),
+        }
+    }
+
+    pub(crate) fn get_ledger_count(&self) -> usize {
+        VOTER_COUNT + self.replica_count
+    }
+}
+
+/// The nodes use consecutive ports after the base port, starting with the ledger's HTTP ports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BasePort {
+    Free,
+    /// Falls back to `Free` if a port is in use.
+    Preferred(u16),
+    Exact(u16),
+}
+
+/// The links that can be partitioned. A proxy adds latency, so only these get one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Proxies {
+    pub ledger_to_ledger: bool,
+    pub executor_to_ledger: bool,
+    pub client_to_executor: bool,
+}
+
+impl Proxies {
+    pub const ALL: Self =
+        Self { ledger_to_ledger: true, executor_to_ledger: true, client_to_executor: true };
+}
+
+/// Indexes start at 0. The voters are the first ledger nodes. Displays as the node's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum NodeId {
+    Ledger(usize),
+    Executor(usize),
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Ledger(index @ ..VOTER_COUNT) => write!(formatter, "ledger-{}", index + 1),
+            Self::Ledger(index) => write!(formatter, "replica-{}", index + 1 - VOTER_COUNT),
+            Self::Executor(index) => write!(formatter, "executor-{}", index + 1),
+        }
+    }
+}
+
+/// With the process ID, one entry of `nodes.json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeInfo {
+    #[serde(skip)]
+    pub id: NodeId,
+    pub name: String,
+    /// `ledger`, `replica` or `executor`.
+    pub role: &'static str,
+    /// The base URL.
+    pub http: String,
+    /// Serves the binary protocol, and bypasses any proxy.
+    pub address: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<PathBuf>,
+    pub config: PathBuf,
+    pub log: PathBuf,
+    pub command: Vec<String>,
+}

@@ -1,0 +1,54 @@
+//! Reserves a range of loopback ports, so that many clusters can run on one machine.
+//!
+//! A port must stay free while its node is down. So ranges lie below the ephemeral ports, and a
+//! cluster holds the UDP ports with the same numbers as locks against other clusters.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
+
+use anyhow::{Context, Result, anyhow};
+
+use crate::BasePort;
+
+const FREE_BASE_PORTS: Range<u16> = 10_000..30_000;
+const MAX_ATTEMPTS: usize = 200;
+
+pub struct PortRange {
+    base_port: u16,
+    _locks: Vec<UdpSocket>,
+}
+
+impl PortRange {
+    pub fn reserve(base_port: BasePort, port_count: u16) -> Result<Self> {
+        match base_port {
+            BasePort::Exact(port) => Self::reserve_after(port, port_count),
+            BasePort::Preferred(port) => Self::reserve_after(port, port_count)
+                .or_else(|_| Self::reserve(BasePort::Free, port_count)),
+            BasePort::Free => (0..MAX_ATTEMPTS)
+                .map(|_| rand::random_range(FREE_BASE_PORTS))
+                .find_map(|port| Self::reserve_after(port, port_count).ok())
+                .ok_or_else(|| anyhow!("found no {port_count} consecutive free ports")),
+        }
+    }
+
+    fn reserve_after(base_port: u16, port_count: u16) -> Result<Self> {
+        let last_port = base_port.checked_add(port_count).with_context(|| {
+            format!("base port {base_port} leaves no room for {port_count} ports")
+        })?;
+        let locks = (base_port + 1..=last_port)
+            .map(|port| {
+                UdpSocket::bind((Ipv4Addr::LOCALHOST, port))
+                    .with_context(|| format!("port {port} is in use"))
+            })
+            .collect::<Result<_>>()?;
+        let range = Self { base_port, _locks: locks };
+        for index in 0..usize::from(port_count) {
+            leasehold_net::bind_socket(range.get_address(index), false)?;
+        }
+        Ok(range)
+    }
+
+    pub fn get_address(&self, index: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.base_port + 1 + index as u16).into()
+    }
+}

@@ -1,0 +1,148 @@
+//! One node's process, across restarts.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Resource, Signal};
+
+use crate::NodeInfo;
+use crate::runtime::BackgroundRuntime;
+
+/// Holds the process ID of the cluster's owner in each node's environment.
+const PARENT_VARIABLE: &str = "LEASEHOLD_PARENT_PID";
+
+/// Covers all processes of a node so far. Zero on a system without `/proc`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ResourceUsage {
+    pub cpu_time: Duration,
+    pub peak_memory_bytes: u64,
+    /// The resident memory of the running process.
+    pub memory_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct NodeProcess {
+    /// `None` once it has been reaped, so that no signal goes to a reused process ID.
+    child: Option<Child>,
+    is_exit_expected: bool,
+    unexpected_exit: Option<ExitStatus>,
+    /// Of the processes before the current one.
+    earlier_cpu_time: Duration,
+    usage: ResourceUsage,
+}
+
+impl NodeProcess {
+    pub fn start(&mut self, node: &NodeInfo, runtime: &BackgroundRuntime) -> Result<()> {
+        ensure!(!self.is_running(), "{} is still running", node.name);
+        let log = File::options().create(true).append(true).open(&node.log)?;
+        let mut command = Command::new(&node.command[0]);
+        command
+            .args(&node.command[1..])
+            .env(PARENT_VARIABLE, std::process::id().to_string())
+            // Ctrl-C then reaches only the parent, which stops the nodes in order.
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        let child = runtime.run_future(async move { command.spawn() });
+        self.child = Some(child.with_context(|| format!("cannot run {}", node.command[0]))?);
+        self.is_exit_expected = false;
+        self.earlier_cpu_time = self.usage.cpu_time;
+        Ok(())
+    }
+
+    pub fn get_pid(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
+    /// Reaps the process if it has exited.
+    pub fn is_running(&mut self) -> bool {
+        if let Some(Ok(Some(status))) = self.child.as_mut().map(Child::try_wait) {
+            self.child = None;
+            if !self.is_exit_expected {
+                self.unexpected_exit = Some(status);
+            }
+        }
+        self.child.is_some()
+    }
+
+    pub fn get_unexpected_exit(&mut self) -> Option<ExitStatus> {
+        self.is_running();
+        self.unexpected_exit
+    }
+
+    /// Returns false if the process is not running.
+    pub fn send_signal(&mut self, signal: Signal) -> bool {
+        if !self.is_running() {
+            return false;
+        }
+        self.measure_usage();
+        self.is_exit_expected |= signal == Signal::KILL || signal == Signal::TERM;
+        let pid = self.child.as_ref().map(Pid::from_child);
+        pid.is_some_and(|pid| rustix::process::kill_process(pid, signal).is_ok())
+    }
+
+    pub fn measure_usage(&mut self) -> ResourceUsage {
+        let current = self.get_pid().and_then(read_usage);
+        self.usage.memory_bytes = current.map_or(0, |usage| usage.memory_bytes);
+        if let Some(current) = current {
+            self.usage.cpu_time = self.earlier_cpu_time + current.cpu_time;
+            self.usage.peak_memory_bytes =
+                self.usage.peak_memory_bytes.max(current.peak_memory_bytes);
+        }
+        self.usage
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        if let Some(child) = &mut self.child
+            && child.kill().is_ok()
+        {
+            drop(child.wait());
+        }
+    }
+}
+
+fn read_usage(pid: u32) -> Option<ResourceUsage> {
+    let statistics = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // `utime` and `stime` are the 12th and 13th fields after the parenthesized program name.
+    let times = statistics.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let tick_count: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let read_bytes = |label: &str| {
+        let field = status.lines().find_map(|line| line.strip_prefix(label))?;
+        Some(field.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+    };
+    Some(ResourceUsage {
+        cpu_time: Duration::from_secs(tick_count) / rustix::param::clock_ticks_per_second() as u32,
+        peak_memory_bytes: read_bytes("VmHWM:").unwrap_or(0),
+        memory_bytes: read_bytes("VmRSS:").unwrap_or(0),
+    })
+}
+
+/// A node calls this first, on its main thread. If a [`crate::Cluster`] started the node, Linux
+/// then kills it when the cluster's process dies, even while the node is paused.
+pub fn exit_with_parent() -> io::Result<()> {
+    let Ok(expected_parent) = std::env::var(PARENT_VARIABLE) else {
+        return Ok(());
+    };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if std::os::unix::process::parent_id().to_string() != expected_parent {
+        return Err(io::Error::other(format!("parent process {expected_parent} has exited")));
+    }
+    Ok(())
+}
+
+/// Raises the soft limit to the hard one. The usual 1,024 is far below a node's connections.
+pub fn raise_open_file_limit() {
+    let mut limit = rustix::process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // macOS refuses an unlimited value. The old limit then stays.
+    let _ = rustix::process::setrlimit(Resource::Nofile, limit);
+}

@@ -1,0 +1,204 @@
+//! TCP proxies that partition the network silently.
+//!
+//! A blocked direction forwards nothing, not even the end of the connection. What was sent
+//! meanwhile arrives after the partition heals, as it would by retransmission.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::WriteHalf;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::NodeId;
+
+const BUFFER_BYTES: usize = 32 * 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Endpoint {
+    Node(NodeId),
+    /// Everything that connects to an executor's advertised address.
+    Clients,
+}
+
+impl From<NodeId> for Endpoint {
+    fn from(node: NodeId) -> Self {
+        Self::Node(node)
+    }
+}
+
+/// The sender, then the receiver.
+pub type Direction = (Endpoint, Endpoint);
+/// The number of partitions that block each direction.
+type BlockCounts = HashMap<Direction, usize>;
+
+/// Heals when it is dropped. Partitions may overlap.
+#[must_use = "the partition heals when this value is dropped"]
+#[derive(Debug)]
+pub struct Partition {
+    directions: Vec<Direction>,
+    block_counts: watch::Sender<BlockCounts>,
+}
+
+impl Drop for Partition {
+    fn drop(&mut self) {
+        self.block_counts.send_modify(|counts| {
+            for direction in &self.directions {
+                counts.entry(*direction).and_modify(|count| *count -= 1);
+            }
+        });
+    }
+}
+
+pub struct ProxyNetwork {
+    runtime: Handle,
+    proxied_directions: Mutex<HashSet<Direction>>,
+    block_counts: watch::Sender<BlockCounts>,
+}
+
+impl ProxyNetwork {
+    pub fn new(runtime: Handle) -> Self {
+        Self { runtime, proxied_directions: Mutex::default(), block_counts: Default::default() }
+    }
+
+    /// Returns the address through which `link.0` reaches `target_address` of `link.1`.
+    pub fn add_proxy(&self, link: Direction, target_address: SocketAddr) -> io::Result<SocketAddr> {
+        let _context = self.runtime.enter();
+        let socket = leasehold_net::bind_socket((Ipv4Addr::LOCALHOST, 0).into(), false)?;
+        let listener = TcpListener::from_std(socket)?;
+        let address = listener.local_addr()?;
+        let gate = Gate { direction: link, block_counts: self.block_counts.subscribe() };
+        tokio::spawn(async move {
+            loop {
+                match listener.accept().await {
+                    Ok((source, _)) => {
+                        tokio::spawn(forward_connection(source, target_address, gate.clone()));
+                    }
+                    Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+                }
+            }
+        });
+        self.proxied_directions.lock().expect("never poisoned").extend([link, (link.1, link.0)]);
+        Ok(address)
+    }
+
+    pub fn block_directions(&self, directions: Vec<Direction>) -> Result<Partition> {
+        let proxied = self.proxied_directions.lock().expect("never poisoned");
+        for direction in &directions {
+            ensure!(proxied.contains(direction), "`proxies` puts no proxy on {direction:?}");
+        }
+        self.block_counts.send_modify(|counts| {
+            directions.iter().for_each(|direction| *counts.entry(*direction).or_default() += 1);
+        });
+        Ok(Partition { directions, block_counts: self.block_counts.clone() })
+    }
+}
+
+#[derive(Clone)]
+struct Gate {
+    direction: Direction,
+    block_counts: watch::Receiver<BlockCounts>,
+}
+
+impl Gate {
+    fn reverse_direction(&self) -> Self {
+        Self { direction: (self.direction.1, self.direction.0), ..self.clone() }
+    }
+
+    async fn wait_until_open(&mut self) {
+        let is_open = |counts: &BlockCounts| counts.get(&self.direction).is_none_or(|&n| n == 0);
+        // An error means that the cluster is gone.
+        drop(self.block_counts.wait_for(is_open).await);
+    }
+}
+
+async fn forward_connection(
+    mut source: TcpStream,
+    target_address: SocketAddr,
+    mut outbound: Gate,
+) -> io::Result<()> {
+    let mut inbound = outbound.reverse_direction();
+    // A connection that is opened and abandoned during a partition never reaches the target.
+    let mut early_bytes = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            () = outbound.wait_until_open() => break,
+            () = inbound.wait_until_open() => break,
+            result = source.read_buf(&mut early_bytes), if early_bytes.len() < BUFFER_BYTES => {
+                if result? == 0 {
+                    return Ok(());
+                }
+            }
+        }
+    }
+    let mut target = TcpStream::connect(target_address).await?;
+    source.set_nodelay(true)?;
+    target.set_nodelay(true)?;
+    let ((source_input, source_output), (target_input, target_output)) =
+        (source.split(), target.split());
+    tokio::join!(
+        forward_bytes(early_bytes.as_slice().chain(source_input), target_output, outbound),
+        forward_bytes(target_input, source_output, inbound),
+    );
+    Ok(())
+}
+
+async fn forward_bytes(
+    mut input: impl AsyncRead + Unpin,
+    mut output: WriteHalf<'_>,
+    mut gate: Gate,
+) {
+    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    loop {
+        buffer.clear();
+        let byte_count = input.read_buf(&mut buffer).await.unwrap_or(0);
+        gate.wait_until_open().await;
+        if byte_count == 0 || output.write_all(&buffer).await.is_err() {
+            drop(output.shutdown().await);
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK: Direction = (Endpoint::Clients, Endpoint::Node(NodeId::Executor(0)));
+
+    async fn is_silent(stream: &mut TcpStream) -> bool {
+        tokio::time::timeout(Duration::from_millis(100), stream.read_u8()).await.is_err()
+    }
+
+    #[tokio::test]
+    async fn withholds_one_direction_until_every_partition_has_healed() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let network = ProxyNetwork::new(Handle::current());
+        let address = network.add_proxy(LINK, listener.local_addr().unwrap()).unwrap();
+        let mut client = TcpStream::connect(address).await.unwrap();
+        let (mut server, _) = listener.accept().await.unwrap();
+
+        let [first, second] = [(); 2].map(|()| network.block_directions(vec![LINK]).unwrap());
+        client.write_u8(1).await.unwrap();
+        server.write_u8(2).await.unwrap();
+        assert_eq!(client.read_u8().await.unwrap(), 2);
+        drop((client, first));
+        assert!(is_silent(&mut server).await);
+        drop(second);
+        let mut received = Vec::new();
+        server.read_to_end(&mut received).await.unwrap();
+        assert_eq!(received, [1]);
+    }
+
+    #[tokio::test]
+    async fn refuses_to_partition_a_link_without_a_proxy() {
+        assert!(ProxyNetwork::new(Handle::current()).block_directions(vec![LINK]).is_err());
+    }
+}
