@@ -1,0 +1,482 @@
+//! Applies events to the model, and compares results with it.
+//!
+//! Answers arrive on different connections, so a result can precede the event that explains it: a
+//! read may show a delegation before its grant arrives. Such a result is checked again later, and
+//! is a violation if nothing has explained it by `EXPLANATION_TIMEOUT` or by the end of the run.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::heights::HeightLog;
+use crate::holdings::{Holdings, Position, Source};
+use crate::lineage::{End, Lineage};
+use crate::transactions::{Notice, TickObserver};
+use crate::violation::Objection;
+use crate::{
+    Contents, Event, Grant, LineageId, Nanos, Observation, ObservationKind, Read, RecordId, Tick,
+    Transactions, Values, ViolationKind, Violations,
+};
+
+/// Longer than a ledger outage of a minute and the recovery after it.
+const EXPLANATION_TIMEOUT: Nanos = 120_000_000_000;
+/// Bounds the memory when every read is wrong.
+const MAX_DEFERRED_CHECKS: usize = 500_000;
+/// Each watermark prunes this share of the lineages, which spreads the work over time.
+const PRUNE_SLICE_COUNT: u64 = 8;
+
+enum Check {
+    Read(Box<Read>),
+    /// The records were free before the grant, and had the values of its snapshot.
+    Grant(Box<Grant>),
+    /// The record was free.
+    Write {
+        record: RecordId,
+        position: Position,
+    },
+    Snapshot {
+        lineage: LineageId,
+        sequence: u64,
+        values: Box<Values>,
+    },
+}
+
+impl Check {
+    fn get_violation_kind(&self) -> ViolationKind {
+        match self {
+            Self::Read(read) if read.is_final => ViolationKind::FinalState,
+            Self::Read(_) => ViolationKind::WrongRead,
+            Self::Grant(_) | Self::Snapshot { .. } => ViolationKind::WrongSnapshot,
+            Self::Write { .. } => ViolationKind::SecondWriter,
+        }
+    }
+
+    fn describe(&self) -> String {
+        match self {
+            Self::Read(read) => format!(
+                "the read from node {} at height {}, begun at {} ns",
+                read.node, read.height, read.started_at
+            ),
+            Self::Grant(grant) => format!("the snapshot of delegation {}", grant.delegation),
+            Self::Write { position, .. } => format!("the write at {position:?}"),
+            Self::Snapshot { lineage, sequence, .. } => {
+                format!("the snapshot of lineage {lineage} at sequence {sequence}")
+            }
+        }
+    }
+}
+
+/// The lineages that one read covers, each with its sequence.
+type Sequences = SmallVec<[(LineageId, u64); 4]>;
+
+pub struct Checker {
+    contents: Contents,
+    lineages: FxHashMap<LineageId, Lineage>,
+    holdings: Holdings,
+    heights: HeightLog,
+    /// With the time of each result.
+    deferred_checks: VecDeque<(Nanos, Check)>,
+    closed_lineages: VecDeque<(Nanos, LineageId)>,
+    /// No unchecked request began earlier.
+    watermark: Nanos,
+    watermark_count: u64,
+    tick: Tick,
+    value: Vec<u8>,
+    /// The caller drains these.
+    pub observations: Vec<Observation>,
+    pub violations: Violations,
+    pub verified_read_count: u64,
+    /// Results at a sequence whose transactions the history does not determine.
+    pub undetermined_count: u64,
+}
+
+impl Checker {
+    pub fn new(contents: Contents) -> Self {
+        Self {
+            contents,
+            lineages: FxHashMap::default(),
+            holdings: Holdings::default(),
+            heights: HeightLog::default(),
+            deferred_checks: VecDeque::new(),
+            closed_lineages: VecDeque::new(),
+            watermark: 0,
+            watermark_count: 0,
+            tick: Tick::default(),
+            value: Vec::new(),
+            observations: Vec::new(),
+            violations: Violations::default(),
+            verified_read_count: 0,
+            undetermined_count: 0,
+        }
+    }
+
+    /// `at` is when the client received the answer, and never decreases.
+    pub fn handle_event(&mut self, at: Nanos, event: Event) {
+        match event {
+            Event::Delegated(grant) => self.handle_grant(at, grant),
+            Event::Resumed { lineage, delegation, height } => {
+                self.handle_successor(at, lineage, delegation, height);
+            }
+            Event::Ended { lineage, delegation, height, sequence } => {
+                self.heights.observe(height, at);
+                let observed_at = self.heights.get_observation_time(height).unwrap_or(at);
+                let end = End { height, sequence, observed_at };
+                self.update_lineage(at, lineage, |l, _| l.end_delegation(delegation, end, at));
+            }
+            Event::Closed { lineage } => self.close_lineage(at, lineage),
+            Event::Submitted { lineage, tick, scheduled_at, transaction_counts, is_complete } => {
+                self.update_lineage(at, lineage, |lineage, _| {
+                    lineage.log.submit(tick, scheduled_at, &transaction_counts, is_complete);
+                    Ok(())
+                });
+            }
+            Event::Applied { transactions, delegation, first_sequence } => {
+                self.update_lineage(at, transactions.lineage, |lineage, observer| {
+                    lineage.handle_ack(&transactions, (delegation, first_sequence), at, observer)
+                });
+            }
+            Event::Committed { transactions, sequence, height } => {
+                self.heights.observe(height, at);
+                self.handle_notice(at, &transactions, Notice::Committed { sequence });
+            }
+            Event::RolledBack { transactions, sequence } => {
+                self.handle_notice(at, &transactions, Notice::RolledBack { sequence });
+            }
+            Event::Replayed { transactions } => {
+                self.handle_notice(at, &transactions, Notice::Replayed);
+            }
+            Event::Rejected { transactions } => {
+                self.handle_notice(at, &transactions, Notice::Rejected);
+            }
+            Event::Snapshot { lineage, sequence, values } => {
+                self.start_check(at, Check::Snapshot { lineage, sequence, values });
+            }
+            Event::Read(read) => self.handle_read(at, read),
+            Event::Written { record, write_id, height, index } => {
+                self.heights.observe(height, at);
+                let (position, source) = (Position { height, index }, Source::Write { write_id });
+                self.holdings.insert(record, position, source, at, self.watermark);
+                self.start_check(at, Check::Write { record, position });
+            }
+            Event::WriteUndecided { record, write_id } => {
+                self.holdings.add_undecided_write(record, write_id);
+            }
+            Event::Refused { record } if self.holdings.was_recently_delegated(record) => {}
+            Event::Refused { record } => {
+                let message = format!("record {record} was refused as delegated at {at} ns");
+                self.violations.add(ViolationKind::WrongRefusal, message);
+            }
+            Event::Watermark { oldest_request_at } => self.advance(at, oldest_request_at),
+        }
+    }
+
+    /// Ends the history: whatever is unexplained or has no outcome now is a violation.
+    pub fn finish(&mut self, at: Nanos) {
+        let open = self.lineages.iter().filter(|(_, lineage)| !lineage.is_closed);
+        let mut open: Vec<_> = open.map(|(&id, _)| id).collect();
+        open.sort_unstable();
+        open.into_iter().for_each(|id| self.close_lineage(at, id));
+        self.repeat_deferred_checks(Nanos::MAX);
+    }
+
+    fn update_lineage(
+        &mut self,
+        at: Nanos,
+        id: LineageId,
+        update: impl FnOnce(&mut Lineage, TickObserver) -> Result<(), (ViolationKind, String)>,
+    ) {
+        let mut observer = |scheduled_at, kind| {
+            self.observations.push(Observation { lineage: id, scheduled_at, at, kind });
+        };
+        let result = match self.lineages.get_mut(&id) {
+            Some(lineage) if !lineage.is_closed => update(lineage, &mut observer),
+            _ => Err((ViolationKind::WrongOutcome, "an event followed its end".to_owned())),
+        };
+        if let Err((kind, problem)) = result {
+            self.violations.add(kind, format!("lineage {id} at {at} ns: {problem}"));
+        }
+    }
+
+    fn handle_notice(&mut self, at: Nanos, transactions: &Transactions, notice: Notice) {
+        self.update_lineage(at, transactions.lineage, |lineage, observer| {
+            lineage.handle_notice(transactions, notice, at, observer).map(drop)
+        });
+    }
+
+    fn close_lineage(&mut self, at: Nanos, id: LineageId) {
+        self.update_lineage(at, id, |lineage, observer| {
+            lineage.close(observer).map_err(|problem| (ViolationKind::WrongOutcome, problem))
+        });
+        self.closed_lineages.push_back((at, id));
+    }
+
+    fn handle_grant(&mut self, at: Nanos, grant: Box<Grant>) {
+        self.heights.observe(grant.height, at);
+        let source = self.contents.create_tick_source(grant.group, grant.match_id, &grant.records);
+        self.lineages.insert(grant.lineage, Lineage::new(&grant, source));
+        let position = Position::at_delegation_start(grant.height);
+        for (record_index, &record) in (0..).zip(&grant.records) {
+            let source = Source::Lineage { lineage: grant.lineage, record_index };
+            self.holdings.insert(record, position, source, at, self.watermark);
+        }
+        self.start_check(at, Check::Grant(grant));
+    }
+
+    /// A change to any record, before or after the resume, rules out a successor.
+    fn handle_successor(&mut self, at: Nanos, id: LineageId, delegation: u64, height: u64) {
+        self.heights.observe(height, at);
+        let records = self.lineages.get(&id).map_or(&[][..], |lineage| &lineage.records);
+        let taken = records.iter().copied().find(|&record| {
+            let latest = self.holdings.find_source_before(record, Position::after_block(u64::MAX));
+            !matches!(latest, Some(Source::Lineage { lineage, .. }) if *lineage == id)
+        });
+        self.update_lineage(at, id, |lineage, _| {
+            let result = lineage.start_successor(delegation, height).and_then(|()| {
+                taken.map_or(Ok(()), |record| {
+                    Err(format!("delegation {delegation} resumed after record {record} changed"))
+                })
+            });
+            result.map_err(|problem| (ViolationKind::SecondWriter, problem))
+        });
+    }
+
+    fn handle_read(&mut self, at: Nanos, read: Box<Read>) {
+        let Read { started_at, height, node, .. } = *read;
+        let newer_observed_at = self.heights.get_observation_time(height + 1);
+        self.heights.observe(height, at);
+        if let Some(observed_at) = newer_observed_at.filter(|&time| time < started_at) {
+            let message = format!(
+                "a read from node {node}, begun at {started_at} ns, has height {height}, but a \
+                 greater one was observed at {observed_at} ns"
+            );
+            return self.violations.add(ViolationKind::StaleRead, message);
+        }
+        if !self.heights.check_pace(height, started_at, at) {
+            let message = format!("height {height} at {at} ns needs blocks less than 400 ms apart");
+            self.violations.add(ViolationKind::BlockSpacing, message);
+        }
+        self.start_check(at, Check::Read(read));
+    }
+
+    fn start_check(&mut self, at: Nanos, check: Check) {
+        let is_last_attempt = self.deferred_checks.len() >= MAX_DEFERRED_CHECKS;
+        self.attempt_check(at, check, is_last_attempt);
+    }
+
+    fn repeat_deferred_checks(&mut self, now: Nanos) {
+        for (at, check) in std::mem::take(&mut self.deferred_checks) {
+            self.attempt_check(at, check, now.saturating_sub(at) >= EXPLANATION_TIMEOUT);
+        }
+    }
+
+    fn attempt_check(&mut self, at: Nanos, check: Check, is_last_attempt: bool) {
+        let mut kind = check.get_violation_kind();
+        let result = match &check {
+            Check::Read(read) => self.check_read(at, read),
+            Check::Grant(grant) => {
+                let position = Position::at_delegation_start(grant.height);
+                (grant.records.iter().try_for_each(|&record| self.check_free(record, position)))
+                    .inspect_err(|_| kind = ViolationKind::SecondWriter)
+                    .and_then(|()| self.check_grant_values(grant, position))
+            }
+            Check::Write { record, position } => self.check_free(*record, *position),
+            Check::Snapshot { lineage, sequence, values } => {
+                self.check_snapshot(*lineage, *sequence, values)
+            }
+        };
+        let (kind, problem) = match result {
+            Ok(()) => return,
+            Err(Objection::Definite(kind, problem)) => (kind, problem),
+            Err(_) if !is_last_attempt => return self.deferred_checks.push_back((at, check)),
+            Err(Objection::Mismatch(problem)) => (kind, problem),
+            Err(Objection::Undetermined) => return self.undetermined_count += 1,
+        };
+        self.violations.add(kind, format!("{}, at {at} ns: {problem}", check.describe()));
+    }
+
+    /// P2: the last delegation of the record's previous lineage must have ended.
+    fn check_free(&self, record: RecordId, position: Position) -> Result<(), Objection> {
+        let Some(Source::Lineage { lineage, .. }) =
+            self.holdings.find_source_before(record, position)
+        else {
+            return Ok(());
+        };
+        match self.lineages.get(lineage).and_then(Lineage::get_end) {
+            Some(end) if end.height <= position.height => Ok(()),
+            end => Err(Objection::Mismatch(format!(
+                "record {record} belongs to lineage {lineage}, whose end is {end:?}"
+            ))),
+        }
+    }
+
+    fn check_grant_values(&mut self, grant: &Grant, position: Position) -> Result<(), Objection> {
+        let locks = vec![None; grant.records.len()];
+        self.check_values(position, 0, &grant.records, &grant.values, &locks).map(drop)
+    }
+
+    fn check_snapshot(
+        &mut self,
+        id: LineageId,
+        sequence: u64,
+        values: &Values,
+    ) -> Result<(), Objection> {
+        let lineage = self.lineages.get_mut(&id).ok_or(Objection::Undetermined)?;
+        if lineage.compute_state(sequence, &mut self.tick, &mut Values::default())? == values {
+            return Ok(());
+        }
+        Err(Objection::Mismatch("the values differ from the model".to_owned()))
+    }
+
+    fn check_read(&mut self, at: Nanos, read: &Read) -> Result<(), Objection> {
+        let position = Position::after_block(read.height);
+        let sequences =
+            self.check_values(position, read.started_at, &read.records, &read.values, &read.locks)?;
+        let mut oldest_missing: Option<(Nanos, LineageId)> = None;
+        for (id, sequence) in sequences {
+            let Some(lineage) = self.lineages.get_mut(&id) else { continue };
+            lineage.observe_checkpoint(sequence, at);
+            let missing = (lineage.log.find_oldest_missing_ack(sequence).unwrap_or(at), id);
+            oldest_missing = Some(oldest_missing.map_or(missing, |oldest| oldest.min(missing)));
+        }
+        if !read.is_final {
+            self.verified_read_count += 1;
+            let (applied_at, lineage) = oldest_missing.unwrap_or((at, LineageId::MAX));
+            let kind = ObservationKind::Staleness { age: at.saturating_sub(applied_at) };
+            self.observations.push(Observation {
+                lineage,
+                scheduled_at: read.started_at,
+                at,
+                kind,
+            });
+        }
+        Ok(())
+    }
+
+    /// Compares values and locks with the model just before `position`.
+    fn check_values(
+        &mut self,
+        position: Position,
+        started_at: Nanos,
+        records: &[RecordId],
+        values: &Values,
+        locks: &[Option<crate::Lock>],
+    ) -> Result<Sequences, Objection> {
+        if values.count() != records.len() || locks.len() != records.len() {
+            let problem = format!("{} keys have {} values", records.len(), values.count());
+            return Err(Objection::Mismatch(problem));
+        }
+        let mut members: SmallVec<[(LineageId, usize, u16); 64]> = SmallVec::new();
+        for (index, &record) in records.iter().enumerate() {
+            let expected = match self.holdings.find_source_before(record, position) {
+                Some(&Source::Lineage { lineage, record_index }) => {
+                    members.push((lineage, index, record_index));
+                    continue;
+                }
+                Some(Source::Value(value)) => &value[..],
+                Some(&Source::Write { write_id }) => {
+                    self.contents.fill_written_value(record, write_id, &mut self.value);
+                    &self.value
+                }
+                None => {
+                    self.contents.fill_initial_value(record, &mut self.value);
+                    &self.value
+                }
+            };
+            if let Some(lock) = locks[index] {
+                return Err(Objection::Mismatch(format!("free record {record} has lock {lock:?}")));
+            }
+            if values.get(index) != Some(expected) {
+                check_undecided(
+                    &self.contents,
+                    &self.holdings,
+                    record,
+                    values.get(index),
+                    expected,
+                )?;
+            }
+        }
+        members.sort_by_key(|&(lineage, ..)| lineage);
+        let mut sequences = Sequences::new();
+        for group in members.chunk_by(|left, right| left.0 == right.0) {
+            let (id, lock) = (group[0].0, locks[group[0].1]);
+            if group.iter().any(|&(_, index, _)| locks[index] != lock) {
+                return Err(Objection::Mismatch(format!("lineage {id} has different locks")));
+            }
+            let lineage = self.lineages.get_mut(&id).ok_or(Objection::Undetermined)?;
+            let sequence = lineage.resolve_lock(position.height, lock)?;
+            lineage.check_freshness(sequence, started_at)?;
+            let mut uncached = Values::default();
+            let state = lineage.compute_state(sequence, &mut self.tick, &mut uncached)?;
+            for &(_, index, record_index) in group {
+                let (actual, expected) = (values.get(index), state.get(record_index.into()));
+                if actual != expected {
+                    let expected = expected.unwrap_or_default();
+                    check_undecided(
+                        &self.contents,
+                        &self.holdings,
+                        records[index],
+                        actual,
+                        expected,
+                    )?;
+                }
+            }
+            sequences.push((id, sequence));
+        }
+        Ok(sequences)
+    }
+
+    fn advance(&mut self, at: Nanos, oldest_request_at: Nanos) {
+        self.repeat_deferred_checks(at);
+        let starts = self.deferred_checks.iter().map(|(at, check)| match check {
+            Check::Read(read) => read.started_at,
+            // These hold the watermark where it was, because their start is not known.
+            _ => self.watermark.min(*at),
+        });
+        self.watermark = starts.fold(oldest_request_at, Nanos::min).max(self.watermark);
+        self.watermark_count += 1;
+        for (id, lineage) in &mut self.lineages {
+            if id % PRUNE_SLICE_COUNT == self.watermark_count % PRUNE_SLICE_COUNT {
+                lineage.prune(self.watermark, &mut self.tick);
+            }
+        }
+        while let Some((_, id)) = self.closed_lineages.pop_front_if(|(at, _)| *at < self.watermark)
+        {
+            self.forget_lineage(id);
+        }
+    }
+
+    /// Keeps only the final values. A lineage whose final state is unknown stays as it is.
+    fn forget_lineage(&mut self, id: LineageId) -> Option<()> {
+        let lineage = self.lineages.get_mut(&id)?;
+        let (sequence, records) = (lineage.get_end()?.sequence, lineage.records.clone());
+        let mut uncached = Values::default();
+        let state = lineage.compute_state(sequence, &mut self.tick, &mut uncached).ok()?;
+        for (record_index, record) in (0..).zip(records) {
+            let source = Source::Lineage { lineage: id, record_index };
+            let value = state.get(record_index.into()).unwrap_or_default();
+            self.holdings.materialize(record, &source, value);
+        }
+        self.lineages.remove(&id).map(drop)
+    }
+}
+
+/// Accepts a value that differs from `expected` only if a write without an outcome has it.
+fn check_undecided(
+    contents: &Contents,
+    holdings: &Holdings,
+    record: RecordId,
+    actual: Option<&[u8]>,
+    expected: &[u8],
+) -> Result<(), Objection> {
+    let mut value = Vec::new();
+    for &write_id in holdings.get_undecided_writes(record) {
+        contents.fill_written_value(record, write_id, &mut value);
+        if actual == Some(&value) {
+            return Ok(());
+        }
+    }
+    let abbreviate = |value: &[u8]| hex::encode(&value[..value.len().min(128)]);
+    let (actual, expected) = (actual.map(abbreviate), abbreviate(expected));
+    Err(Objection::Mismatch(format!("record {record} is {actual:?}, expected {expected:?}")))
+}

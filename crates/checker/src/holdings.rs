@@ -1,0 +1,95 @@
+//! What determined each record's value at each position in the chain.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::{LineageId, Nanos, RecordId};
+
+/// A place in the chain. Within a block, direct writes are ordered before a delegation's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position {
+    pub height: u64,
+    pub index: u32,
+}
+
+impl Position {
+    pub fn at_delegation_start(height: u64) -> Self {
+        Self { height, index: u32::MAX - 1 }
+    }
+
+    pub fn after_block(height: u64) -> Self {
+        Self { height, index: u32::MAX }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Lineage {
+        lineage: LineageId,
+        record_index: u16,
+    },
+    Write {
+        write_id: u64,
+    },
+    /// The final value of a lineage that has been forgotten.
+    Value(Box<[u8]>),
+}
+
+#[derive(Clone, Debug)]
+struct Holding {
+    position: Position,
+    observed_at: Nanos,
+    source: Source,
+}
+
+/// A record without an entry has its initial value.
+#[derive(Default)]
+pub(crate) struct Holdings {
+    /// Ascending by position.
+    by_record: FxHashMap<RecordId, SmallVec<[Holding; 1]>>,
+    undecided_writes: FxHashMap<RecordId, Vec<u64>>,
+}
+
+impl Holdings {
+    /// Also forgets the holdings that were replaced before `watermark`.
+    pub fn insert(
+        &mut self,
+        record: RecordId,
+        position: Position,
+        source: Source,
+        observed_at: Nanos,
+        watermark: Nanos,
+    ) {
+        let holdings = self.by_record.entry(record).or_default();
+        let oldest_needed = holdings.iter().rposition(|holding| holding.observed_at < watermark);
+        holdings.drain(..oldest_needed.unwrap_or(0));
+        let index = holdings.partition_point(|holding| holding.position <= position);
+        holdings.insert(index, Holding { position, observed_at, source });
+    }
+
+    pub fn add_undecided_write(&mut self, record: RecordId, write_id: u64) {
+        self.undecided_writes.entry(record).or_default().push(write_id);
+    }
+
+    pub fn get_undecided_writes(&self, record: RecordId) -> &[u64] {
+        self.undecided_writes.get(&record).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn find_source_before(&self, record: RecordId, position: Position) -> Option<&Source> {
+        let holding = self.by_record.get(&record)?.iter().rfind(|h| h.position < position)?;
+        Some(&holding.source)
+    }
+
+    pub fn was_recently_delegated(&self, record: RecordId) -> bool {
+        let is_lineage = |holding: &Holding| matches!(holding.source, Source::Lineage { .. });
+        self.by_record.get(&record).is_some_and(|holdings| holdings.iter().any(is_lineage))
+    }
+
+    /// Replaces `source`, if the record still has it, with `value`.
+    pub fn materialize(&mut self, record: RecordId, source: &Source, value: &[u8]) {
+        let mut holdings = self.by_record.get_mut(&record).into_iter().flatten();
+        if let Some(holding) = holdings.find(|holding| holding.source == *source) {
+            holding.source = Source::Value(value.into());
+        }
+    }
+}

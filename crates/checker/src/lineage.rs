@@ -1,0 +1,265 @@
+//! The model of one delegation and its successors, which continue one sequence.
+
+use smallvec::SmallVec;
+
+use crate::transactions::{Notice, TickObserver, TransactionLog};
+use crate::violation::Objection;
+use crate::{Grant, Lock, Nanos, RecordId, Tick, TickSource, Transactions, Values, ViolationKind};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct End {
+    pub height: u64,
+    pub sequence: u64,
+    /// The client had seen this height by then, so the delegation had ended.
+    pub observed_at: Nanos,
+}
+
+/// One delegation.
+#[derive(Clone, Copy, Debug)]
+struct Span {
+    number: u64,
+    start_height: u64,
+    end: Option<End>,
+    /// The latest scheduled time of a transaction that this delegation acknowledged.
+    latest_acknowledged: Nanos,
+}
+
+impl Span {
+    fn new(number: u64, start_height: u64) -> Self {
+        Self { number, start_height, end: None, latest_acknowledged: 0 }
+    }
+
+    fn check_acks(&self) -> Result<(), (ViolationKind, String)> {
+        match self.end {
+            Some(end) if self.latest_acknowledged > end.observed_at => Err((
+                ViolationKind::AckAfterEnd,
+                format!(
+                    "delegation {} acknowledged a transaction from {} ns, after its {end:?}",
+                    self.number, self.latest_acknowledged
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A sequence that a read or a notice showed to be committed.
+struct Checkpoint {
+    sequence: u64,
+    observed_at: Nanos,
+    /// Computed on demand. Always present in the first checkpoint.
+    state: Option<Values>,
+}
+
+pub(crate) struct Lineage {
+    pub log: TransactionLog,
+    pub records: Box<[RecordId]>,
+    spans: SmallVec<[Span; 1]>,
+    /// Ascending, and never empty.
+    checkpoints: Vec<Checkpoint>,
+    pub is_closed: bool,
+}
+
+impl Lineage {
+    pub fn new(grant: &Grant, source: TickSource) -> Self {
+        let state = Some(grant.values.clone());
+        Self {
+            log: TransactionLog::new(source),
+            records: grant.records.as_slice().into(),
+            spans: [Span::new(grant.delegation, grant.height)].into(),
+            checkpoints: vec![Checkpoint { sequence: 0, observed_at: 0, state }],
+            is_closed: false,
+        }
+    }
+
+    /// Returns the end of the latest delegation.
+    pub fn get_end(&self) -> Option<End> {
+        self.spans.last()?.end
+    }
+
+    pub fn start_successor(&mut self, number: u64, height: u64) -> Result<(), String> {
+        let previous_end = self.get_end();
+        self.spans.push(Span::new(number, height));
+        match previous_end {
+            Some(end) if end.height <= height => Ok(()),
+            _ => Err(format!(
+                "delegation {number} started at height {height}, but its predecessor's end is \
+                 {previous_end:?}"
+            )),
+        }
+    }
+
+    pub fn end_delegation(
+        &mut self,
+        number: u64,
+        end: End,
+        at: Nanos,
+    ) -> Result<(), (ViolationKind, String)> {
+        let Some(span) = self.spans.last_mut().filter(|span| span.number == number) else {
+            let message = format!("delegation {number} ended, but is not the latest of its name");
+            return Err((ViolationKind::WrongOutcome, message));
+        };
+        span.end = Some(end);
+        let result = span.check_acks();
+        let observed = self.checkpoints.last().map_or(0, |checkpoint| checkpoint.sequence);
+        self.log.discard_sequences_above(end.sequence);
+        self.observe_checkpoint(end.sequence, at);
+        if observed > end.sequence {
+            let message = format!("delegation {number} committed {observed}, but has {end:?}");
+            return Err((ViolationKind::LostCommit, message));
+        }
+        result
+    }
+
+    pub fn handle_ack(
+        &mut self,
+        transactions: &Transactions,
+        (delegation, first_sequence): (u64, Option<u64>),
+        at: Nanos,
+        observer: TickObserver,
+    ) -> Result<(), (ViolationKind, String)> {
+        let Some(index) = self.spans.iter().rposition(|span| span.number == delegation) else {
+            let message = format!("unknown delegation {delegation} applied {transactions:?}");
+            return Err((ViolationKind::WrongOutcome, message));
+        };
+        let kept_sequence = self.spans[index].end.map_or(u64::MAX, |end| end.sequence);
+        let notice = Notice::Applied { first_sequence, kept_sequence };
+        let scheduled_at = self.handle_notice(transactions, notice, at, observer)?;
+        let span = &mut self.spans[index];
+        span.latest_acknowledged = span.latest_acknowledged.max(scheduled_at);
+        span.check_acks()
+    }
+
+    /// Returns the latest scheduled time among the transactions.
+    pub fn handle_notice(
+        &mut self,
+        transactions: &Transactions,
+        notice: Notice,
+        at: Nanos,
+        observer: TickObserver,
+    ) -> Result<Nanos, (ViolationKind, String)> {
+        if let Notice::Committed { sequence } | Notice::RolledBack { sequence } = notice {
+            self.observe_checkpoint(sequence, at);
+        }
+        if matches!(notice, Notice::RolledBack { .. } | Notice::Rejected) {
+            // A state that was computed before this notice may hold the dropped transactions.
+            self.checkpoints.iter_mut().skip(1).for_each(|checkpoint| checkpoint.state = None);
+        }
+        let Transactions { writer, numbers, .. } = transactions;
+        self.log.handle_notice((*writer).into(), numbers.clone(), notice, at, observer).map_err(
+            |problem| {
+                (ViolationKind::WrongOutcome, format!("{notice:?} for {transactions:?}: {problem}"))
+            },
+        )
+    }
+
+    /// Checks that every transaction has an outcome, and that the ledger has the committed ones.
+    pub fn close(&mut self, observer: TickObserver) -> Result<(), String> {
+        self.is_closed = true;
+        self.log.abandon(observer);
+        let TransactionLog { committed_count, unresolved_count, .. } = self.log;
+        match self.get_end() {
+            _ if unresolved_count > 0 => {
+                Err(format!("{unresolved_count} transactions have no outcome"))
+            }
+            Some(end) if end.sequence != committed_count => {
+                Err(format!("{committed_count} transactions committed, but the ledger has {end:?}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn observe_checkpoint(&mut self, sequence: u64, at: Nanos) {
+        match self.find_checkpoint(sequence) {
+            Ok(index) => {
+                let observed_at = &mut self.checkpoints[index].observed_at;
+                *observed_at = at.min(*observed_at);
+            }
+            Err(0) => {}
+            Err(index) => self
+                .checkpoints
+                .insert(index, Checkpoint { sequence, observed_at: at, state: None }),
+        }
+    }
+
+    fn find_checkpoint(&self, sequence: u64) -> Result<usize, usize> {
+        self.checkpoints.binary_search_by_key(&sequence, |checkpoint| checkpoint.sequence)
+    }
+
+    /// Returns the sequence of the values that a read with `lock` must show at `height`.
+    pub fn resolve_lock(&self, height: u64, lock: Option<Lock>) -> Result<u64, Objection> {
+        let index = self.spans.iter().rposition(|span| span.start_height <= height).unwrap_or(0);
+        let span = &self.spans[index];
+        let previous_end = index.checked_sub(1).and_then(|previous| self.spans[previous].end);
+        let sequences =
+            previous_end.map_or(0, |end| end.sequence)..=span.end.map_or(u64::MAX, |e| e.sequence);
+        match (span.end.filter(|end| end.height <= height), lock) {
+            (Some(end), None) => Ok(end.sequence),
+            (None, Some((number, sequence)))
+                if number == span.number && sequences.contains(&sequence) =>
+            {
+                Ok(sequence)
+            }
+            _ => Err(Objection::Mismatch(format!(
+                "the lock is {lock:?}, but the model has {span:?}"
+            ))),
+        }
+    }
+
+    /// P3: no newer checkpoint may have been observed before the read began.
+    pub fn check_freshness(&self, sequence: u64, started_at: Nanos) -> Result<(), Objection> {
+        let is_newer = |checkpoint: &&Checkpoint| {
+            checkpoint.sequence > sequence && checkpoint.observed_at < started_at
+        };
+        self.checkpoints.iter().rfind(is_newer).map_or(Ok(()), |newer| {
+            let message = format!(
+                "the sequence is {sequence}, but {} was observed at {} ns",
+                newer.sequence, newer.observed_at
+            );
+            Err(Objection::Definite(ViolationKind::StaleRead, message))
+        })
+    }
+
+    /// Returns the values after `sequence` transactions. They are cached if that sequence is an
+    /// observed checkpoint, and are put into `uncached` otherwise.
+    pub fn compute_state<'a>(
+        &'a mut self,
+        sequence: u64,
+        tick: &mut Tick,
+        uncached: &'a mut Values,
+    ) -> Result<&'a Values, Objection> {
+        let is_base = |c: &Checkpoint| c.sequence <= sequence && c.state.is_some();
+        let Some(base_index) = self.checkpoints.iter().rposition(is_base) else {
+            let oldest = self.checkpoints[0].sequence;
+            return Err(Objection::Mismatch(format!("sequence {sequence} precedes {oldest}")));
+        };
+        let base = &self.checkpoints[base_index];
+        if base.sequence == sequence {
+            return self.checkpoints[base_index].state.as_ref().ok_or(Objection::Undetermined);
+        }
+        let mut state = base.state.clone().unwrap_or_default();
+        if !self.log.apply_range(base.sequence, sequence, &mut state, tick) {
+            return Err(self.log.explain_missing_sequence(sequence));
+        }
+        match self.find_checkpoint(sequence) {
+            Ok(index) => Ok(self.checkpoints[index].state.insert(state)),
+            Err(_) => {
+                *uncached = state;
+                Ok(uncached)
+            }
+        }
+    }
+
+    /// Forgets the checkpoints that no read which began at or after `watermark` may return.
+    pub fn prune(&mut self, watermark: Nanos, tick: &mut Tick) {
+        let Some(index @ 1..) = self.checkpoints.iter().rposition(|c| c.observed_at < watermark)
+        else {
+            return;
+        };
+        let sequence = self.checkpoints[index].sequence;
+        if self.compute_state(sequence, tick, &mut Values::default()).is_ok() {
+            self.checkpoints.drain(..index);
+            self.log.prune_through(sequence);
+        }
+    }
+}
