@@ -105,7 +105,7 @@ impl Cluster {
         self.partition(&[node.into()], &ledgers)
     }
 
-    /// Cuts an executor from its clients. It still reaches the ledger.
+    /// Cuts a node from its clients. It still reaches the ledger.
     pub fn isolate_from_clients(&self, node: NodeId) -> Result<Partition> {
         self.partition(&[node.into()], &[Endpoint::Clients])
     }

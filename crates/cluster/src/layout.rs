@@ -91,8 +91,8 @@ impl<'a> Layout<'a> {
 
     pub fn write_profiles(&self) -> Result<()> {
         let ledgers = || (0..self.options.get_ledger_count()).map(NodeId::Ledger);
-        let addresses: Vec<_> =
-            ledgers().map(|node| self.get_address(node, Service::Client).to_string()).collect();
+        let create_route = |node| self.create_route(Endpoint::Clients, node, Service::Client);
+        let addresses = ledgers().map(create_route).collect::<Result<Vec<_>>>()?;
         for Principal { name, .. } in &self.genesis.principals {
             let profile = Profile {
                 version: CONFIG_VERSION,
@@ -204,6 +204,7 @@ impl<'a> Layout<'a> {
         let has_proxy = match source {
             Endpoint::Node(node @ NodeId::Ledger(_)) => proxies.ledger_to_ledger && node != target,
             Endpoint::Node(NodeId::Executor(_)) => proxies.executor_to_ledger,
+            Endpoint::Clients if matches!(target, NodeId::Ledger(_)) => proxies.client_to_ledger,
             Endpoint::Clients => proxies.client_to_executor,
         };
         let mut address = self.get_address(target, service);

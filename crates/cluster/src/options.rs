@@ -75,11 +75,17 @@ pub struct Proxies {
     pub ledger_to_ledger: bool,
     pub executor_to_ledger: bool,
     pub client_to_executor: bool,
+    /// Covers the binary protocol, not HTTP.
+    pub client_to_ledger: bool,
 }
 
 impl Proxies {
-    pub const ALL: Self =
-        Self { ledger_to_ledger: true, executor_to_ledger: true, client_to_executor: true };
+    pub const ALL: Self = Self {
+        ledger_to_ledger: true,
+        executor_to_ledger: true,
+        client_to_executor: true,
+        client_to_ledger: true,
+    };
 }
 
 /// Indexes start at 0. The voters are the first ledger nodes. Displays as the node's name.
