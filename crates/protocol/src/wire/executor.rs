@@ -43,6 +43,14 @@ pub enum ExecutorRequest<'a> {
     Close { channel: ChannelId },
 }
 
+impl<'a> ExecutorRequest<'a> {
+    /// Decodes the first request of `input`, and returns it with the remaining input.
+    #[inline(always)]
+    pub fn decode(input: &'a [u8]) -> Result<(Self, &'a [u8]), Error> {
+        postcard::take_from_bytes(input).map_err(|error| Error::Malformed(error.to_string()))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {
     pub channel: ChannelId,

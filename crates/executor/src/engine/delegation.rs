@@ -1,0 +1,270 @@
+//! One delegation: its applied state, its writer slots and its committed state.
+
+use std::sync::Arc;
+
+use leasehold_protocol::limits::{MAX_SLOT_EPOCHS, MAX_SLOTS};
+use leasehold_protocol::wire::{ChannelId, SlotClaim, SlotGrant, Snapshot, Watermark};
+use leasehold_protocol::{
+    Assignment, Checkpoint, Constraints, DelegationNumber, DeltaEncoder, Ending, Error, Grant,
+    Height, HolderRank, KeyList, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex,
+    SlotUpdate, Terms, Transition, Version, check_limit, truncate_checksum,
+};
+use smallvec::SmallVec;
+
+use super::connection::ConnectionId;
+
+/// A delegation's position in the engine's tables. Reused after the delegation ends.
+pub(super) type DelegationIndex = usize;
+
+/// In `write_sequences`: the record still has the version of the grant.
+const UNCHANGED: Sequence = 0;
+/// In `write_sequences`: the record has no version.
+const ABSENT: Sequence = Sequence::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ChannelAddress {
+    pub connection: ConnectionId,
+    pub channel: ChannelId,
+}
+
+pub(super) struct Slot {
+    pub count: u64,
+    last_sequence: Sequence,
+    slot: SlotIndex,
+    rank: HolderRank,
+    epochs: Vec<Epoch>,
+    /// The greatest `SlotClaim::attempt` of the last epoch's holder.
+    attempt: u32,
+    committed: SlotProgress,
+}
+
+struct Epoch {
+    start_count: u64,
+    holder_id: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct SlotProgress {
+    count: u64,
+    epoch_count: usize,
+}
+
+impl Slot {
+    fn new(slot: SlotIndex, rank: HolderRank, last_sequence: Sequence) -> Self {
+        let committed = SlotProgress::default();
+        Self { count: 0, last_sequence, slot, rank, epochs: Vec::new(), attempt: 0, committed }
+    }
+
+    fn get_progress(&self) -> SlotProgress {
+        SlotProgress { count: self.count, epoch_count: self.epochs.len() }
+    }
+
+    fn get_update(&self) -> Option<SlotUpdate> {
+        let new_epochs = &self.epochs[self.committed.epoch_count..];
+        (self.get_progress() != self.committed).then(|| SlotUpdate {
+            slot: self.slot,
+            count: self.count,
+            new_epochs: (!new_epochs.is_empty())
+                .then(|| (new_epochs.iter().map(|epoch| epoch.start_count).collect(), self.rank)),
+        })
+    }
+}
+
+/// What becomes the committed state if a checkpoint commits.
+pub(super) struct PendingState {
+    records: Arc<RecordSet>,
+    sequence: Sequence,
+    /// Parallel to the slots that existed at the snapshot.
+    slots: SmallVec<[SlotProgress; 1]>,
+}
+
+pub(super) struct Delegation {
+    records: RecordSet,
+    /// Per record, the sequence of its last write, or `UNCHANGED` or `ABSENT`.
+    write_sequences: Box<[Sequence]>,
+    pub sequence: Sequence,
+    /// Only grows, so that an index into it stays valid.
+    pub slots: SmallVec<[Slot; 1]>,
+    /// Once set, no transaction applies, and the next checkpoint is the last.
+    pub ending: Option<Ending>,
+    /// Whether the schedule knows of transactions after the last snapshot.
+    pub is_dirty: bool,
+    /// A subset of `channels`.
+    pub subscribers: Vec<ChannelAddress>,
+    pub channels: SmallVec<[ChannelAddress; 1]>,
+    pub assignment: Assignment,
+    pub owner: PrincipalId,
+    pub terms: Terms,
+    pub keys: KeyList,
+    granted_versions: Box<[Version]>,
+    committed_records: Arc<RecordSet>,
+    committed_sequence: Sequence,
+    committed_height: Height,
+}
+
+impl Delegation {
+    pub fn new(grant: Grant) -> Self {
+        let Grant { assignment, owner, terms, sequence, slots, keys, records, versions } = grant;
+        Self {
+            records: records.to_compact(),
+            write_sequences: records.iter().map(|v| v.map_or(ABSENT, |_| UNCHANGED)).collect(),
+            sequence,
+            slots: slots.iter().map(|state| Slot::new(state.slot, state.rank, sequence)).collect(),
+            ending: None,
+            is_dirty: false,
+            subscribers: Vec::new(),
+            channels: SmallVec::new(),
+            assignment,
+            owner,
+            terms,
+            keys,
+            granted_versions: versions.into(),
+            committed_records: records,
+            committed_sequence: sequence,
+            committed_height: assignment.start_height,
+        }
+    }
+
+    pub fn get_value_bytes(&self) -> usize {
+        self.records.get_value_bytes()
+    }
+
+    /// Applies the slot's next transaction, and returns the number of its record updates.
+    #[inline]
+    pub fn apply_transaction(
+        &mut self,
+        transition: &mut Transition,
+        slot_index: u8,
+        operations: &[u8],
+        scope: Option<&Scope>,
+        max_value_bytes: usize,
+    ) -> Result<usize, Error> {
+        let has_version = |record: RecordIndex, version| {
+            let index = usize::from(record);
+            let (sequence, granted) = (self.write_sequences[index], self.granted_versions[index]);
+            sequence != ABSENT && get_version(self.assignment.number, sequence, granted) == version
+        };
+        let constraints = Constraints { keys: &self.keys, scope, max_value_bytes, has_version };
+        let changed = transition.apply_operations(&mut self.records, operations, &constraints)?;
+        self.sequence += 1;
+        for &record in changed {
+            let is_present = self.records.get_value(record).is_some();
+            self.write_sequences[usize::from(record)] =
+                if is_present { self.sequence } else { ABSENT };
+        }
+        let slot = &mut self.slots[usize::from(slot_index)];
+        slot.count += 1;
+        slot.last_sequence = self.sequence;
+        Ok(changed.len())
+    }
+
+    /// Makes the claimant the slot's holder. Returns the slot's index, its state, and whether a
+    /// new epoch began. The caller closes the channel of the previous holder.
+    pub fn claim_slot(&mut self, claim: &SlotClaim) -> Result<(u8, SlotGrant, bool), Error> {
+        check_limit("the slot index", claim.slot.into(), MAX_SLOTS - 1)?;
+        let position = self.slots.iter().position(|slot| slot.slot == claim.slot);
+        let epochs = position.map_or(&[][..], |index| &self.slots[index].epochs);
+        let held_epoch = epochs.iter().rposition(|epoch| epoch.holder_id == claim.holder_id);
+        let index = match position.zip(held_epoch) {
+            Some((_, epoch)) if epoch + 1 < epochs.len() => return Err(Error::Displaced),
+            Some((index, _)) if claim.attempt <= self.slots[index].attempt => {
+                return Err(Error::Invalid(format!(
+                    "open attempt {} is not after attempt {}",
+                    claim.attempt, self.slots[index].attempt
+                )));
+            }
+            Some((index, _)) => index,
+            None => self.start_epoch(position, claim)?,
+        };
+        let slot = &mut self.slots[index];
+        slot.attempt = claim.attempt;
+        let grant = SlotGrant {
+            epoch: slot.epochs.len() as u32 - 1,
+            rank: slot.rank,
+            count: slot.count,
+            last_sequence: slot.last_sequence,
+        };
+        Ok((index as u8, grant, held_epoch.is_none()))
+    }
+
+    fn start_epoch(&mut self, position: Option<usize>, claim: &SlotClaim) -> Result<usize, Error> {
+        let slot = position.map(|index| &self.slots[index]);
+        let epoch = slot.map_or(0, |slot| slot.epochs.len() as u32);
+        let explicit_rank = HolderRank { delegation: self.assignment.number, epoch };
+        let rank = match claim.rank {
+            None => explicit_rank,
+            Some(rank) if rank >= explicit_rank => {
+                return Err(Error::Invalid(format!("no holder was given {rank:?}")));
+            }
+            Some(rank) if slot.is_some_and(|slot| slot.rank > rank) => {
+                return Err(Error::Displaced);
+            }
+            Some(rank) => rank,
+        };
+        let epoch_count: usize = self.slots.iter().map(|slot| slot.epochs.len()).sum();
+        check_limit("the number of slot epochs", epoch_count + 1, MAX_SLOT_EPOCHS)?;
+        let index = position.unwrap_or_else(|| {
+            self.slots.push(Slot::new(claim.slot, rank, self.sequence));
+            self.slots.len() - 1
+        });
+        let slot = &mut self.slots[index];
+        slot.rank = rank;
+        slot.epochs.push(Epoch { start_count: slot.count, holder_id: claim.holder_id });
+        Ok(index)
+    }
+
+    pub fn take_snapshot(&self) -> Snapshot {
+        let versions = (self.write_sequences.iter().zip(&self.granted_versions))
+            .map(|(&sequence, &granted)| get_version(self.assignment.number, sequence, granted))
+            .collect();
+        Snapshot { sequence: self.sequence, records: self.records.clone(), versions }
+    }
+
+    pub fn get_watermark(&self, slot_index: Option<u8>) -> Watermark {
+        Watermark {
+            sequence: self.committed_sequence,
+            height: self.committed_height,
+            count: slot_index.map_or(0, |index| self.slots[usize::from(index)].committed.count),
+        }
+    }
+
+    /// Encodes the change since the committed state. `buffer` is scratch space.
+    pub fn encode_checkpoint(
+        &self,
+        encoder: &mut DeltaEncoder,
+        buffer: &mut Vec<u8>,
+    ) -> (Checkpoint, PendingState) {
+        let records = self.records.to_compact();
+        buffer.clear();
+        encoder.encode_delta(&self.committed_records, &records, buffer);
+        let mut slots: Vec<_> = self.slots.iter().filter_map(Slot::get_update).collect();
+        slots.sort_unstable_by_key(|update| update.slot);
+        let checkpoint = Checkpoint {
+            delegation: self.assignment.number,
+            base_sequence: self.committed_sequence,
+            transaction_count: self.sequence - self.committed_sequence,
+            slots,
+            checksum: truncate_checksum(records.compute_checksum()),
+            ending: self.ending.clone(),
+            delta: buffer.clone().into(),
+        };
+        let slots = self.slots.iter().map(Slot::get_progress).collect();
+        (checkpoint, PendingState { records: Arc::new(records), sequence: self.sequence, slots })
+    }
+
+    pub fn commit_state(&mut self, state: PendingState, height: Height) {
+        self.committed_records = state.records;
+        self.committed_sequence = state.sequence;
+        self.committed_height = height;
+        for (slot, progress) in self.slots.iter_mut().zip(state.slots) {
+            slot.committed = progress;
+        }
+    }
+}
+
+fn get_version(delegation: DelegationNumber, sequence: Sequence, granted: Version) -> Version {
+    match sequence {
+        UNCHANGED | ABSENT => granted,
+        _ => Version::Executor { delegation, sequence },
+    }
+}

@@ -1,0 +1,88 @@
+//! Accounts for the size of a commit while checkpoints are added to it.
+
+use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS};
+use leasehold_protocol::{Budget, Checkpoint, Footprint};
+
+use super::delegation::{DelegationIndex, PendingState};
+
+/// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach.
+pub(super) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 140;
+/// From this size on, a commit is sealed as soon as its last write is nearly full.
+const TARGET_WRITES: u32 = 24;
+const MAX_UNUSED_MILLIWRITES: u32 = 30;
+/// A commit is sealed at either size, however full its last write is.
+const MAX_WRITES: u32 = 48;
+const MAX_BYTES: u32 = 256 * 1024;
+
+const _: () = assert!((MAX_WRITES * ITEMS_PER_WRITE) as usize <= MAX_BATCH_DELEGATIONS);
+
+/// Returns the share of a write that `bytes` of `checkpoint_count` checkpoints cost.
+pub(super) fn count_milliwrites(budget: &Budget, bytes: u32, checkpoint_count: u32) -> u32 {
+    let by_bytes = (u64::from(bytes) * 1000).div_ceil(budget.max_write_bytes.into()) as u32;
+    let checkpoints_per_write = budget.max_delegations_per_write.min(ITEMS_PER_WRITE);
+    by_bytes.max((checkpoint_count * 1000).div_ceil(checkpoints_per_write))
+}
+
+/// Returns the writes of a commit with one checkpoint that costs `milliwrites`.
+pub(super) fn count_minimum_writes(budget: &Budget, milliwrites: u32) -> u32 {
+    (milliwrites + count_milliwrites(budget, MAX_COMMIT_OVERHEAD_BYTES, 0)).div_ceil(1000)
+}
+
+/// A commit that is being filled.
+#[derive(Default)]
+pub(super) struct Packer {
+    pub checkpoints: Vec<Checkpoint>,
+    /// Parallel to `checkpoints`.
+    pub states: Vec<(DelegationIndex, PendingState)>,
+    checkpoint_bytes: u32,
+}
+
+impl Packer {
+    pub fn is_empty(&self) -> bool {
+        self.checkpoints.is_empty()
+    }
+
+    pub fn push_checkpoint(
+        &mut self,
+        checkpoint: Checkpoint,
+        bytes: u32,
+        state: (DelegationIndex, PendingState),
+    ) {
+        self.checkpoints.push(checkpoint);
+        self.states.push(state);
+        self.checkpoint_bytes += bytes;
+    }
+
+    /// Returns the commit's cost with one more checkpoint of `added_bytes`.
+    pub fn count_writes_with(&self, budget: &Budget, added_bytes: u32) -> u32 {
+        let count = self.checkpoints.len() as u32 + 1;
+        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes + added_bytes;
+        budget.count_writes(Footprint { bytes, items: count, delegations: count })
+    }
+
+    /// Returns whether one more checkpoint of `added_bytes` would make the commit too large.
+    pub fn is_oversized_with(&self, budget: &Budget, added_bytes: u32) -> bool {
+        !self.is_empty()
+            && (self.checkpoint_bytes + added_bytes > MAX_BYTES
+                || self.count_writes_with(budget, added_bytes)
+                    > MAX_WRITES.min(budget.get_max_transaction_writes()))
+    }
+
+    /// Returns the highest cost of a checkpoint that may still fit into `write_count` writes.
+    pub fn get_free_milliwrites(&self, budget: &Budget, write_count: u32) -> u32 {
+        let used = if self.is_empty() { 0 } else { self.get_milliwrites(budget) };
+        (write_count * 1000).saturating_sub(used)
+    }
+
+    fn get_milliwrites(&self, budget: &Budget) -> u32 {
+        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes;
+        count_milliwrites(budget, bytes, self.checkpoints.len() as u32)
+    }
+
+    /// Returns whether sealing now would waste almost nothing.
+    pub fn is_full(&self, budget: &Budget) -> bool {
+        let milliwrites = self.get_milliwrites(budget);
+        milliwrites > (TARGET_WRITES - 1) * 1000
+            && milliwrites.next_multiple_of(1000) - milliwrites <= MAX_UNUSED_MILLIWRITES
+    }
+}

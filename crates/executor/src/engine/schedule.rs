@@ -1,0 +1,222 @@
+//! Which delegations need a checkpoint, and in which order.
+//!
+//! The entries form a dense table that is scanned once or twice per block. There is no queue to
+//! keep consistent, and the apply path touches an entry only once per checkpoint.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{Demand, DemandBucket, Terms, Time};
+
+use super::delegation::DelegationIndex;
+
+/// A delegation gets one explicit checkpoint per period, after a burst.
+const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);
+const EXPLICIT_BURST: u32 = 4;
+const DEMAND_BUCKET_COUNT: usize = 64;
+const MIN_BUCKET_WIDTH_MS: u64 = 50;
+/// The time from a block to the next snapshots. Demand includes what falls due meanwhile.
+const DEMAND_HORIZON: Duration = Duration::from_millis(350);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    #[default]
+    Periodic,
+    Moved,
+    Explicit,
+    Final,
+    Revoked,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The time of the first transaction after the last snapshot, or `Time::MAX`.
+    changed_at: Time,
+    /// `changed_at` of the checkpoint in flight, or `Time::MAX`.
+    sent_changed_at: Time,
+    /// When the burst of explicit checkpoints is whole again.
+    explicit_refill_at: Time,
+    /// The time from `changed_at` until a periodic checkpoint is due.
+    delay_ms: u32,
+    /// The cost of the last checkpoint, as an estimate of the next.
+    milliwrites: u32,
+    weight: u8,
+    /// Never `Explicit`, and never decreases.
+    urgency: Urgency,
+    is_explicit: bool,
+    is_in_flight: bool,
+}
+
+impl Entry {
+    const UNUSED: Self = Self {
+        changed_at: Time::MAX,
+        sent_changed_at: Time::MAX,
+        explicit_refill_at: Time::ZERO,
+        delay_ms: 0,
+        milliwrites: 0,
+        weight: 1,
+        urgency: Urgency::Periodic,
+        is_explicit: false,
+        is_in_flight: false,
+    };
+
+    /// Returns the urgency of the checkpoint that is due at `time`, if one is.
+    #[inline]
+    fn get_due_urgency(&self, time: Time) -> Option<Urgency> {
+        if self.is_in_flight {
+            None
+        } else if self.is_explicit
+            && self.changed_at != Time::MAX
+            && self.explicit_refill_at <= time + EXPLICIT_PERIOD * (EXPLICIT_BURST - 1)
+        {
+            Some(self.urgency.max(Urgency::Explicit))
+        } else {
+            let waited_nanos = time.as_nanos().checked_sub(self.changed_at.as_nanos());
+            let is_due = waited_nanos.is_some_and(|n| n >= u64::from(self.delay_ms) * 1_000_000);
+            (is_due || self.urgency != Urgency::Periodic).then_some(self.urgency)
+        }
+    }
+
+    #[inline]
+    fn get_weighted_age_ms(&self, now: Time) -> u32 {
+        let age_ms = now.as_nanos().saturating_sub(self.changed_at.as_nanos()) / 1_000_000;
+        u32::try_from(age_ms * u64::from(self.weight)).unwrap_or(u32::MAX)
+    }
+}
+
+/// A due checkpoint. The greatest is first in line.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Candidate {
+    urgency: Urgency,
+    weighted_age_ms: u32,
+    index: Reverse<u32>,
+    pub milliwrites: u32,
+}
+
+impl Candidate {
+    pub fn get_index(&self) -> DelegationIndex {
+        self.index.0 as DelegationIndex
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    entries: Vec<Entry>,
+}
+
+impl Schedule {
+    pub fn insert(&mut self, index: DelegationIndex, terms: &Terms, milliwrites: u32) {
+        self.entries.resize(self.entries.len().max(index + 1), Entry::UNUSED);
+        self.entries[index] = Entry { milliwrites, ..Entry::UNUSED };
+        self.set_terms(index, terms);
+    }
+
+    pub fn remove(&mut self, index: DelegationIndex) {
+        self.entries[index] = Entry::UNUSED;
+    }
+
+    pub fn set_terms(&mut self, index: DelegationIndex, terms: &Terms) {
+        // Snapshots are a block apart, so this selects the last one within the interval.
+        let delay_ms = terms.checkpoint_interval_ms.saturating_sub(BLOCK_TIME.as_millis() as u32);
+        let entry = &mut self.entries[index];
+        (entry.delay_ms, entry.weight) = (delay_ms, terms.weight);
+    }
+
+    pub fn mark_changed(&mut self, index: DelegationIndex, now: Time) {
+        let entry = &mut self.entries[index];
+        entry.changed_at = entry.changed_at.min(now);
+    }
+
+    pub fn raise_urgency(&mut self, index: DelegationIndex, urgency: Urgency) {
+        let entry = &mut self.entries[index];
+        entry.urgency = entry.urgency.max(urgency);
+    }
+
+    /// Returns whether the request adds to the demand.
+    pub fn request_explicit(&mut self, index: DelegationIndex, now: Time) -> bool {
+        let entry = &mut self.entries[index];
+        entry.explicit_refill_at = entry.explicit_refill_at.max(now);
+        entry.changed_at != Time::MAX && !std::mem::replace(&mut entry.is_explicit, true)
+    }
+
+    pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
+        self.entries[index].milliwrites = milliwrites;
+    }
+
+    pub fn get_due_urgency(&self, index: DelegationIndex, now: Time) -> Option<Urgency> {
+        self.entries[index].get_due_urgency(now)
+    }
+
+    pub fn start_checkpoint(&mut self, index: DelegationIndex, urgency: Urgency) {
+        let entry = &mut self.entries[index];
+        entry.sent_changed_at = std::mem::replace(&mut entry.changed_at, Time::MAX);
+        (entry.is_in_flight, entry.is_explicit) = (true, false);
+        if urgency == Urgency::Explicit {
+            entry.explicit_refill_at += EXPLICIT_PERIOD;
+        }
+    }
+
+    pub fn finish_checkpoint(&mut self, index: DelegationIndex, is_committed: bool) {
+        let entry = &mut self.entries[index];
+        let sent_changed_at = std::mem::replace(&mut entry.sent_changed_at, Time::MAX);
+        entry.is_in_flight = false;
+        if !is_committed {
+            // The checkpoint may have answered an explicit request, so it is repeated at once.
+            entry.changed_at = entry.changed_at.min(sent_changed_at);
+            entry.is_explicit = true;
+        }
+    }
+
+    /// Returns the time of the oldest uncommitted transaction, or `Time::MAX`.
+    pub fn find_oldest_change(&self) -> Time {
+        let times = self.entries.iter().map(|entry| entry.changed_at.min(entry.sent_changed_at));
+        times.min().unwrap_or(Time::MAX)
+    }
+
+    /// Returns the checkpoints that are due at `due_time`, in no order.
+    pub fn iterate_candidates(&self, now: Time, due_time: Time) -> impl Iterator<Item = Candidate> {
+        self.entries.iter().enumerate().filter_map(move |(index, entry)| {
+            Some(Candidate {
+                urgency: entry.get_due_urgency(due_time)?,
+                weighted_age_ms: entry.get_weighted_age_ms(now),
+                index: Reverse(index as u32),
+                milliwrites: entry.milliwrites,
+            })
+        })
+    }
+
+    /// `count_writes` converts the cost of one checkpoint to that of a commit with only it.
+    pub fn compute_demand(&self, now: Time, count_writes: impl Fn(u32) -> u32) -> Demand {
+        let mut demand = Demand::default();
+        let mut max_age_ms = 0;
+        for entry in &self.entries {
+            if entry.is_in_flight || entry.changed_at != Time::MAX {
+                demand.round_milliwrites += u64::from(entry.milliwrites);
+                max_age_ms = max_age_ms.max(entry.get_weighted_age_ms(now));
+            }
+        }
+        let width_ms = (u64::from(max_age_ms) / DEMAND_BUCKET_COUNT as u64 + 1)
+            .max(MIN_BUCKET_WIDTH_MS) as u32;
+        let mut buckets =
+            [DemandBucket { weighted_age_ms: 0, milliwrites: 0 }; DEMAND_BUCKET_COUNT];
+        let mut first = None;
+        for candidate in self.iterate_candidates(now, now + DEMAND_HORIZON) {
+            first = first.max(Some(candidate));
+            let milliwrites = u64::from(candidate.milliwrites);
+            if candidate.urgency == Urgency::Periodic {
+                let bucket = &mut buckets[(candidate.weighted_age_ms / width_ms) as usize];
+                bucket.weighted_age_ms = bucket.weighted_age_ms.max(candidate.weighted_age_ms);
+                bucket.milliwrites += milliwrites;
+            } else {
+                demand.urgent_milliwrites += milliwrites;
+                if candidate.urgency == Urgency::Revoked {
+                    demand.revoked_milliwrites += milliwrites;
+                }
+            }
+        }
+        demand.periodic = buckets.into_iter().rev().filter(|b| b.milliwrites > 0).collect();
+        demand.min_write_count = first.map_or(0, |first| count_writes(first.milliwrites));
+        demand
+    }
+}

@@ -1,0 +1,8 @@
+//! The executor: applies transactions to delegated records in memory, and checkpoints them.
+//!
+//! [`engine`] has all of the logic and no I/O. [`run_executor`] runs it on real sockets.
+
+pub mod engine;
+mod server;
+
+pub use server::run_executor;

@@ -1,0 +1,250 @@
+//! One client's socket: its handshake, its reads and writes, and its timeouts.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use leasehold_net::{ConnectionPermit, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT};
+use leasehold_protocol::wire::{ExecutorResponse, Hello, append_value};
+use leasehold_protocol::{ChainId, Error, Time};
+use mio::net::TcpStream;
+
+use super::codec::Codec;
+use crate::engine::{ConnectionId, Engine};
+
+/// How long a disconnected client may take to read its last messages.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Above this much unsent output, nothing is read. Otherwise pings could grow it without bound.
+const MAX_UNSENT_BYTES: usize = 64 * 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The client's `Hello` has not arrived.
+    Handshake,
+    Open(ConnectionId),
+    /// The rest of the output is sent and input is discarded until the client closes its side.
+    /// Closing a socket with unread input would reset it, and could destroy the reason.
+    Closing,
+}
+
+/// What a client's methods share with those of all others.
+pub(super) struct Context {
+    pub engine: Engine,
+    pub chain_id: ChainId,
+    /// Its length limits what one client receives in one turn.
+    pub read_buffer: Box<[u8]>,
+    pub write_buffer: Vec<u8>,
+    /// The last reading of the clock.
+    pub now: Time,
+}
+
+pub(super) struct Client {
+    pub socket: TcpStream,
+    codec: Codec,
+    phase: Phase,
+    /// Output that the socket did not accept, from `unsent_offset` on.
+    unsent: Vec<u8>,
+    unsent_offset: usize,
+    /// The socket may have input for which no event will come.
+    pub is_readable: bool,
+    /// The client has closed its side, so a short read does not mean that the input is exhausted.
+    pub is_read_closed: bool,
+    pub is_queued: bool,
+    /// When the handshake, the incomplete frame or the closing times out.
+    deadline: Time,
+    /// At this time, this many of the bytes that are still unread were waiting in the socket.
+    waiting_input: Option<(Time, u64)>,
+    /// The share of this client in the event loop's total.
+    pub accounted_bytes: usize,
+    _permit: ConnectionPermit,
+}
+
+impl Client {
+    pub fn new(socket: TcpStream, codec: Codec, permit: ConnectionPermit, now: Time) -> Self {
+        Self {
+            socket,
+            codec,
+            phase: Phase::Handshake,
+            unsent: Vec::new(),
+            unsent_offset: 0,
+            is_readable: false,
+            is_read_closed: false,
+            is_queued: false,
+            deadline: now + HANDSHAKE_TIMEOUT,
+            waiting_input: None,
+            accounted_bytes: 0,
+            _permit: permit,
+        }
+    }
+
+    pub fn get_connection(&self) -> Option<ConnectionId> {
+        match self.phase {
+            Phase::Open(id) => Some(id),
+            Phase::Handshake | Phase::Closing => None,
+        }
+    }
+
+    pub fn can_read(&self, engine: &Engine) -> bool {
+        self.is_readable && !self.is_paused(engine)
+    }
+
+    fn is_paused(&self, engine: &Engine) -> bool {
+        self.unsent.len() > MAX_UNSENT_BYTES
+            || self.get_connection().is_some_and(|id| !engine.is_accepting_input(id))
+    }
+
+    pub fn has_unsent_output(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn get_buffered_bytes(&self, engine: &Engine) -> usize {
+        let engine_bytes = self.get_connection().map_or(0, |id| engine.get_buffered_bytes(id));
+        self.unsent.capacity() + self.codec.get_buffered_bytes() + engine_bytes
+    }
+
+    /// Reads once, and handles the payloads. An error means that the connection is over.
+    pub fn read_input(&mut self, context: &mut Context) -> io::Result<()> {
+        let length = match self.socket.read(&mut context.read_buffer) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(length) => length,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error),
+        };
+        // The self-fence needs a reading from after the input was received.
+        context.now = Time::read_clock();
+        let is_full = length == context.read_buffer.len();
+        self.is_readable = is_full || (length > 0 && self.is_read_closed);
+        let queue_delay = self.measure_queue_delay(length, is_full, context.now)?;
+        if self.phase != Phase::Closing
+            && let Err(error) = self.handle_input(context, length, queue_delay)
+        {
+            self.refuse_client(context, error);
+        }
+        Ok(())
+    }
+
+    /// Returns a lower bound of how long the bytes that were just read waited in the socket.
+    fn measure_queue_delay(
+        &mut self,
+        length: usize,
+        is_full: bool,
+        now: Time,
+    ) -> io::Result<Duration> {
+        let delay = self.waiting_input.map_or(Duration::ZERO, |(time, _)| now - time);
+        self.waiting_input = match self.waiting_input {
+            _ if !is_full => None,
+            Some((time, bytes)) if bytes > length as u64 => Some((time, bytes - length as u64)),
+            _ => Some((now, rustix::io::ioctl_fionread(&self.socket)?)).filter(|input| input.1 > 0),
+        };
+        Ok(delay)
+    }
+
+    fn handle_input(
+        &mut self,
+        context: &mut Context,
+        length: usize,
+        queue_delay: Duration,
+    ) -> Result<(), Error> {
+        let Context { engine, chain_id, read_buffer, now, .. } = context;
+        let (previous_phase, mut has_progress) = (self.phase, false);
+        let result =
+            self.codec.decode_payloads(&read_buffer[..length], &mut self.unsent, |payload| {
+                has_progress = true;
+                match self.phase {
+                    Phase::Open(id) => engine.handle_client_payload(id, payload, queue_delay, *now),
+                    _ => {
+                        Hello::decode(payload, *chain_id)?;
+                        self.phase = Phase::Open(engine.open_connection(*now));
+                    }
+                }
+                Ok(())
+            });
+        if previous_phase == Phase::Handshake && (has_progress || result.is_err()) {
+            let hello = Hello { chain_id: *chain_id, nonce: rand::random() }.encode();
+            self.codec.encode_payload(&mut self.unsent, |payload| payload.extend(hello));
+        }
+        if self.phase != Phase::Handshake {
+            if !self.codec.has_partial_payload() {
+                self.deadline = Time::MAX;
+            } else if has_progress || self.deadline == Time::MAX {
+                self.deadline = *now + FRAME_TIMEOUT;
+            }
+        }
+        result
+    }
+
+    /// Ends the output with `Disconnect`, and starts closing.
+    pub fn refuse_client(&mut self, context: &mut Context, error: Error) {
+        match self.phase {
+            Phase::Open(id) => context.engine.disconnect_client(id, error),
+            Phase::Handshake => {
+                let message = ExecutorResponse::Disconnect(Box::new(error));
+                self.codec
+                    .encode_payload(&mut self.unsent, |output| append_value(output, &message));
+                (self.phase, self.deadline) = (Phase::Closing, context.now + HANDSHAKE_TIMEOUT);
+            }
+            Phase::Closing => {}
+        }
+    }
+
+    /// Sends what the socket accepts. An error means that the connection is over.
+    pub fn write_output(&mut self, context: &mut Context) -> io::Result<()> {
+        let Context { engine, write_buffer, now, .. } = context;
+        if let Phase::Open(id) = self.phase
+            && engine.is_disconnecting(id)
+        {
+            self.codec
+                .encode_payload(&mut self.unsent, |output| engine.take_output(id, *now, output));
+            engine.close_connection(id);
+            (self.phase, self.deadline) = (Phase::Closing, *now + LINGER_TIMEOUT);
+        }
+        if !self.unsent.is_empty() {
+            self.unsent_offset +=
+                write_bytes(&mut self.socket, &self.unsent[self.unsent_offset..])?;
+            if self.unsent_offset < self.unsent.len() {
+                return Ok(());
+            }
+            (self.unsent, self.unsent_offset) = (Vec::new(), 0);
+        }
+        match self.phase {
+            Phase::Open(id) => {
+                write_buffer.clear();
+                self.codec
+                    .encode_payload(write_buffer, |output| engine.take_output(id, *now, output));
+                let length = write_bytes(&mut self.socket, write_buffer)?;
+                self.unsent.extend_from_slice(&write_buffer[length..]);
+                Ok(())
+            }
+            Phase::Closing => self.socket.shutdown(Shutdown::Write),
+            Phase::Handshake => Ok(()),
+        }
+    }
+
+    /// Returns whether the connection must be dropped.
+    pub fn check_timeout(&mut self, context: &mut Context) -> bool {
+        if context.now < self.deadline || self.get_connection().is_none() {
+            return context.now >= self.deadline;
+        }
+        if self.is_readable {
+            // The rest of the frame may be waiting for the executor.
+            self.deadline = context.now + FRAME_TIMEOUT;
+        } else {
+            let reason = format!("a frame was not complete after {FRAME_TIMEOUT:?}");
+            self.refuse_client(context, Error::Malformed(reason));
+        }
+        false
+    }
+}
+
+/// Returns the number of bytes written. If it is short, a writable event will follow.
+fn write_bytes(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut length = 0;
+    while length < bytes.len() {
+        match socket.write(&bytes[length..]) {
+            Ok(written) => length += written,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(length)
+}

@@ -1,0 +1,312 @@
+//! The event loop: serves clients in turns, and runs the engine's tasks between them.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_config::ExecutorConfig;
+use leasehold_net::rustls::ServerConfig;
+use leasehold_net::{ConnectionLimiter, bind_socket, configure_socket};
+use leasehold_protocol::Time;
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
+use slab::Slab;
+use tokio::sync::mpsc;
+
+use super::Event;
+use super::client::{Client, Context};
+use super::codec::Codec;
+use super::links::{LinkEvent, Links};
+use crate::engine::{Engine, LedgerAction};
+
+pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
+const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
+
+const MAX_EVENTS: usize = 1024;
+/// What one client may send in one turn, while others are waiting.
+const READ_BYTES: usize = 64 * 1024;
+const ACCEPTS_PER_ROUND: usize = 16;
+/// The connections with only notices that are written to at a time.
+const NOTICES_PER_STEP: usize = 8;
+/// The longest that clients keep the engine's tasks waiting, apart from one turn.
+const TASK_PERIOD: Duration = Duration::from_micros(400);
+const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
+/// For the buffers of all clients together. Above it, the largest user is disconnected.
+const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
+/// How long a drained executor keeps sending its last messages.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+type ClientIndex = usize;
+
+pub(super) struct EventLoop {
+    context: Context,
+    poll: Poll,
+    listener: TcpListener,
+    is_listener_readable: bool,
+    tls: Option<Arc<ServerConfig>>,
+    limiter: ConnectionLimiter,
+    clients: Slab<Client>,
+    /// Indexed by the engine's connection ID.
+    connection_clients: Vec<ClientIndex>,
+    /// Clients that wait for a turn. An entry counts only while the client's `is_queued` is set.
+    read_queue: VecDeque<ClientIndex>,
+    buffered_bytes: usize,
+    has_notices: bool,
+    links: Links,
+    events: mpsc::Receiver<Event>,
+    signal_count: u32,
+    tasks_at: Time,
+    timeout_scan_at: Time,
+}
+
+impl EventLoop {
+    pub fn new(
+        config: &ExecutorConfig,
+        engine: Engine,
+        poll: Poll,
+        tls: Option<Arc<ServerConfig>>,
+        links: Links,
+        events: mpsc::Receiver<Event>,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(bind_socket(config.listen, tls.is_some())?);
+        poll.registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        tracing::info!(name = config.name, address = %config.listen, "the executor is listening");
+        let context = Context {
+            engine,
+            chain_id: config.chain_id,
+            read_buffer: vec![0; READ_BYTES].into(),
+            write_buffer: Vec::new(),
+            now: Time::read_clock(),
+        };
+        Ok(Self {
+            context,
+            poll,
+            listener,
+            is_listener_readable: false,
+            tls,
+            limiter: ConnectionLimiter::new(config.limits),
+            clients: Slab::new(),
+            connection_clients: Vec::new(),
+            read_queue: VecDeque::new(),
+            buffered_bytes: 0,
+            has_notices: false,
+            links,
+            events,
+            signal_count: 0,
+            tasks_at: Time::ZERO,
+            timeout_scan_at: Time::ZERO,
+        })
+    }
+
+    pub fn run_until_drained(mut self) -> io::Result<()> {
+        let mut events = Events::with_capacity(MAX_EVENTS);
+        while !self.context.engine.is_drained() {
+            if self.signal_count > 1 {
+                return Err(io::Error::other("a second signal ended the drain early"));
+            }
+            self.run_round(&mut events, Time::MAX)?;
+        }
+        // Clients should learn the successors from here, which saves them a query to the ledger.
+        let exit_at = self.context.now + EXIT_TIMEOUT;
+        while self.context.now < exit_at
+            && (self.has_notices || self.clients.iter().any(|entry| entry.1.has_unsent_output()))
+        {
+            self.run_round(&mut events, exit_at)?;
+        }
+        tracing::info!("the executor has drained");
+        Ok(())
+    }
+
+    /// Waits for events, and gives each client that has input one turn.
+    fn run_round(&mut self, events: &mut Events, max_deadline: Time) -> io::Result<()> {
+        let is_busy = self.has_notices || self.is_listener_readable || !self.read_queue.is_empty();
+        let deadline =
+            self.context.engine.get_deadline().min(self.timeout_scan_at).min(max_deadline);
+        let timeout = if is_busy { Duration::ZERO } else { deadline - self.context.now };
+        match self.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => self.context.now = Time::read_clock(),
+        }
+        for event in events.iter() {
+            match event.token() {
+                WAKER_TOKEN => self.tasks_at = Time::ZERO,
+                LISTENER_TOKEN => self.is_listener_readable = true,
+                Token(index) => self.handle_socket_event(index, event),
+            }
+        }
+        if self.is_listener_readable {
+            self.accept_clients();
+        }
+        for _ in 0..self.read_queue.len() {
+            if self.context.now >= self.tasks_at {
+                self.run_tasks();
+            }
+            let Some(index) = self.read_queue.pop_front() else { break };
+            self.run_turn(index);
+        }
+        self.run_tasks();
+        Ok(())
+    }
+
+    fn handle_socket_event(&mut self, index: ClientIndex, event: &mio::event::Event) {
+        let Some(client) = self.clients.get_mut(index) else { return };
+        client.is_read_closed |= event.is_read_closed() || event.is_error();
+        client.is_readable |= event.is_readable() || client.is_read_closed;
+        if client.has_unsent_output() {
+            self.write_client(index);
+        } else {
+            self.queue_client(index);
+        }
+    }
+
+    fn accept_clients(&mut self) {
+        for _ in 0..ACCEPTS_PER_ROUND {
+            let (mut socket, address) = match self.listener.accept() {
+                Ok(connection) => connection,
+                Err(error) => {
+                    // After another error, such as too many open files, the timeout scan retries.
+                    if error.kind() != io::ErrorKind::WouldBlock {
+                        tracing::warn!(%error, "cannot accept a connection");
+                    }
+                    self.is_listener_readable = false;
+                    return;
+                }
+            };
+            let Some(permit) = self.limiter.acquire_permit(address.ip()) else {
+                tracing::debug!(%address, "refused a connection above the listener's limits");
+                continue;
+            };
+            let entry = self.clients.vacant_entry();
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            let codec = configure_socket(&socket)
+                .and_then(|()| {
+                    self.poll.registry().register(&mut socket, Token(entry.key()), interest)
+                })
+                .and_then(|()| Codec::new(self.tls.as_ref()));
+            match codec {
+                Ok(codec) => _ = entry.insert(Client::new(socket, codec, permit, self.context.now)),
+                Err(error) => tracing::debug!(%address, %error, "cannot set up a connection"),
+            }
+        }
+    }
+
+    fn queue_client(&mut self, index: ClientIndex) {
+        let client = &mut self.clients[index];
+        if !client.is_queued && client.can_read(&self.context.engine) {
+            client.is_queued = true;
+            self.read_queue.push_back(index);
+        }
+    }
+
+    fn run_turn(&mut self, index: ClientIndex) {
+        let Some(client) = self.clients.get_mut(index) else { return };
+        if !std::mem::take(&mut client.is_queued) || !client.can_read(&self.context.engine) {
+            return;
+        }
+        if client.read_input(&mut self.context).is_err() {
+            return self.remove_client(index);
+        }
+        if let Some(id) = client.get_connection() {
+            self.connection_clients.resize(self.connection_clients.len().max(id + 1), 0);
+            self.connection_clients[id] = index;
+        }
+        self.write_client(index);
+        self.write_responses();
+    }
+
+    fn write_responses(&mut self) {
+        while let Some(id) = self.context.engine.poll_response_connection() {
+            self.write_client(self.connection_clients[id]);
+        }
+    }
+
+    fn write_client(&mut self, index: ClientIndex) {
+        let client = &mut self.clients[index];
+        if client.write_output(&mut self.context).is_err() {
+            return self.remove_client(index);
+        }
+        let bytes = client.get_buffered_bytes(&self.context.engine);
+        self.buffered_bytes += bytes;
+        self.buffered_bytes -= std::mem::replace(&mut client.accounted_bytes, bytes);
+        self.queue_client(index);
+    }
+
+    fn remove_client(&mut self, index: ClientIndex) {
+        let client = self.clients.remove(index);
+        self.buffered_bytes -= client.accounted_bytes;
+        if let Some(id) = client.get_connection() {
+            self.context.engine.close_connection(id);
+        }
+    }
+
+    /// Does one step of everything other than reading from clients.
+    fn run_tasks(&mut self) {
+        while let Ok(event) = self.events.try_recv() {
+            self.context.now = Time::read_clock();
+            self.handle_event(event);
+        }
+        if self.context.now >= self.context.engine.get_deadline() {
+            self.context.now = Time::read_clock();
+            self.context.engine.run_tasks(self.context.now);
+        }
+        while let Some(action) = self.context.engine.poll_ledger_action() {
+            match action {
+                LedgerAction::Connect(node) => self.links.connect_voter(node),
+                LedgerAction::Send(node, request) => {
+                    if !self.links.send_request(node, request) {
+                        self.context.engine.handle_ledger_disconnected(node);
+                    }
+                }
+            }
+        }
+        self.enforce_limits();
+        self.write_responses();
+        self.has_notices = (0..NOTICES_PER_STEP).all(|_| {
+            let id = self.context.engine.poll_notice_connection();
+            id.map(|id| self.write_client(self.connection_clients[id])).is_some()
+        });
+        self.context.now = Time::read_clock();
+        self.tasks_at = self.context.now + TASK_PERIOD;
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let Context { engine, now, .. } = &mut self.context;
+        match event {
+            Event::Link { node, generation, .. } if !self.links.is_current(node, generation) => {}
+            Event::Link { node, event, .. } => match event {
+                LinkEvent::Connected { nonce } => engine.handle_ledger_connected(node, nonce, *now),
+                LinkEvent::Response(response) => {
+                    engine.handle_ledger_response(node, response, *now)
+                }
+                LinkEvent::Disconnected => engine.handle_ledger_disconnected(node),
+            },
+            // The requester may have timed out.
+            Event::StatusRequest(reply) => _ = reply.send(engine.get_status(*now)),
+            Event::Signal => {
+                tracing::info!("draining; a second signal exits at once");
+                self.signal_count += 1;
+                engine.start_drain();
+            }
+        }
+    }
+
+    fn enforce_limits(&mut self) {
+        while self.buffered_bytes > MAX_BUFFERED_BYTES
+            && let Some((index, _)) =
+                self.clients.iter().max_by_key(|entry| entry.1.accounted_bytes)
+        {
+            tracing::warn!(self.buffered_bytes, "closing the client with the largest buffers");
+            self.remove_client(index);
+        }
+        if self.context.now < self.timeout_scan_at {
+            return;
+        }
+        self.timeout_scan_at = self.context.now + TIMEOUT_SCAN_PERIOD;
+        self.is_listener_readable = true;
+        let expired: Vec<_> = (self.clients.iter_mut())
+            .filter_map(|(index, client)| client.check_timeout(&mut self.context).then_some(index))
+            .collect();
+        expired.into_iter().for_each(|index| self.remove_client(index));
+    }
+}

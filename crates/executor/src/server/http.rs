@@ -1,0 +1,118 @@
+//! Metrics, health and readiness. Each request asks the event loop, so a stuck one fails them.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use leasehold_net::{Listener, Stream};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::sync::oneshot;
+
+use super::{Event, EventSender};
+use crate::engine::EngineStatus;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Failure = (StatusCode, &'static str);
+
+struct HttpListener(Listener);
+
+impl axum::serve::Listener for HttpListener {
+    type Io = Stream;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Stream, SocketAddr) {
+        self.0.accept().await
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.0.get_local_address()
+    }
+}
+
+pub(super) async fn serve_http(listener: Listener, sender: EventSender) {
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/healthz", get(check_health))
+        .route("/readyz", get(check_readiness))
+        .with_state(sender);
+    if let Err(error) = axum::serve(HttpListener(listener), router).await {
+        tracing::error!(%error, "the HTTP server failed");
+    }
+}
+
+async fn request_status(sender: &EventSender) -> Result<EngineStatus, Failure> {
+    let request = async {
+        let (reply, receiver) = oneshot::channel();
+        sender.send_event(Event::StatusRequest(reply)).await.ok()?;
+        receiver.await.ok()
+    };
+    let status = tokio::time::timeout(STATUS_TIMEOUT, request).await.ok().flatten();
+    status.ok_or((StatusCode::SERVICE_UNAVAILABLE, "the event loop does not respond\n"))
+}
+
+async fn check_health(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
+    request_status(&sender).await.map(|_| "ok\n")
+}
+
+async fn check_readiness(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
+    let problem = match request_status(&sender).await? {
+        EngineStatus { is_draining: true, .. } => "the executor is draining\n",
+        EngineStatus { lease: None, .. } => "the executor has no lease\n",
+        EngineStatus { lease_margin: Duration::ZERO, .. } => "the executor is suspended\n",
+        _ => return Ok("ok\n"),
+    };
+    Err((StatusCode::SERVICE_UNAVAILABLE, problem))
+}
+
+async fn get_metrics(State(sender): State<EventSender>) -> Result<impl IntoResponse, Failure> {
+    let text = encode_metrics(&request_status(&sender).await?);
+    Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], text))
+}
+
+#[rustfmt::skip]
+fn encode_metrics(status: &EngineStatus) -> String {
+    let totals = &status.counters;
+    let gauges = [
+        ("lease", "The lease's ID, or 0", status.lease.map_or(0, |lease| lease.0) as f64),
+        ("height", "The last block of the lease's feed", status.height as f64),
+        ("lease_margin_seconds", "The time until the self-fence", status.lease_margin.as_secs_f64()),
+        ("commit_lag_seconds", "The age of the oldest uncommitted transaction", status.commit_lag.as_secs_f64()),
+        ("draining", "1 after SIGTERM", status.is_draining.into()),
+        ("delegations", "Active delegations", status.delegation_count as f64),
+        ("connections", "Client connections", status.connection_count as f64),
+    ];
+    let counters = [
+        ("applied_transactions", "Applied transactions", totals.applied_transactions),
+        ("applied_updates", "Record updates of applied transactions", totals.applied_updates),
+        ("rejected_transactions", "Transactions rejected for any reason", totals.rejected_transactions),
+        ("overloaded_transactions", "Transactions rejected as overload", totals.overloaded_transactions),
+        ("committed_checkpoints", "Committed checkpoints", totals.committed_checkpoints),
+        ("failed_checkpoints", "Checkpoints that the ledger refused", totals.failed_checkpoints),
+        ("commit_writes", "The cost of the commits that were sent", totals.commit_writes),
+        ("commit_bytes", "The size of the commits that were sent", totals.commit_bytes),
+        ("expired_commits", "Commits that no block included", totals.expired_commits),
+        ("suspensions", "Times that the self-fence was reached", totals.suspensions),
+        ("lost_leases", "Leases that expired", totals.lost_leases),
+        ("reverted_delegations", "Delegations that ended without a final checkpoint", totals.reverted_delegations),
+        ("slow_consumers", "Clients that were disconnected for not reading", totals.slow_consumers),
+    ];
+    let mut registry = Registry::with_prefix("leasehold_executor");
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string accepts every write");
+    text
+}

@@ -1,0 +1,157 @@
+//! Connections to the voters. The engine decides when to open one and what to send.
+
+use std::io;
+
+use leasehold_config::ExecutorConfig;
+use leasehold_net::{Connector, FrameReader, write_frame};
+use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
+use leasehold_protocol::wire::{
+    Hello, LedgerRequest, LedgerResponse, decode_messages, encode_value,
+};
+use leasehold_protocol::{ChainId, Error, NodeIndex};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use super::{Event, EventSender};
+
+/// Far above the requests of the blocks in which a commit is valid.
+const REQUEST_QUEUE_LENGTH: usize = 4096;
+
+pub(super) enum LinkEvent {
+    Connected { nonce: [u8; 16] },
+    Response(LedgerResponse),
+    Disconnected,
+}
+
+struct Link {
+    generation: u64,
+    requests: mpsc::Sender<LedgerRequest>,
+    task: AbortHandle,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub(super) struct Links {
+    addresses: Vec<String>,
+    links: Vec<Option<Link>>,
+    chain_id: ChainId,
+    connector: Connector,
+    runtime: Handle,
+    sender: EventSender,
+    last_generation: u64,
+}
+
+impl Links {
+    pub fn new(
+        config: &ExecutorConfig,
+        connector: Connector,
+        runtime: Handle,
+        sender: EventSender,
+    ) -> Self {
+        Self {
+            addresses: config.voters.clone(),
+            links: config.voters.iter().map(|_| None).collect(),
+            chain_id: config.chain_id,
+            connector,
+            runtime,
+            sender,
+            last_generation: 0,
+        }
+    }
+
+    /// Events of a replaced connection must not reach the engine.
+    pub fn is_current(&self, node: NodeIndex, generation: u64) -> bool {
+        self.links[usize::from(node)].as_ref().is_some_and(|link| link.generation == generation)
+    }
+
+    pub fn connect_voter(&mut self, node: NodeIndex) {
+        self.last_generation += 1;
+        let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+        let task = LinkTask {
+            node,
+            generation: self.last_generation,
+            address: self.addresses[usize::from(node)].clone(),
+            chain_id: self.chain_id,
+            connector: self.connector.clone(),
+            sender: self.sender.clone(),
+        };
+        let task = self.runtime.spawn(task.run_link(receiver)).abort_handle();
+        self.links[usize::from(node)] =
+            Some(Link { generation: self.last_generation, requests, task });
+    }
+
+    /// Returns false if the connection was dropped because its queue is full.
+    pub fn send_request(&mut self, node: NodeIndex, request: LedgerRequest) -> bool {
+        let is_full = |link: &mut Link| {
+            matches!(link.requests.try_send(request), Err(mpsc::error::TrySendError::Full(_)))
+        };
+        self.links[usize::from(node)].take_if(is_full).is_none()
+    }
+}
+
+struct LinkTask {
+    node: NodeIndex,
+    generation: u64,
+    address: String,
+    chain_id: ChainId,
+    connector: Connector,
+    sender: EventSender,
+}
+
+impl LinkTask {
+    async fn run_link(self, requests: mpsc::Receiver<LedgerRequest>) {
+        let address = &self.address;
+        match self.exchange_messages(requests).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(address, %error, "cannot use a voter");
+            }
+            Err(error) => tracing::debug!(address, %error, "the link to a voter failed"),
+            Ok(()) => {}
+        }
+        // This fails only if the event loop has ended.
+        let _ = self.send_event(LinkEvent::Disconnected).await;
+    }
+
+    async fn exchange_messages(
+        &self,
+        mut requests: mpsc::Receiver<LedgerRequest>,
+    ) -> io::Result<()> {
+        let to_io_error = |error: Error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let (input, mut output) = tokio::io::split(self.connector.connect(&self.address).await?);
+        let hello = Hello { chain_id: self.chain_id, nonce: rand::random() };
+        write_frame(&mut output, &hello.encode()).await?;
+        let mut reader = FrameReader::new(input, MAX_RESPONSE_FRAME_BYTES);
+        let payload = reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let Hello { nonce, .. } = Hello::decode(&payload, self.chain_id).map_err(to_io_error)?;
+        self.send_event(LinkEvent::Connected { nonce }).await?;
+
+        let write_requests = async {
+            while let Some(request) = requests.recv().await {
+                write_frame(&mut output, &encode_value(&request)).await?;
+            }
+            Ok(())
+        };
+        let read_responses = async {
+            while let Some(payload) = reader.read_frame().await? {
+                for response in decode_messages(&payload) {
+                    self.send_event(LinkEvent::Response(response.map_err(to_io_error)?)).await?;
+                }
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = write_requests => result,
+            result = read_responses => result,
+        }
+    }
+
+    async fn send_event(&self, event: LinkEvent) -> io::Result<()> {
+        let &Self { node, generation, .. } = self;
+        self.sender.send_event(Event::Link { node, generation, event }).await
+    }
+}

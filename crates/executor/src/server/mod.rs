@@ -1,0 +1,111 @@
+//! Runs the engine on real sockets.
+//!
+//! The calling thread runs the event loop: the engine and all client connections. A second thread
+//! moves bytes to and from the voters, and serves HTTP and signals. It decides nothing, so a stuck
+//! event loop renews no lease.
+
+mod client;
+mod codec;
+mod event_loop;
+mod http;
+mod links;
+
+use std::io;
+use std::sync::Arc;
+
+use leasehold_config::ExecutorConfig;
+use leasehold_net::{Connector, Listener, ListenerLimits};
+use leasehold_protocol::NodeIndex;
+use mio::{Poll, Waker};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+
+use self::event_loop::{EventLoop, WAKER_TOKEN};
+use self::links::{LinkEvent, Links};
+use crate::engine::{Engine, EngineConfig, EngineStatus};
+
+const EVENT_QUEUE_LENGTH: usize = 64;
+const HTTP_LIMITS: ListenerLimits =
+    ListenerLimits { max_connections: 64, max_connections_per_host: 16 };
+
+/// Input for the event loop from the other thread.
+enum Event {
+    Link { node: NodeIndex, generation: u64, event: LinkEvent },
+    StatusRequest(oneshot::Sender<EngineStatus>),
+    Signal,
+}
+
+#[derive(Clone)]
+struct EventSender {
+    queue: mpsc::Sender<Event>,
+    waker: Arc<Waker>,
+}
+
+impl EventSender {
+    async fn send_event(&self, event: Event) -> io::Result<()> {
+        self.queue.send(event).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+        self.waker.wake()
+    }
+}
+
+/// Serves until SIGTERM or SIGINT, then moves its delegations to other executors and returns.
+/// A second signal ends it at once, which reverts the remaining delegations.
+pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
+    if let Some(core) = config.core {
+        pin_to_core(core)?;
+    }
+    let engine = Engine::new(EngineConfig {
+        name: config.name.clone(),
+        address: config.advertised_address.clone(),
+        capacity: config.capacity,
+        chain_id: config.chain_id,
+        key: config.load_key()?,
+        voter_count: config.voters.len(),
+        seed: rand::random(),
+    });
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("executor-links")
+        .enable_all()
+        .build()?;
+    let poll = Poll::new()?;
+    let (queue, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+    let sender = EventSender { queue, waker: Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?) };
+    let tls = config.load_server_tls()?;
+    {
+        let _context = runtime.enter();
+        let listener = Listener::bind(config.http_listen, tls.clone(), HTTP_LIMITS)?;
+        runtime.spawn(http::serve_http(listener, sender.clone()));
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            let (mut signals, sender) = (signal(kind)?, sender.clone());
+            runtime.spawn(async move {
+                while signals.recv().await.is_some()
+                    && sender.send_event(Event::Signal).await.is_ok()
+                {}
+            });
+        }
+    }
+    let connector = Connector::new(config.load_client_tls()?);
+    let links = Links::new(&config, connector, runtime.handle().clone(), sender);
+    let result = EventLoop::new(&config, engine, poll, tls, links, events)?.run_until_drained();
+    runtime.shutdown_background();
+    result
+}
+
+/// Threads that start later inherit the affinity.
+#[cfg(target_os = "linux")]
+fn pin_to_core(core: usize) -> io::Result<()> {
+    use rustix::thread::{CpuSet, sched_setaffinity};
+
+    let mut cores = CpuSet::new();
+    if core < CpuSet::MAX_CPU {
+        cores.set(core);
+    }
+    sched_setaffinity(None, &cores)
+        .map_err(|error| io::Error::other(format!("cannot pin to core {core}: {error}")))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn pin_to_core(core: usize) -> io::Result<()> {
+    Err(io::Error::other(format!("cannot pin to core {core}: only Linux supports pinning")))
+}
