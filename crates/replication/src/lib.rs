@@ -1,0 +1,21 @@
+//! The driver of `leasehold-consensus`: the log on disk, snapshot files, and peer connections.
+//!
+//! The Raft thread does no I/O. Other threads write the log, read it back, and call the
+//! application. Control and bulk connections have separate runtimes, so that encrypting or copying
+//! a block never delays a heartbeat or a read.
+
+mod files;
+mod raft_thread;
+mod replication;
+mod segment;
+mod snapshot;
+mod snapshot_transfer;
+mod storage;
+mod transport;
+
+pub use replication::{Application, Replication, ReplicationConfig, Unavailable};
+pub use snapshot::{SnapshotReader, WrittenSnapshot};
+pub use storage::Storage;
+
+/// Names the file and the cause.
+pub type Error = std::io::Error;

@@ -1,0 +1,235 @@
+//! The thread that owns `Consensus`, and the threads that do its blocking work.
+//!
+//! The queues between them need no bound of their own: `Consensus` limits unsynced bytes, pending
+//! loads and undelivered entries, and `InputSender` limits queued peer messages.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, Sender};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use leasehold_consensus::{
+    Action, Consensus, Entry, Event, LogIndex, LogWrite, Message, ReadId, Status, Term, WriteId,
+};
+use leasehold_protocol::{NodeIndex, Time};
+use tokio::sync::oneshot;
+
+use crate::files::lock;
+use crate::storage::LogReader;
+use crate::transport::Transport;
+use crate::{Application, SnapshotReader, Storage, WrittenSnapshot};
+
+const MAX_QUEUED_MESSAGES: usize = 4096;
+/// Inputs that are handled before their actions are dispatched.
+const MAX_INPUT_BATCH: usize = 64;
+
+pub(crate) enum Input {
+    Message(NodeIndex, Message),
+    Propose(Term, Bytes),
+    Read(oneshot::Sender<LogIndex>),
+    Persisted(WriteId),
+    Loaded(LogIndex, Vec<Entry>),
+    Delivered,
+    SnapshotFetched(Option<Box<(WrittenSnapshot, SnapshotReader)>>),
+    SetRestartPoint(WrittenSnapshot),
+    TransferLeadership(Option<NodeIndex>),
+    Failure(io::Error),
+    Stop,
+}
+
+#[derive(Clone)]
+pub(crate) struct InputSender {
+    pub(crate) sender: Sender<Input>,
+    pub(crate) queued_message_count: Arc<AtomicUsize>,
+}
+
+impl InputSender {
+    /// Has no effect once the Raft thread has stopped.
+    pub(crate) fn send(&self, input: Input) {
+        drop(self.sender.send(input));
+    }
+
+    pub(crate) fn send_message(&self, from: NodeIndex, message: Message) {
+        if self.queued_message_count.load(Ordering::Relaxed) < MAX_QUEUED_MESSAGES {
+            self.queued_message_count.fetch_add(1, Ordering::Relaxed);
+            self.send(Input::Message(from, message));
+        }
+    }
+}
+
+pub(crate) enum Delivery {
+    Event(Event),
+    Restore(SnapshotReader),
+    Failure(io::Error),
+}
+
+pub(crate) struct RaftThread {
+    pub(crate) consensus: Consensus,
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) status: Arc<Mutex<Status>>,
+    pub(crate) writes: Sender<(LogWrite, Option<WrittenSnapshot>)>,
+    pub(crate) loads: Sender<(LogIndex, LogIndex)>,
+    pub(crate) deliveries: Sender<Delivery>,
+    pub(crate) waiting_reads: VecDeque<(ReadId, oneshot::Sender<LogIndex>)>,
+    /// The files for the undispatched writes with a restart point, and for the restores, in order.
+    pub(crate) restart_points: VecDeque<WrittenSnapshot>,
+    pub(crate) restores: VecDeque<SnapshotReader>,
+}
+
+impl RaftThread {
+    pub(crate) fn run(mut self, inputs: &Receiver<Input>) {
+        loop {
+            self.publish_status();
+            while let Some(action) = self.consensus.poll_action() {
+                self.dispatch_action(action);
+            }
+            let first = inputs.recv_timeout(self.consensus.get_deadline() - Time::read_clock());
+            let now = Time::read_clock();
+            for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUT_BATCH)) {
+                if self.handle_input(now, input).is_break() {
+                    *lock(&self.status) = Status::default();
+                    return;
+                }
+            }
+            if now >= self.consensus.get_deadline() {
+                self.consensus.handle_timeout(now);
+                while self.waiting_reads.pop_front_if(|(_, read)| read.is_closed()).is_some() {}
+            }
+        }
+    }
+
+    fn publish_status(&self) {
+        let new = self.consensus.get_status();
+        let (role, term, leader) = (new.role, new.term, new.leader);
+        let old = std::mem::replace(&mut *lock(&self.status), new);
+        if (old.role, old.leader) != (role, leader) {
+            tracing::info!(?role, term, ?leader, "the role or the leader changed");
+        }
+    }
+
+    fn handle_input(&mut self, now: Time, input: Input) -> ControlFlow<()> {
+        let consensus = &mut self.consensus;
+        match input {
+            Input::Message(from, message) => {
+                self.transport.inputs.queued_message_count.fetch_sub(1, Ordering::Relaxed);
+                consensus.handle_message(now, from, message);
+            }
+            Input::Propose(term, data) => consensus.propose(now, term, data),
+            Input::Read(read) => self.waiting_reads.push_back((consensus.request_read(now), read)),
+            Input::Persisted(id) => consensus.handle_persisted(now, id),
+            Input::Loaded(first, entries) => consensus.handle_loaded(now, first, entries),
+            Input::Delivered => consensus.handle_delivered(),
+            Input::SnapshotFetched(fetched) => {
+                let metadata = fetched.as_ref().map(|fetched| fetched.0.metadata);
+                if consensus.handle_snapshot_fetched(metadata)
+                    && let Some((snapshot, reader)) = fetched.map(|fetched| *fetched)
+                {
+                    self.restart_points.push_back(snapshot);
+                    self.restores.push_back(reader);
+                }
+            }
+            Input::SetRestartPoint(snapshot) => {
+                if consensus.set_restart_point(snapshot.metadata) {
+                    self.restart_points.push_back(snapshot);
+                }
+            }
+            Input::TransferLeadership(target) => {
+                let has_started = consensus.transfer_leadership(now, target);
+                tracing::info!(?target, has_started, "a leadership transfer was requested");
+            }
+            Input::Failure(error) => {
+                tracing::error!(%error, "replication stopped");
+                drop(self.deliveries.send(Delivery::Failure(error)));
+                return ControlFlow::Break(());
+            }
+            Input::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A send fails only after that thread has queued `Input::Failure`.
+    fn dispatch_action(&mut self, action: Action) {
+        match action {
+            Action::Send { to, message } => self.transport.send(to, message),
+            Action::Write(write) => {
+                let snapshot = write.restart_point.and_then(|_| self.restart_points.pop_front());
+                assert_eq!(
+                    write.restart_point,
+                    snapshot.as_ref().map(|file| file.metadata.position)
+                );
+                drop(self.writes.send((write, snapshot)));
+            }
+            Action::Load { first, last } => _ = self.loads.send((first, last)),
+            Action::FetchSnapshot { from } => self.transport.spawn_snapshot_fetch(from),
+            Action::ReadReady { id, index } => {
+                while let Some((_, read)) = self.waiting_reads.pop_front_if(|read| read.0 <= id) {
+                    _ = read.send(index);
+                }
+            }
+            Action::Restore(_) => {
+                let snapshot = self.restores.pop_front().expect("a restore follows a fetch");
+                drop(self.deliveries.send(Delivery::Restore(snapshot)));
+            }
+            Action::Deliver(event) => drop(self.deliveries.send(Delivery::Event(event))),
+        }
+    }
+}
+
+/// One sync covers all queued writes. A failed write or sync is never retried or acknowledged.
+pub(crate) fn run_writer(
+    mut storage: Storage,
+    writes: &Receiver<(LogWrite, Option<WrittenSnapshot>)>,
+    inputs: &InputSender,
+) -> io::Result<()> {
+    while let Ok(first) = writes.recv() {
+        let batch: Vec<_> = std::iter::once(first).chain(writes.try_iter()).collect();
+        let mut last_id = 0;
+        for (write, snapshot) in batch {
+            last_id = write.id;
+            storage.apply_write(write, snapshot)?;
+        }
+        storage.sync_log()?;
+        inputs.send(Input::Persisted(last_id));
+    }
+    Ok(())
+}
+
+pub(crate) fn run_loader(
+    reader: &LogReader,
+    loads: &Receiver<(LogIndex, LogIndex)>,
+    inputs: &InputSender,
+) -> io::Result<()> {
+    for (first, last) in loads {
+        let entries = (first..=last).filter_map(|index| reader.read_entry(index).transpose());
+        inputs.send(Input::Loaded(first, entries.collect::<io::Result<_>>()?));
+    }
+    Ok(())
+}
+
+pub(crate) fn run_delivery(
+    mut application: impl Application,
+    deliveries: &Receiver<Delivery>,
+    inputs: &InputSender,
+) {
+    for delivery in deliveries {
+        match delivery {
+            Delivery::Event(event) => {
+                let is_entry = matches!(event, Event::Appended(_));
+                application.handle_event(event);
+                if is_entry {
+                    inputs.send(Input::Delivered);
+                }
+            }
+            Delivery::Restore(snapshot) => {
+                if let Err(error) = application.restore_snapshot(snapshot) {
+                    inputs.send(Input::Stop);
+                    return application.handle_failure(error);
+                }
+            }
+            Delivery::Failure(error) => return application.handle_failure(error),
+        }
+    }
+}

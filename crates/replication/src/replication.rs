@@ -1,0 +1,242 @@
+//! Starts the threads, and is the application's handle to them.
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_consensus::{Config, Consensus, Entry, Event, LogIndex, LogPosition, Status, Term};
+use leasehold_net::{Connector, Listener, ListenerLimits, TlsFiles};
+use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{ChainId, NodeIndex, Time};
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+
+use crate::files::lock;
+use crate::raft_thread::{Input, InputSender, RaftThread, run_delivery, run_loader, run_writer};
+use crate::snapshot::SnapshotStore;
+use crate::storage::LogReader;
+use crate::transport::Transport;
+use crate::{Error, SnapshotReader, Storage, WrittenSnapshot};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const PEER_LIMITS: ListenerLimits =
+    ListenerLimits { max_connections: 1024, max_connections_per_host: 128 };
+
+#[derive(Clone, Debug)]
+pub struct ReplicationConfig {
+    pub consensus: Config,
+    pub chain_id: ChainId,
+    pub listen_address: SocketAddr,
+    /// `HOST:PORT` of each voter's peer listener, by index. Each connect resolves the host.
+    pub voter_addresses: Vec<String>,
+    /// With TLS, both ends of a connection need a ledger node's certificate.
+    pub tls: Option<TlsFiles>,
+}
+
+impl ReplicationConfig {
+    pub fn new(
+        node: NodeIndex,
+        chain_id: ChainId,
+        listen_address: SocketAddr,
+        voter_addresses: Vec<String>,
+        tls: Option<TlsFiles>,
+    ) -> Self {
+        let consensus = Config::new(node, rand::random());
+        Self { consensus, chain_id, listen_address, voter_addresses, tls }
+    }
+}
+
+/// Called in order on one thread. A call may block, which delays only later deliveries.
+pub trait Application: Send + 'static {
+    fn handle_event(&mut self, event: Event);
+    /// Replaces the whole state, uncommitted entries included.
+    fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()>;
+    /// Replication has stopped, as it does on a full disk or damaged file. This is the last call.
+    fn handle_failure(&mut self, error: Error);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no leader with a quorum confirmed the read within {READ_TIMEOUT:?}")]
+pub struct Unavailable;
+
+/// Cheap to clone. The threads run until `stop`.
+#[derive(Clone)]
+pub struct Replication {
+    inputs: InputSender,
+    status: Arc<Mutex<Status>>,
+    log_reader: LogReader,
+    snapshots: SnapshotStore,
+    threads: Arc<Mutex<Vec<JoinHandle<()>>>>,
+}
+
+impl Replication {
+    pub fn start(
+        config: ReplicationConfig,
+        storage: Storage,
+        application: impl Application,
+    ) -> io::Result<Self> {
+        let (sender, input_receiver) = mpsc::channel();
+        let inputs = InputSender { sender, queued_message_count: Arc::default() };
+        let (transport, runtimes) = start_transport(&config, &storage, &inputs)?;
+        let (writes, write_receiver) = mpsc::channel();
+        let (loads, load_receiver) = mpsc::channel();
+        let (deliveries, delivery_receiver) = mpsc::channel();
+        let stored = storage.get_stored_state();
+        let replication = Self {
+            inputs,
+            status: Arc::default(),
+            log_reader: storage.reader.clone(),
+            snapshots: storage.snapshots.clone(),
+            threads: Arc::default(),
+        };
+        let raft_thread = RaftThread {
+            consensus: Consensus::new(config.consensus, &stored, Time::read_clock()),
+            transport,
+            status: replication.status.clone(),
+            writes,
+            loads,
+            deliveries,
+            waiting_reads: Default::default(),
+            restart_points: Default::default(),
+            restores: Default::default(),
+        };
+        let log_reader = replication.log_reader.clone();
+        replication.spawn_thread("log-reader", move |inputs| {
+            run_loader(&log_reader, &load_receiver, inputs)
+        })?;
+        replication.spawn_thread("delivery", move |inputs| {
+            run_delivery(application, &delivery_receiver, inputs);
+            Ok(())
+        })?;
+        let writer = replication.spawn_thread("log-writer", move |inputs| {
+            run_writer(storage, &write_receiver, inputs)
+        })?;
+        let raft = replication.spawn_thread("raft", move |_| {
+            raft_thread.run(&input_receiver);
+            drop(runtimes);
+            Ok(())
+        })?;
+        lock(&replication.threads).extend([raft, writer]);
+        Ok(replication)
+    }
+
+    fn spawn_thread(
+        &self,
+        name: &str,
+        run: impl FnOnce(&InputSender) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
+        let inputs = self.inputs.clone();
+        thread::Builder::new().name(name.to_owned()).spawn(move || {
+            if let Err(error) = run(&inputs) {
+                inputs.send(Input::Failure(error));
+            }
+        })
+    }
+
+    /// Appends `data` if this node still leads in `term`. See `Event::Leading`.
+    pub fn propose(&self, term: Term, data: Bytes) {
+        self.inputs.send(Input::Propose(term, data));
+    }
+
+    /// Returns an index at or after every entry that committed before this call. Concurrent calls
+    /// share their messages, and a call waits through an election.
+    pub async fn read_index(&self) -> Result<LogIndex, Unavailable> {
+        let (sender, receiver) = oneshot::channel();
+        self.inputs.send(Input::Read(sender));
+        let result = tokio::time::timeout(READ_TIMEOUT, receiver).await;
+        result.ok().and_then(Result::ok).ok_or(Unavailable)
+    }
+
+    pub fn get_status(&self) -> Status {
+        lock(&self.status).clone()
+    }
+
+    /// See `Consensus::transfer_leadership`. `get_status` shows the outcome.
+    pub fn transfer_leadership(&self, target: Option<NodeIndex>) {
+        self.inputs.send(Input::TransferLeadership(target));
+    }
+
+    /// Writes and syncs the state as of the committed entry at `position`, on the calling thread.
+    pub fn write_snapshot(
+        &self,
+        position: LogPosition,
+        write_state: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> io::Result<WrittenSnapshot> {
+        self.snapshots.write(position, write_state)
+    }
+
+    /// Restarts and lagging peers use `snapshot` from now on, unless a newer one is in use.
+    pub fn set_restart_point(&self, snapshot: WrittenSnapshot) {
+        self.inputs.send(Input::SetRestartPoint(snapshot));
+    }
+
+    /// Reads from the disk, on the calling thread. The entry is absent if it was compacted, or if
+    /// this node has not written it yet. The caller compares its term with the committed one.
+    pub fn read_entry(&self, index: LogIndex) -> io::Result<Option<Entry>> {
+        self.log_reader.read_entry(index)
+    }
+
+    /// Returns once the connections are closed and the data directory is unlocked.
+    pub fn stop(&self) {
+        self.inputs.send(Input::Stop);
+        for thread in lock(&self.threads).drain(..) {
+            thread.join().expect("a replication thread panicked");
+        }
+    }
+}
+
+/// Can be dropped inside another runtime, unlike `Runtime`.
+struct OwnedRuntime(Option<Runtime>);
+
+impl Drop for OwnedRuntime {
+    fn drop(&mut self) {
+        match self.0.take() {
+            Some(runtime) if tokio::runtime::Handle::try_current().is_err() => {
+                runtime.shutdown_timeout(Duration::from_secs(1));
+            }
+            Some(runtime) => runtime.shutdown_background(),
+            None => {}
+        }
+    }
+}
+
+fn start_runtime(
+    name: &str,
+    thread_count: usize,
+) -> io::Result<(tokio::runtime::Handle, OwnedRuntime)> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(thread_count).thread_name(name).enable_all().build()?;
+    Ok((runtime.handle().clone(), OwnedRuntime(Some(runtime))))
+}
+
+fn start_transport(
+    config: &ReplicationConfig,
+    storage: &Storage,
+    inputs: &InputSender,
+) -> io::Result<(Arc<Transport>, [OwnedRuntime; 2])> {
+    let (control_handle, control_runtime) = start_runtime("peer-control", 1)?;
+    // A leader encrypts each block once per follower.
+    let (bulk_handle, bulk_runtime) = start_runtime("peer-bulk", VOTER_COUNT - 1)?;
+    let server_tls = config.tls.as_ref().map(TlsFiles::load_peer_server_config).transpose()?;
+    let client_tls = config.tls.as_ref().map(TlsFiles::load_peer_client_config).transpose()?;
+    let listener = {
+        // Accepted sockets are polled by the listener's runtime, which must be the responsive one.
+        let _context = control_handle.enter();
+        Listener::bind(config.listen_address, server_tls, PEER_LIMITS)?
+    };
+    let transport = Arc::new(Transport {
+        node: config.consensus.node,
+        chain_id: config.chain_id,
+        voter_addresses: config.voter_addresses.iter().take(VOTER_COUNT).cloned().collect(),
+        connector: Connector::new(client_tls),
+        inputs: inputs.clone(),
+        snapshots: storage.snapshots.clone(),
+        bulk_runtime: bulk_handle,
+        queues: Mutex::default(),
+    });
+    transport.spawn_tasks(&control_handle, listener);
+    Ok((transport, [control_runtime, bulk_runtime]))
+}
