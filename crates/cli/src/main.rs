@@ -1,8 +1,11 @@
 //! The `leasehold` binary.
 
 mod dev;
+mod init;
 mod logging;
+mod node;
 mod signals;
+mod supervisor;
 
 use std::process::ExitCode;
 
@@ -23,11 +26,17 @@ struct Arguments {
 enum Command {
     /// Run five ledger nodes and some executors on this machine.
     Dev(dev::DevArguments),
+    /// Generate a deployment's keys, certificates and configuration from a host list.
+    Init(init::InitArguments),
+    /// Run an executor, or one per core.
+    Executor(node::ExecutorArguments),
 }
 
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Dev(arguments) => dev::run_dev(arguments),
+        Command::Init(arguments) => init::run_init(arguments),
+        Command::Executor(arguments) => node::run_executor(arguments),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

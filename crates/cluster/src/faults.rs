@@ -66,7 +66,7 @@ impl Cluster {
     pub fn copy_data_dir(&self, node: NodeId) -> Result<()> {
         let data_dir = self.get_data_dir(node)?;
         let is_paused = self.pause_node(node).is_ok();
-        let files = open_files(data_dir);
+        let files = self.lock_process(node).wait_until_paused().and_then(|()| open_files(data_dir));
         if is_paused {
             self.resume_node(node)?;
         }

@@ -3,17 +3,17 @@
 //! The genesis file and the signing keys are written once. Everything that names a port is written
 //! on every start.
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
     TlsFiles, generate_signing_key, save_signing_key, save_toml,
 };
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{ChainId, NodeIndex, Permission, Principal, import};
+use leasehold_protocol::{ChainId, NodeIndex, Permission, Principal};
 
 use crate::ports::PortRange;
 use crate::proxy::ProxyNetwork;
@@ -233,13 +233,8 @@ fn create_genesis(options: &ClusterOptions) -> Result<GenesisFile> {
         version: CONFIG_VERSION,
         chain_id: ChainId(rand::random()),
         parameters: options.parameters,
-        import: options.import.as_deref().map(hash_file).transpose()?,
+        backup: None,
+        import: options.import.as_deref().map(HashedFile::compute).transpose()?,
         principals: principals.collect::<Result<_>>()?,
     })
-}
-
-pub fn hash_file(path: &Path) -> Result<HashedFile> {
-    let hash = File::open(path).and_then(import::compute_hash);
-    let hash = hash.with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(HashedFile { path: std::path::absolute(path)?, hash })
 }

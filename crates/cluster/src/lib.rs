@@ -3,6 +3,7 @@
 mod certificates;
 mod cluster;
 mod connection;
+pub mod deployment;
 mod faults;
 mod layout;
 mod options;
@@ -16,5 +17,5 @@ pub use certificates::*;
 pub use cluster::*;
 pub use connection::*;
 pub use options::*;
-pub use process::{ResourceUsage, exit_with_parent, raise_open_file_limit};
+pub use process::{ResourceUsage, create_node_command, exit_with_parent, raise_open_file_limit};
 pub use proxy::{Endpoint, Partition};

@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Resource, Signal};
+use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 
 use crate::NodeInfo;
 use crate::runtime::BackgroundRuntime;
@@ -39,15 +39,8 @@ impl NodeProcess {
     pub fn start(&mut self, node: &NodeInfo, runtime: &BackgroundRuntime) -> Result<()> {
         ensure!(!self.is_running(), "{} is still running", node.name);
         let log = File::options().create(true).append(true).open(&node.log)?;
-        let mut command = Command::new(&node.command[0]);
-        command
-            .args(&node.command[1..])
-            .env(PARENT_VARIABLE, std::process::id().to_string())
-            // Ctrl-C then reaches only the parent, which stops the nodes in order.
-            .process_group(0)
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log);
+        let mut command = create_node_command(&node.command[0]);
+        command.args(&node.command[1..]).stdout(log.try_clone()?).stderr(log);
         let child = runtime.run_future(async move { command.spawn() });
         self.child = Some(child.with_context(|| format!("cannot run {}", node.command[0]))?);
         self.is_exit_expected = false;
@@ -84,6 +77,15 @@ impl NodeProcess {
         self.is_exit_expected |= signal == Signal::KILL || signal == Signal::TERM;
         let pid = self.child.as_ref().map(Pid::from_child);
         pid.is_some_and(|pid| rustix::process::kill_process(pid, signal).is_ok())
+    }
+
+    /// Returns once every thread has acted on SIGSTOP, or the process has exited.
+    pub fn wait_until_paused(&self) -> io::Result<()> {
+        if let Some(child) = &self.child {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::process::waitid(WaitId::Pid(Pid::from_child(child)), options)?;
+        }
+        Ok(())
     }
 
     pub fn measure_usage(&mut self) -> ResourceUsage {
@@ -125,8 +127,17 @@ fn read_usage(pid: u32) -> Option<ResourceUsage> {
     })
 }
 
-/// A node calls this first, on its main thread. If a [`crate::Cluster`] started the node, Linux
-/// then kills it when the cluster's process dies, even while the node is paused.
+/// Returns a command for a node that must not outlive the thread that spawns it.
+pub fn create_node_command(program: impl AsRef<std::ffi::OsStr>) -> Command {
+    let mut command = Command::new(program);
+    command.env(PARENT_VARIABLE, std::process::id().to_string()).stdin(Stdio::null());
+    // Ctrl-C then reaches only the parent, which stops the nodes in order.
+    command.process_group(0);
+    command
+}
+
+/// A node calls this first, on its main thread. If `create_node_command` started the node, Linux
+/// then kills it when its parent dies, even while the node is paused.
 pub fn exit_with_parent() -> io::Result<()> {
     let Ok(expected_parent) = std::env::var(PARENT_VARIABLE) else {
         return Ok(());

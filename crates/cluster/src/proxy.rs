@@ -23,7 +23,7 @@ const BUFFER_BYTES: usize = 32 * 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Endpoint {
     Node(NodeId),
-    /// Everything that connects to an executor's advertised address.
+    /// Everything that connects to the addresses in a profile or in a lease.
     Clients,
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -64,6 +65,23 @@ impl ExecutorConfig {
             return Err(InvalidKey::new("capacity", "expected at least 1"));
         }
         check_voters("voters", &self.voters)
+    }
+
+    /// Returns the configuration of one of several executors that share this one on a host.
+    /// Its name ends in `-NUMBER`, and its ports are higher by `number - 1`.
+    pub fn derive_instance(&self, number: NonZeroU16) -> io::Result<Self> {
+        let shift_port = |port: u16| {
+            port.checked_add(number.get() - 1).ok_or_else(|| {
+                io::Error::other(format!("port {port} leaves no room for {number} executors"))
+            })
+        };
+        let mut instance = Self { name: format!("{}-{number}", self.name), ..self.clone() };
+        instance.listen.set_port(shift_port(self.listen.port())?);
+        instance.http_listen.set_port(shift_port(self.http_listen.port())?);
+        let (host, port) = self.advertised_address.rsplit_once(':').unwrap_or_default();
+        let port = shift_port(port.parse().map_err(io::Error::other)?)?;
+        instance.advertised_address = format!("{host}:{port}");
+        Ok(instance)
     }
 
     pub fn load_key(&self) -> io::Result<SigningKey> {

@@ -1,9 +1,11 @@
 //! The genesis file, which is the same on every ledger node of a chain.
 
 use std::collections::HashSet;
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 
-use leasehold_protocol::{ChainId, FileHash, Genesis, Parameters, Permission, Principal};
+use leasehold_protocol::{ChainId, FileHash, Genesis, Parameters, Permission, Principal, import};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{check_name, resolve_path};
@@ -18,6 +20,9 @@ pub struct GenesisFile {
     pub parameters: Parameters,
     /// The records that the chain starts with, in the format of `leasehold_protocol::import`.
     pub import: Option<HashedFile>,
+    /// The state that a restored chain starts with, which has its own parameters and principals.
+    pub backup: Option<HashedFile>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub principals: Vec<Principal>,
 }
 
@@ -29,10 +34,32 @@ pub struct HashedFile {
     pub hash: FileHash,
 }
 
+impl HashedFile {
+    pub fn compute(path: &Path) -> io::Result<Self> {
+        let hash = File::open(path).and_then(import::compute_hash).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+        })?;
+        Ok(Self { path: std::path::absolute(path)?, hash })
+    }
+
+    /// Fails if the file has another hash.
+    pub fn open(&self) -> io::Result<File> {
+        let (actual, expected) = (Self::compute(&self.path)?.hash, self.hash);
+        if actual != expected {
+            let path = self.path.display();
+            let message = format!("{path} has hash {actual}, and the genesis file has {expected}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        File::open(&self.path)
+    }
+}
+
 impl GenesisFile {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         load_versioned_toml(path, |file: &mut Self| {
-            file.import.iter_mut().for_each(|import| resolve_path(path, &mut import.path));
+            for hashed_file in file.import.iter_mut().chain(&mut file.backup) {
+                resolve_path(path, &mut hashed_file.path);
+            }
             file.validate()
         })
     }
@@ -48,6 +75,12 @@ impl GenesisFile {
 
     fn validate(&self) -> Result<(), InvalidKey> {
         self.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
+        if self.backup.is_some() {
+            if self.import.is_some() || !self.principals.is_empty() {
+                return Err(InvalidKey::new("backup", "excludes `import` and `principals`"));
+            }
+            return Ok(());
+        }
         let (mut names, mut keys) = (HashSet::new(), HashSet::new());
         for (index, principal) in self.principals.iter().enumerate() {
             let name_key = format!("principals[{index}].name");

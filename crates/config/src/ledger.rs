@@ -29,7 +29,7 @@ pub struct LedgerConfig {
     pub client_listen: SocketAddr,
     pub peer_listen: SocketAddr,
     pub http_listen: SocketAddr,
-    /// The peer address of each node by index, this one included: the voters, then the replicas.
+    /// The peer address of each voter by index. Replicas connect to voters, and need not be listed.
     pub peers: Vec<String>,
     /// The client address of each voter, through which the HTTP API reaches the leader.
     pub voters: Vec<String>,
@@ -57,10 +57,6 @@ impl LedgerConfig {
         check_voters("peers", self.peers.get(..VOTER_COUNT).unwrap_or(&self.peers))?;
         check_addresses("peers", &self.peers)?;
         check_voters("voters", &self.voters)?;
-        if usize::from(self.index) >= self.peers.len() {
-            let message = format!("`peers` has no address at index {}", self.index);
-            return Err(InvalidKey::new("index", message));
-        }
         if self.genesis.starts_with(&self.data_dir) {
             return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
         }

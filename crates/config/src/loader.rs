@@ -126,6 +126,12 @@ pub fn write_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(directory)?;
         file.write_all(contents)?;
+        // A key cannot be generated again.
+        if mode == crate::PRIVATE_FILE_MODE {
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            return fs::File::open(directory)?.sync_all();
+        }
         file.persist(&path).map(drop).map_err(io::Error::from)
     };
     write().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))

@@ -47,7 +47,7 @@ fn names_the_file_line_and_key_of_each_mistake() {
         ("= 10", "= \"ten\"", 15, "limits.max_connections", "invalid type"),
         ("\"ledger-1\"", "ledger-1", 2, "name", "quoted"),
         ("index = 0", "index = 0\nindex = 1", 4, "index", "duplicate"),
-        ("index = 0", "index = 5", 3, "index", "no address at index 5"),
+        ("index = 0", "index = -1", 3, "index", "expected u16"),
         ("d.example:7200", "d.example", 11, "peers[3]", "HOST:PORT"),
         ("127.0.0.1:7101", "0.0.0.0:7101", 8, "http_listen", "[tls]"),
         ("genesis.toml", "data/genesis.toml", 5, "genesis", "outside"),

@@ -1,8 +1,11 @@
 //! Principals and their permissions.
 
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{PrincipalId, PublicKey};
+use crate::{Error, PrincipalId, PublicKey};
 
 /// A named set of keys with permissions. A key belongs to at most one principal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,5 +45,30 @@ impl Principal {
         self.permissions.iter().any(
             |permission| matches!(permission, Permission::Write(prefix) if key.starts_with(prefix)),
         )
+    }
+}
+
+impl fmt::Display for Permission {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Administer => formatter.write_str("administer"),
+            Self::Execute => formatter.write_str("execute"),
+            Self::Write(prefix) => write!(formatter, "write:{prefix}"),
+        }
+    }
+}
+
+impl FromStr for Permission {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        match (text, text.strip_prefix("write:")) {
+            ("administer", _) => Ok(Self::Administer),
+            ("execute", _) => Ok(Self::Execute),
+            (_, Some(prefix)) => Ok(Self::Write(prefix.to_owned())),
+            _ => Err(Error::Invalid(format!(
+                "permission {text:?} is not administer, execute or write:PREFIX"
+            ))),
+        }
     }
 }

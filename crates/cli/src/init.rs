@@ -1,0 +1,63 @@
+//! `leasehold init`: generates or updates a deployment.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use leasehold_cluster::deployment::{
+    HostList, RotationStep, advance_authority_rotation, generate_deployment,
+};
+use leasehold_protocol::Permission;
+
+#[derive(Args)]
+pub struct DeploymentArguments {
+    /// The host list.
+    #[arg(long = "hosts", value_name = "FILE", default_value = "hosts.toml")]
+    pub hosts_path: PathBuf,
+    /// The deployment's directory. Its chain, signing keys and authority are kept.
+    #[arg(long = "dir", value_name = "DIR", default_value = "deployment")]
+    pub directory: PathBuf,
+}
+
+#[derive(Args)]
+pub struct InitArguments {
+    #[command(flatten)]
+    deployment: DeploymentArguments,
+    /// Take the next of the three steps that replace the certificate authority.
+    #[arg(long)]
+    rotate_authority: bool,
+}
+
+pub fn run_init(arguments: InitArguments) -> Result<()> {
+    let DeploymentArguments { hosts_path, directory } = &arguments.deployment;
+    let hosts = HostList::load(hosts_path)?;
+    let mut deployment = generate_deployment(&hosts, directory)?;
+    // After a first pass, so that a mistake in the host list cannot skip a step.
+    if arguments.rotate_authority {
+        let step = advance_authority_rotation(directory)?;
+        deployment.unlisted_nodes = generate_deployment(&hosts, directory)?.unlisted_nodes;
+        let effect = match step {
+            RotationStep::TrustNext => "the new authority is trusted",
+            RotationStep::SignWithNext => "the new authority has signed all certificates",
+            RotationStep::DistrustPrevious => "the old authority is no longer trusted",
+        };
+        println!("rotation step {} of 3: {effect}; install all nodes and profiles", step as u8);
+    }
+    let verb = if deployment.is_new_chain { "created" } else { "updated" };
+    println!("{verb} the deployment of chain {} in {}", deployment.chain_id, directory.display());
+    for principal in deployment.new_principals {
+        let (name, key) = (&principal.name, principal.keys[0]);
+        let permissions: Vec<_> = principal.permissions.iter().map(quote_permission).collect();
+        println!("{name} has a new key, which an administrator must add:");
+        println!("  leasehold principal grant {name} {} --key {key}", permissions.join(" "));
+    }
+    for name in deployment.unlisted_nodes {
+        println!("{name} is no longer in the host list; stop it, and delete nodes/{name}");
+    }
+    Ok(())
+}
+
+/// Returns one word for a POSIX shell.
+fn quote_permission(permission: &Permission) -> String {
+    format!("'{}'", permission.to_string().replace('\'', r"'\''"))
+}

@@ -1,0 +1,57 @@
+//! `leasehold ledger` and `leasehold executor`: run one node.
+
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use leasehold_config::ExecutorConfig;
+
+use crate::logging::LogArguments;
+use crate::supervisor;
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// The node's configuration, as `init` or `dev` wrote it.
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: PathBuf,
+    #[command(flatten)]
+    logging: LogArguments,
+}
+
+#[derive(Args)]
+pub struct ExecutorArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Run one executor process on each of the first CORES cores [default: all], and restart any
+    /// that exits. They are named NAME-1, NAME-2 and so on, and use consecutive ports.
+    #[arg(long, value_name = "CORES")]
+    per_core: Option<Option<NonZeroU16>>,
+    /// Added by `--per-core` to the arguments of each of its processes.
+    #[arg(long, hide = true)]
+    instance: Option<NonZeroU16>,
+}
+
+pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
+    prepare_process(&arguments.node)?;
+    let mut config = ExecutorConfig::load(&arguments.node.config_path)?;
+    if let Some(number) = arguments.instance {
+        config = config.derive_instance(number)?;
+        config.core = supervisor::find_core(number);
+    } else if let Some(core_count) = arguments.per_core {
+        return supervisor::supervise_executors(&config, core_count);
+    }
+    Ok(leasehold_executor::run_executor(config)?)
+}
+
+fn prepare_process(arguments: &NodeArguments) -> Result<()> {
+    leasehold_cluster::exit_with_parent()?;
+    leasehold_cluster::raise_open_file_limit();
+    arguments.logging.start_logging()?;
+    // In every build profile: peers handle a crashed node, but not one that lacks a thread.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::capture(), "aborting");
+        std::process::abort();
+    }));
+    Ok(())
+}

@@ -1,0 +1,70 @@
+# The `kind` and `node` labels come from the scrape configuration that `leasehold init` writes.
+# Every ledger node reports the chain's metrics, so the rules take them from the leader.
+groups:
+  - name: leasehold
+    rules:
+      - record: leasehold:leader
+        expr: leasehold_ledger_role{role="leader"} == 1
+
+      - alert: LeaseholdCommitLagHigh
+        expr: >-
+          histogram_quantile(0.99, sum by (job, le) (
+            rate(leasehold_ledger_checkpoint_gap_seconds_bucket[2m])
+            and on (job, instance) leasehold:leader
+          )) > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 time between checkpoints exceeds 30 s, and a crash rolls back as much.
+
+      - alert: LeaseholdLeaseMarginLow
+        expr: >-
+          max by (job) (
+            avg_over_time(leasehold_ledger_min_lease_margin_seconds[1m])
+            and on (job, instance) leasehold:leader
+            and on (job, instance) min_over_time(leasehold_ledger_leases[1m]) > 0
+          ) < 3
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: An executor renews its lease late, and its delegations may be reverted.
+
+      # Periodic checkpoints take whatever budget is left, so they do not count.
+      - alert: LeaseholdBudgetUseHigh
+        expr: >-
+          sum by (job) (
+            rate(leasehold_ledger_writes_total{class!="periodic"}[2m])
+            and on (job, instance) leasehold:leader
+          ) / max by (job) (leasehold_ledger_budget_writes_per_second) > 0.6
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Work other than periodic checkpoints uses more than 60% of the write budget.
+
+      - alert: LeaseholdDelegationsReverted
+        expr: max by (job, reason) (increase(leasehold_ledger_reverts_total[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Delegations were reverted ({{ $labels.reason }})."
+
+      - alert: LeaseholdVoterMissing
+        expr: >-
+          max by (job) (leasehold_ledger_current_voters and on (job, instance) leasehold:leader) < 5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Only {{ $value }} of 5 voters are current. Do not restart another."
+
+      - alert: LeaseholdLedgerStalled
+        expr: max by (job) (changes(leasehold_ledger_height[20s])) == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: The ledger commits no blocks.
+
+      - alert: LeaseholdNodeDown
+        expr: up{job="leasehold"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} does not answer."

@@ -1,0 +1,216 @@
+//! The host list from which a deployment is generated.
+
+use std::collections::HashSet;
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+
+use leasehold_config::{ConfigError, DEFAULT_EXECUTOR_CAPACITY, InvalidKey, load_versioned_toml};
+use leasehold_protocol::limits::{MAX_KEY_BYTES, VOTER_COUNT};
+use leasehold_protocol::{NodeIndex, Parameters};
+use serde::Deserialize;
+
+use crate::NodeId;
+
+/// The names of the two profiles that every deployment has.
+pub const ADMINISTRATOR: &str = "admin";
+pub const READER: &str = "reader";
+const MAX_NAME_BYTES: usize = 64;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostList {
+    #[serde(rename = "version")]
+    _version: u32,
+    pub voters: Vec<String>,
+    #[serde(default, rename = "replica")]
+    pub replicas: Vec<Replica>,
+    #[serde(default, rename = "executor")]
+    pub executors: Vec<ExecutorHost>,
+    #[serde(default, rename = "application")]
+    pub applications: Vec<Application>,
+    #[serde(default)]
+    pub network: Network,
+    /// These two apply only when the chain is created.
+    #[serde(default)]
+    pub parameters: Parameters,
+    pub import: Option<PathBuf>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replica {
+    /// Explicit, so that removing a replica does not renumber the others.
+    pub number: std::num::NonZeroU8,
+    pub host: String,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExecutorHost {
+    pub name: String,
+    pub host: String,
+    /// The host runs this many executors.
+    pub cores: NonZeroU16,
+    #[serde(default = "get_default_capacity")]
+    pub capacity: std::num::NonZeroU32,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Application {
+    pub name: String,
+    pub prefixes: Vec<String>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub listen: IpAddr,
+    pub client_port: u16,
+    pub http_port: u16,
+    pub peer_port: u16,
+    /// These two are the first of one port per core.
+    pub executor_port: u16,
+    pub executor_http_port: u16,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self {
+            listen: Ipv4Addr::UNSPECIFIED.into(),
+            client_port: 7000,
+            http_port: 7100,
+            peer_port: 7200,
+            executor_port: 7300,
+            executor_http_port: 7600,
+        }
+    }
+}
+
+fn get_default_capacity() -> std::num::NonZeroU32 {
+    DEFAULT_EXECUTOR_CAPACITY.try_into().expect("the default is not 0")
+}
+
+/// A voter or a replica.
+pub struct LedgerHost<'a> {
+    pub name: String,
+    pub index: NodeIndex,
+    pub host: &'a str,
+}
+
+impl HostList {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load_versioned_toml(path, |hosts: &mut Self| {
+            hosts.import = hosts.import.take().map(|file| path.with_file_name("").join(file));
+            hosts.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
+            hosts.check_hosts()?;
+            hosts.check_names()?;
+            hosts.check_ports()
+        })
+    }
+
+    /// Returns the voters, then the replicas.
+    pub fn list_ledgers(&self) -> impl Iterator<Item = LedgerHost<'_>> {
+        let replicas = self
+            .replicas
+            .iter()
+            .map(|replica| (VOTER_COUNT - 1 + usize::from(replica.number.get()), &replica.host));
+        self.voters.iter().enumerate().chain(replicas).map(|(index, host)| LedgerHost {
+            name: NodeId::Ledger(index).to_string(),
+            index: index as NodeIndex,
+            host,
+        })
+    }
+
+    fn check_hosts(&self) -> Result<(), InvalidKey> {
+        if self.voters.len() != VOTER_COUNT {
+            let message = format!("expected {VOTER_COUNT} hosts, found {}", self.voters.len());
+            return Err(InvalidKey::new("voters", message));
+        }
+        let voters = enumerate_keys(&self.voters, "voters", "", |host| host);
+        let replicas = enumerate_keys(&self.replicas, "replica", ".host", |entry| &entry.host);
+        let executors = enumerate_keys(&self.executors, "executor", ".host", |entry| &entry.host);
+        // Two nodes of one kind on a host would need the same ports.
+        for group in [[voters, replicas].concat(), executors] {
+            let mut earlier_hosts = HashSet::new();
+            for (key, host) in group {
+                if leasehold_net::parse_server_name(&join_address(host, 1)).is_err() {
+                    let message = format!("{host:?} is not a host name or an IP address");
+                    return Err(InvalidKey::new(key, message));
+                }
+                if !earlier_hosts.insert(host.to_ascii_lowercase()) {
+                    return Err(InvalidKey::new(key, format!("{host:?} is listed twice")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Names become file names and parts of systemd units.
+    fn check_names(&self) -> Result<(), InvalidKey> {
+        let mut names = HashSet::from([ADMINISTRATOR.to_owned(), READER.to_owned()]);
+        for (position, ledger) in self.list_ledgers().enumerate() {
+            if !names.insert(ledger.name) {
+                let key = format!("replica[{}].number", position - VOTER_COUNT);
+                return Err(InvalidKey::new(key, "an earlier replica has this number"));
+            }
+        }
+        let is_allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+        let executors = enumerate_keys(&self.executors, "executor", ".name", |entry| &entry.name);
+        let applications =
+            enumerate_keys(&self.applications, "application", ".name", |entry| &entry.name);
+        for (key, name) in executors.into_iter().chain(applications) {
+            if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {
+                let message = format!("expected 1 to {MAX_NAME_BYTES} of a-z, 0-9, '-' and '_'");
+                return Err(InvalidKey::new(key, message));
+            }
+            if !names.insert(name.clone()) {
+                return Err(InvalidKey::new(key, format!("the name {name:?} is taken")));
+            }
+        }
+        for (index, application) in self.applications.iter().enumerate() {
+            if application.prefixes.iter().any(|prefix| prefix.len() > MAX_KEY_BYTES) {
+                let message = format!("a prefix is longer than {MAX_KEY_BYTES} bytes");
+                return Err(InvalidKey::new(format!("application[{index}].prefixes"), message));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_ports(&self) -> Result<(), InvalidKey> {
+        let core_count = self.executors.iter().map(|host| host.cores.get()).max().unwrap_or(1);
+        let network = &self.network;
+        let ranges = [
+            ("client_port", network.client_port, 1),
+            ("http_port", network.http_port, 1),
+            ("peer_port", network.peer_port, 1),
+            ("executor_port", network.executor_port, core_count),
+            ("executor_http_port", network.executor_http_port, core_count),
+        ];
+        let mut used_ports = HashSet::from([0]);
+        for (key, first, count) in ranges {
+            let last = first.checked_add(count - 1);
+            if !last.is_some_and(|last| (first..=last).all(|port| used_ports.insert(port))) {
+                let message = format!("the {count} ports from {first} are not valid and unused");
+                return Err(InvalidKey::new(format!("network.{key}"), message));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Pairs one field of each entry with its key, such as `executor[2].host`.
+fn enumerate_keys<'a, T>(
+    entries: &'a [T],
+    array: &str,
+    field: &str,
+    get_field: impl Fn(&'a T) -> &'a String,
+) -> Vec<(String, &'a String)> {
+    let entries = entries.iter().enumerate();
+    entries.map(|(index, entry)| (format!("{array}[{index}]{field}"), get_field(entry))).collect()
+}
+
+pub fn join_address(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
