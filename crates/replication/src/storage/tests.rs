@@ -1,1 +1,181 @@
+use std::io::Read;
 
+use proptest::prelude::*;
+
+use super::*;
+
+const CHAIN_ID: ChainId = ChainId([1; 8]);
+
+fn open_storage(directory: &Path) -> Storage {
+    let (mut storage, _) = Storage::open(directory, CHAIN_ID, 0).unwrap();
+    storage.segment_bytes = 300;
+    storage
+}
+
+fn create_entry(term: u64, index: u64) -> Entry {
+    Entry { position: LogPosition { term, index }, data: vec![index as u8; 40].into() }
+}
+
+fn append_entries(storage: &mut Storage, term: u64, indexes: std::ops::RangeInclusive<u64>) {
+    for index in indexes {
+        let hard_state = HardState { term, vote: Some(3), commit_index: 0 };
+        let entries = vec![create_entry(term, index)];
+        storage.apply_write(LogWrite { entries, hard_state, ..Default::default() }, None).unwrap();
+    }
+}
+
+fn install_snapshot(storage: &mut Storage, position: LogPosition, write: LogWrite) {
+    let snapshot = storage.snapshots.write(position, |output| output.write_all(b"state")).unwrap();
+    let write = LogWrite { restart_point: Some(position), hard_state: storage.hard_state, ..write };
+    storage.apply_write(write, Some(snapshot)).unwrap();
+}
+
+fn list_terms(storage: &Storage) -> Vec<u64> {
+    storage.get_stored_state().entries.iter().map(|entry| entry.term).collect()
+}
+
+fn list_segment_paths(storage: &Storage) -> Vec<PathBuf> {
+    storage.segments.iter().map(|segment| segment.file.path.clone()).collect()
+}
+
+#[test]
+fn later_entries_replace_earlier_ones_across_segments() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut storage = open_storage(directory.path());
+    append_entries(&mut storage, 1, 1..=10);
+    append_entries(&mut storage, 2, 3..=4);
+    let expected = storage.get_stored_state();
+    drop(storage);
+    let storage = open_storage(directory.path());
+    assert_eq!(storage.get_stored_state(), expected);
+    assert_eq!(list_terms(&storage), [1, 1, 2, 2]);
+    assert_eq!(storage.reader.read_entry(4).unwrap(), Some(create_entry(2, 4)));
+    assert_eq!(storage.reader.read_entry(5).unwrap(), None);
+}
+
+#[test]
+fn compaction_removes_files_and_keeps_the_hard_state_and_later_entries() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut storage = open_storage(directory.path());
+    append_entries(&mut storage, 1, 1..=30);
+    let paths = list_segment_paths(&storage);
+    let write = LogWrite { compact_through: Some(25), ..Default::default() };
+    install_snapshot(&mut storage, LogPosition { term: 1, index: 25 }, write);
+    assert!(paths.len() >= 10 && paths.iter().filter(|path| path.exists()).count() <= 3);
+    drop(storage);
+    let storage = open_storage(directory.path());
+    assert_eq!(list_terms(&storage), [1; 5]);
+    assert_eq!(storage.hard_state.vote, Some(3));
+}
+
+#[test]
+fn fetched_snapshot_discards_the_log_even_if_a_crash_preceded_the_clear() {
+    for (clear_log, index) in [(true, 5), (false, 5), (false, 20)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut storage = open_storage(directory.path());
+        append_entries(&mut storage, 1, 1..=10);
+        let write = LogWrite { clear_log, ..Default::default() };
+        install_snapshot(&mut storage, LogPosition { term: 2, index }, write);
+        drop(storage);
+        let mut storage = open_storage(directory.path());
+        assert!(list_terms(&storage).is_empty());
+        append_entries(&mut storage, 2, index + 1..=index + 2);
+        drop(storage);
+        assert_eq!(list_terms(&open_storage(directory.path())), [2, 2]);
+    }
+}
+
+#[test]
+fn refuses_a_directory_that_is_in_use_or_of_another_chain_or_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_error =
+        |chain_id, node| Storage::open(directory.path(), chain_id, node).err().unwrap().to_string();
+    let mut storage = open_storage(directory.path());
+    append_entries(&mut storage, 1, 1..=3);
+    assert!(get_error(CHAIN_ID, 0).contains("another process"));
+    drop(storage);
+    assert!(get_error(ChainId([2; 8]), 0).contains("belongs to chain 0101010101010101"));
+    assert!(get_error(CHAIN_ID, 4).contains("node with index 0"));
+    assert_eq!(list_terms(&open_storage(directory.path())), [1; 3]);
+}
+
+#[test]
+fn failed_write_names_the_file_and_loses_no_synced_entry() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut storage = open_storage(directory.path());
+    append_entries(&mut storage, 1, 1..=1);
+    storage.sync_log().unwrap();
+    let path = storage.get_last_segment().file.path.clone();
+    let read_only_file = File::open(&path).unwrap();
+    storage.segments[0].file = Arc::new(SegmentFile { path, file: read_only_file });
+    let write = LogWrite { entries: vec![create_entry(1, 2)], ..Default::default() };
+    assert!(storage.apply_write(write, None).unwrap_err().to_string().contains("00.log"));
+    drop(storage);
+    assert_eq!(list_terms(&open_storage(directory.path())), [1]);
+}
+
+fn damage_file(path: &Path, offset: prop::sample::Index, is_truncation: bool) {
+    let mut contents = fs::read(path).unwrap();
+    let offset = offset.index(contents.len());
+    if is_truncation {
+        contents.truncate(offset);
+    } else {
+        contents[offset] ^= 0x10;
+    }
+    fs::write(path, contents).unwrap();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn damaged_log_opens_as_a_prefix_and_accepts_appends(
+        file: prop::sample::Index,
+        offset: prop::sample::Index,
+        is_truncation: bool,
+    ) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut storage = open_storage(directory.path());
+        append_entries(&mut storage, 1, 1..=10);
+        let path = file.get(&list_segment_paths(&storage)).clone();
+        drop(storage);
+        damage_file(&path, offset, is_truncation);
+        let mut storage = open_storage(directory.path());
+        let kept_count = list_terms(&storage).len() as u64;
+        append_entries(&mut storage, 2, kept_count + 1..=12);
+        drop(storage);
+        let storage = open_storage(directory.path());
+        for index in 1..=12 {
+            let expected = create_entry(if index <= kept_count { 1 } else { 2 }, index);
+            prop_assert_eq!(storage.reader.read_entry(index).unwrap(), Some(expected));
+        }
+    }
+
+    #[test]
+    fn damaged_snapshot_is_refused_with_advice(
+        contents in prop::collection::vec(any::<u8>(), 0..50),
+        offset: prop::sample::Index,
+        is_truncation: bool,
+    ) {
+        let directory = tempfile::tempdir().unwrap();
+        let store = SnapshotStore::open(directory.path(), CHAIN_ID).unwrap();
+        let snapshot = store.write(LogPosition::default(), |output| output.write_all(&contents));
+        let path = &snapshot.as_ref().unwrap().path;
+        let read_contents = || {
+            let mut contents = Vec::new();
+            store.open_file(path)?.read_to_end(&mut contents).map(|_| contents)
+        };
+        prop_assert_eq!(read_contents().unwrap(), contents);
+        damage_file(path, offset, is_truncation);
+        let message = read_contents().unwrap_err().to_string();
+        prop_assert!(message.contains("delete the data directory"), "{}", message);
+    }
+
+    #[test]
+    fn arbitrary_bytes_decode_to_no_record_and_never_panic(
+        bytes in prop::collection::vec(any::<u8>(), 0..200),
+    ) {
+        prop_assert!(Record::read_from(&mut &bytes[..], bytes.len() as u64).unwrap().is_none());
+        let _ = leasehold_protocol::wire::decode_value::<leasehold_consensus::Message>(&bytes);
+    }
+}
