@@ -1,0 +1,210 @@
+//! Times the state machine at scale: `cargo bench -p leasehold-ledger-state -- [RECORDS [MATCHES]]`.
+
+#[allow(dead_code, unused_imports, unused_macros)]
+#[path = "../tests/state_machine/fixture.rs"]
+mod fixture;
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::io::{BufWriter, Seek};
+use std::time::{Duration, Instant};
+
+use fixture::*;
+use leasehold_ledger_state::{BlockEffects, State};
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MATCH_RECORDS: usize = 50;
+const RECORD_BYTES: usize = 64;
+const BLOCK_CHECKPOINTS: usize = 5000;
+const COMMIT_CHECKPOINTS: usize = 200;
+
+struct Bench {
+    ledger: Ledger,
+    /// As a node retains them for feeds and watches.
+    retained: VecDeque<BlockEffects>,
+    random: SmallRng,
+    /// The delegations of each lease, in the order of their next checkpoint.
+    queues: Vec<(LeaseId, VecDeque<DelegationNumber>)>,
+}
+
+fn format_key(index: usize) -> String {
+    format!("record/{index:010}")
+}
+
+fn list_match_keys(match_index: usize) -> Vec<String> {
+    (0..MATCH_RECORDS).map(|index| format_key(match_index * MATCH_RECORDS + index)).collect()
+}
+
+fn measure<T>(run: impl FnOnce() -> T) -> (T, Duration) {
+    let start = Instant::now();
+    (run(), start.elapsed())
+}
+
+fn print_times(label: &str, mut times: Vec<Duration>) {
+    times.sort();
+    let [median, p99, max] = [50, 99, 100].map(|rank| times[(times.len() - 1) * rank / 100]);
+    println!("{label}: median {median:.2?}, p99 {p99:.2?}, max {max:.2?}");
+}
+
+fn print_memory(label: &str) {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find(|line| line.starts_with("VmRSS")).unwrap_or_default();
+    println!("{label}: {}", line.split_whitespace().collect::<Vec<_>>().join(" "));
+}
+
+fn import_records(record_count: usize, random: &mut SmallRng) -> State {
+    let mut file = tempfile::tempfile().unwrap();
+    let mut writer = import::ImportWriter::new(BufWriter::new(&file)).unwrap();
+    for index in 0..record_count {
+        writer.write_record(&format_key(index), &random.random::<[u8; RECORD_BYTES]>()).unwrap();
+    }
+    drop(writer.finish().unwrap());
+    file.rewind().unwrap();
+    let import_hash = import::compute_hash(&file).ok();
+    let genesis = Genesis { import_hash, ..create_genesis(Parameters::default()) };
+    file.rewind().unwrap();
+    let (state, time) = measure(|| State::from_genesis(&genesis, Some(&mut file)).unwrap());
+    println!("import {record_count} records: {time:.2?}");
+    state
+}
+
+impl Bench {
+    /// Returns the time that a follower takes to execute the block, and to drop the oldest one.
+    fn run_block(&mut self, requests: Vec<(PublicKey, Body)>) -> [Duration; 2] {
+        let ledger = &mut self.ledger;
+        let create = |(signer, body)| ledger.create_transaction(signer, body);
+        let signed: Vec<_> = requests.into_iter().map(create).collect();
+        let transactions = signed.into_iter().map(|signed| signed.encoding).collect();
+        let block = Block { height: ledger.get_height() + 1, sealed_unix_ms: 0, transactions };
+        let ((state, effects), time) = measure(|| ledger.state.apply_block(&block).unwrap());
+        assert_eq!(effects.get_counts().failed_checkpoints, 0);
+        ledger.state = state;
+        self.retained.push_back(effects);
+        let excess = self.retained.len().saturating_sub(FEED_RETENTION_BLOCKS as usize);
+        [time, measure(|| drop(self.retained.drain(..excess))).1]
+    }
+
+    fn list_renewals(&self) -> Vec<(PublicKey, Body)> {
+        let leases = self.queues.iter().map(|&(lease, _)| lease);
+        leases.map(|lease| (EXECUTOR, self.ledger.create_commit(lease, vec![]))).collect()
+    }
+
+    fn start_matches(&mut self, match_indexes: &[usize]) {
+        let times = match_indexes.chunks(750).map(|chunk| {
+            let mut requests = self.list_renewals();
+            requests.extend(chunk.iter().map(|&index| {
+                let request = create_delegate(&format!("match/{index}"), &list_match_keys(index));
+                (OWNER, Body::Delegate(request))
+            }));
+            self.run_block(requests)[0]
+        });
+        print_times("block of 750 delegates", times.collect());
+        let mut numbers: Vec<_> = (1..=match_indexes.len() as u64).map(DelegationNumber).collect();
+        numbers.shuffle(&mut self.random);
+        for number in numbers {
+            let lease = self.ledger.find_info(number).unwrap().assignment.lease;
+            self.queues[lease.0 as usize - 1].1.push_back(number);
+        }
+    }
+
+    fn create_hot_checkpoint(&mut self, number: DelegationNumber) -> Checkpoint {
+        let CommittedState { sequence, records: base, .. } =
+            self.ledger.find_checkpoint(number).unwrap();
+        let mut records = RecordSet::clone(&base);
+        for index in 0..MATCH_RECORDS as RecordIndex {
+            self.random.fill(&mut records.get_value_mut(index).unwrap()[8..20]);
+        }
+        let rank = HolderRank { delegation: number, epoch: 0 };
+        let new_epochs = (sequence == 0).then(|| (vec![0], rank));
+        let slots = vec![SlotUpdate { slot: 0, count: sequence + 1, new_epochs }];
+        Checkpoint { slots, ..create_checkpoint(number, sequence, (&base, &records), None) }
+    }
+
+    fn commit_checkpoints(&mut self, block_count: usize) {
+        let mut times = (Vec::new(), Vec::new());
+        for block_index in 0..block_count {
+            let mut requests = Vec::new();
+            let commit_count = BLOCK_CHECKPOINTS / COMMIT_CHECKPOINTS;
+            for commit_index in block_index * commit_count..(block_index + 1) * commit_count {
+                let queue_index = commit_index % self.queues.len();
+                let (lease, queue) = &mut self.queues[queue_index];
+                queue.rotate_left(COMMIT_CHECKPOINTS);
+                let (lease, numbers) =
+                    (*lease, Vec::from_iter(queue.range(..COMMIT_CHECKPOINTS).copied()));
+                let checkpoints =
+                    numbers.into_iter().map(|n| self.create_hot_checkpoint(n)).collect();
+                requests.push((EXECUTOR, self.ledger.create_commit(lease, checkpoints)));
+            }
+            let [execution, release] = self.run_block(requests);
+            times.extend([(execution, release)]);
+        }
+        let write_count = self.retained.back().unwrap().get_write_count();
+        print_times(&format!("block of 5000 checkpoints, {write_count} writes"), times.0);
+        print_times("dropping a retained block", times.1);
+    }
+
+    fn read_records(&mut self, label: &str, match_indexes: &[usize], key_count: usize) {
+        let times = (0..100_000).map(|_| {
+            let index = match_indexes[self.random.random_range(0..match_indexes.len())];
+            let query = Query::Records(KeyList::new(&list_match_keys(index)[..key_count]).unwrap());
+            measure(|| drop(black_box(self.ledger.answer_query(query)))).1
+        });
+        print_times(&format!("read of {key_count} {label} keys"), times.collect());
+    }
+
+    fn revert_and_resume(&mut self) {
+        let (lease, numbers) = self.queues.pop().unwrap();
+        while self.ledger.state.list_due_expiries(0).is_empty() {
+            self.run_block(self.list_renewals());
+        }
+        let [time, _] =
+            self.run_block(vec![(PublicKey([0; 32]), Body::Expire(Expiry::Lease(lease)))]);
+        println!("revert {} delegations: {time:.2?}", numbers.len());
+        let numbers = Vec::from(numbers);
+        let resumes = numbers.chunks(1000).map(|chunk| (OWNER, create_resume(chunk)));
+        let [time, _] = self.run_block(resumes.collect());
+        println!("resume {}: {time:.2?}", self.retained.back().unwrap().get_counts().started);
+    }
+
+    fn save_and_load(self) {
+        let (mut file, hash) = (tempfile::tempfile().unwrap(), self.ledger.state.get_hash());
+        let ((), time) = measure(|| self.ledger.state.write_snapshot(&file).unwrap());
+        println!("write a snapshot of {} MiB: {time:.2?}", file.stream_position().unwrap() >> 20);
+        file.rewind().unwrap();
+        let (state, time) = measure(|| State::read_snapshot(&file).unwrap());
+        assert_eq!(state.get_hash(), hash);
+        println!("read the snapshot: {time:.2?}");
+    }
+}
+
+fn main() {
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse().ok());
+    let record_count = numbers.next().unwrap_or(20_000_000);
+    let match_count = numbers.next().unwrap_or(100_000);
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut ledger = Ledger::from_state(import_records(record_count, &mut random));
+    print_memory("after the import");
+    let leases = (1..=match_count as u64 / 5000).map(LeaseId);
+    let register = |lease| (EXECUTOR, create_register(&format!("executor-{lease}"), 100_000));
+    ledger.submit_all(leases.clone().map(register).collect());
+    let queues = leases.map(|lease| (lease, VecDeque::new())).collect();
+    let mut match_indexes: Vec<_> = (0..record_count / MATCH_RECORDS).collect();
+    match_indexes.shuffle(&mut random);
+    let (delegated, plain) = match_indexes.split_at(match_count);
+    let mut bench = Bench { ledger, retained: VecDeque::new(), random, queues };
+    bench.start_matches(delegated);
+    bench.commit_checkpoints(100);
+    print_memory("with delegations and retained blocks");
+    for key_count in [1, MATCH_RECORDS] {
+        bench.read_records("delegated", delegated, key_count);
+        bench.read_records("plain", plain, key_count);
+    }
+    bench.revert_and_resume();
+    bench.revert_and_resume();
+    bench.save_and_load();
+}
