@@ -9,7 +9,7 @@ use leasehold_protocol::{
 };
 
 use crate::State;
-use crate::delegation::Lineage;
+use crate::delegation::{Delegation, Lineage};
 use crate::records::collect_records;
 
 pub struct BlockEffects {
@@ -93,6 +93,10 @@ impl EffectLog {
 }
 
 impl DelegationChange {
+    pub fn new(row: &Delegation, records: ChangedRecords) -> Self {
+        Self { assignment: row.assignment, lineage: row.lineage.clone(), records }
+    }
+
     fn list_keys(&self) -> Vec<&str> {
         let keys = &self.lineage.keys;
         match &self.records {

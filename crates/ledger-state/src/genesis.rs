@@ -9,7 +9,7 @@ use crate::State;
 use crate::records::{encode_value_entry, pack_version};
 use crate::snapshot::to_io_error;
 use crate::state::{Chain, Header};
-use crate::store::ByteMap;
+use crate::store::{ByteMap, Digest, Page};
 
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
@@ -65,22 +65,61 @@ fn create_state(genesis: &Genesis) -> Result<State, Error> {
 
 fn import_records(input: &mut dyn Read, expected_hash: FileHash) -> io::Result<ByteMap> {
     let mut input = HashingReader { input, hasher: blake3::Hasher::new() };
-    let mut records = ByteMap::default();
+    let mut loader = Loader::Ascending(Vec::new());
     let version = pack_version(0, 0);
-    read_records(BufReader::with_capacity(READ_BUFFER_BYTES, &mut input), |key, value| {
-        if records.get_value(key.as_bytes()).is_some() {
-            return Err(to_io_error(format!("the import file lists key {key:?} twice")));
-        }
-        records.insert(key.as_bytes(), &encode_value_entry(&version, value));
-        Ok(())
-    })?;
+    read_records(
+        BufReader::with_capacity(READ_BUFFER_BYTES, &mut input),
+        |key, value| match loader.add_entry(key.as_bytes(), &encode_value_entry(&version, value)) {
+            true => Ok(()),
+            false => Err(to_io_error(format!("the import file lists key {key:?} twice"))),
+        },
+    )?;
     let hash = FileHash(input.hasher.finalize().into());
     if hash != expected_hash {
         return Err(to_io_error(format!(
             "the import file has hash {hash}, but genesis has import_hash {expected_hash}"
         )));
     }
-    Ok(records)
+    Ok(loader.take_map())
+}
+
+/// Fills pages directly for as long as the keys ascend.
+enum Loader {
+    Ascending(Vec<Page>),
+    Unordered(ByteMap),
+}
+
+impl Loader {
+    /// Returns whether `key` is new.
+    fn add_entry(&mut self, key: &[u8], value_parts: &[&[u8]]) -> bool {
+        match self {
+            Self::Ascending(pages) if pages.last().is_none_or(|last| last.get_last_key() < key) => {
+                while !pages.last_mut().is_some_and(|last| last.try_push(key, value_parts)) {
+                    pages.push(Page::default());
+                }
+                true
+            }
+            Self::Ascending(_) => {
+                *self = Self::Unordered(self.take_map());
+                self.add_entry(key, value_parts)
+            }
+            Self::Unordered(map) => {
+                let entry_count = map.len();
+                map.insert(key, value_parts);
+                map.len() > entry_count
+            }
+        }
+    }
+
+    fn take_map(&mut self) -> ByteMap {
+        match self {
+            Self::Ascending(pages) => {
+                let digest = pages.iter().map(Page::compute_digest).fold(0, Digest::wrapping_add);
+                ByteMap::from_pages(std::mem::take(pages), digest).expect("the keys ascend")
+            }
+            Self::Unordered(map) => std::mem::take(map),
+        }
+    }
 }
 
 struct HashingReader<'a> {

@@ -140,7 +140,7 @@ impl State {
             return Answer::Principals(self.principals.iterate_rows().cloned().collect());
         };
         let row = self.find_principal(key).and_then(|id| self.principals.get_row(id.0.into()));
-        Answer::Principals(row.map(|row| row.as_ref().clone()).into_iter().collect())
+        Answer::Principals(row.map(|shared| shared.row.clone()).into_iter().collect())
     }
 }
 

@@ -6,7 +6,6 @@
 //! reader recomputes the state hash from the contents, which also detects a missing frame.
 
 use std::io::{self, Read, Write};
-use std::sync::Arc;
 
 use leasehold_protocol::varint::Reader;
 use leasehold_protocol::wire::{append_value, decode_messages, decode_value};
@@ -17,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::delegation::Delegation;
 use crate::state::{Chain, Header, Maps};
-use crate::store::{ByteMap, Digest, Page};
+use crate::store::{ByteMap, Digest, Page, Row};
 use crate::{Lease, State};
 
 /// The last byte is the format version.
@@ -40,7 +39,7 @@ struct Frame {
 }
 
 enum Elements {
-    Pages { map_index: usize, pages: Vec<Arc<Page>>, digest: Digest },
+    Pages { map_index: usize, pages: Vec<Page>, digest: Digest },
     Principals(Vec<PrincipalInfo>),
     Leases(Vec<Lease>),
     Delegations(Vec<Delegation>),
@@ -75,7 +74,7 @@ impl State {
     pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
         let (chain, header, expected_hash) = read_header(&mut input)?;
         let mut state = Self::new(chain, header);
-        let mut pages: [(Vec<Arc<Page>>, Digest); Maps::COUNT] = Default::default();
+        let mut pages: [(Vec<Page>, Digest); Maps::COUNT] = Default::default();
         read_frames(&mut input, |elements| match elements {
             Elements::Pages { map_index, pages: more, digest } => {
                 let (pages, sum) = &mut pages[map_index];
@@ -83,11 +82,13 @@ impl State {
                 *sum = sum.wrapping_add(digest);
             }
             Elements::Principals(rows) => {
-                rows.into_iter().for_each(|row| state.principals.insert_row(row))
+                rows.into_iter().for_each(|row| state.principals.insert_row(row.into_shared()))
             }
-            Elements::Leases(rows) => rows.into_iter().for_each(|row| state.leases.insert_row(row)),
+            Elements::Leases(rows) => {
+                rows.into_iter().for_each(|row| state.leases.insert_row(row.into_shared()))
+            }
             Elements::Delegations(rows) => {
-                rows.into_iter().for_each(|row| state.delegations.insert_row(row))
+                rows.into_iter().for_each(|row| state.delegations.insert_row(row.into_shared()))
             }
         })?;
         for (map, (pages, digest)) in state.maps.list_fields().into_iter().zip(pages) {
@@ -223,7 +224,7 @@ impl Frame {
                 while !reader.0.is_empty() {
                     let page = Page::decode(&mut reader)?;
                     digest = page.compute_digest().wrapping_add(digest);
-                    pages.push(Arc::new(page));
+                    pages.push(page);
                 }
                 Ok(Elements::Pages { map_index: section.into(), pages, digest })
             }

@@ -1,7 +1,5 @@
 //! The ledger's state at one height.
 
-use std::sync::Arc;
-
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
     ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo, Parameters, Principal,
@@ -235,7 +233,7 @@ impl State {
     }
 
     pub fn find_lease(&self, id: LeaseId) -> Option<&Lease> {
-        self.leases.get_row(id.0).map(Arc::as_ref)
+        self.leases.get_row(id.0).map(|shared| &shared.row)
     }
 
     pub fn iterate_leases(&self) -> impl Iterator<Item = &Lease> {
@@ -271,7 +269,7 @@ impl State {
     }
 
     pub(crate) fn find_delegation(&self, number: DelegationNumber) -> Option<&Delegation> {
-        self.delegations.get_row(number.0).map(Arc::as_ref)
+        self.delegations.get_row(number.0).map(|shared| &shared.row)
     }
 
     pub(crate) fn find_latest_number(&self, origin: DelegationNumber) -> DelegationNumber {

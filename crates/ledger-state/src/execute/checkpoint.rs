@@ -5,21 +5,25 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::{
-    Body, Checkpoint, Ending, Error, LeaseId, RecordIndex, SignedTransaction, SlotState,
-    SlotUpdate, check_limit,
+    Body, Checkpoint, Ending, Error, Height, LeaseId, SignedTransaction, SlotState, SlotUpdate,
+    check_limit,
 };
 
 use super::{PendingBlock, map_inputs};
 use crate::State;
 use crate::delegation::{Contents, Delegation};
+use crate::effects::{ChangedRecords, DelegationChange};
 use crate::records::{PackedVersion, pack_version};
+use crate::store::{Row, SharedRow};
 
 pub(super) struct PreparedCheckpoint {
     /// The preparation holds only while this is the current row, and for this version.
-    pub base: Arc<Delegation>,
+    base: SharedRow<Delegation>,
     version: PackedVersion,
-    pub row: Arc<Delegation>,
-    pub changed: Vec<RecordIndex>,
+    pub row: SharedRow<Delegation>,
+    /// These are derived here so that storing the checkpoint reads neither row.
+    pub previous_committed_height: Height,
+    pub change: DelegationChange,
 }
 
 impl PendingBlock {
@@ -97,9 +101,16 @@ fn prepare_checkpoint(
         slots,
         contents: Contents::new(Arc::new(result.records), result.checksum, versions),
         end: None,
-        ..**base
+        ..***base
     };
-    Ok(PreparedCheckpoint { base: base.clone(), version, row: row.into(), changed: result.changed })
+    let change = DelegationChange::new(&row, ChangedRecords::Values(result.changed));
+    Ok(PreparedCheckpoint {
+        base: base.clone(),
+        version,
+        row: row.into_shared(),
+        previous_committed_height: base.committed_height,
+        change,
+    })
 }
 
 fn check_progress(state: &State, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {

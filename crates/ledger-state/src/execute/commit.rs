@@ -7,7 +7,6 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use super::checkpoint::PreparedCheckpoint;
-use crate::effects::{ChangedRecords, DelegationChange};
 
 impl PendingBlock {
     pub(super) fn apply_commit(
@@ -63,16 +62,12 @@ impl PendingBlock {
         checkpoint: &Checkpoint,
         prepared: PreparedCheckpoint,
     ) {
-        let PreparedCheckpoint { base, row, changed, .. } = prepared;
-        self.log.previous_committed_heights.push(base.committed_height);
-        let (number, is_revoked) = (checkpoint.delegation, row.revoke_height.is_some());
-        self.log.delegation_changes.push(DelegationChange {
-            assignment: row.assignment,
-            lineage: row.lineage.clone(),
-            records: ChangedRecords::Values(changed),
-        });
-        self.state.delegations.insert_row(row);
+        self.log.previous_committed_heights.push(prepared.previous_committed_height);
+        self.log.delegation_changes.push(prepared.change);
+        self.state.delegations.insert_row(prepared.row);
         let Some(ending) = &checkpoint.ending else { return };
+        let number = checkpoint.delegation;
+        let is_revoked = self.state.is_revoked(number);
         let (reason, continuation) = match ending {
             Ending::Finished { result } => {
                 let outcome = Outcome::Finished { result: result.to_vec().into() };

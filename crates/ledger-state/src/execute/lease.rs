@@ -6,6 +6,7 @@ use leasehold_protocol::{
 };
 
 use super::{PendingBlock, create_overload_error};
+use crate::store::{Row, SharedRow};
 use crate::{Lease, State};
 
 /// The signer of expiries.
@@ -95,7 +96,7 @@ impl PendingBlock {
         if let Some(ranking) = &mut self.ranking {
             ranking.insert_lease(&lease);
         }
-        self.state.leases.insert_row(lease);
+        self.state.leases.insert_row(lease.into_shared());
         Ok(Effect::Registered { lease: id, expiry_height })
     }
 
@@ -151,12 +152,11 @@ impl PendingBlock {
         &mut self,
         id: LeaseId,
         update: impl FnOnce(&mut LeaseInfo),
-    ) -> &LeaseInfo {
-        let lease = self.state.leases.update_row(id.0, |lease| match &mut self.ranking {
+    ) -> SharedRow<Lease> {
+        self.state.leases.update_row(id.0, |lease| match &mut self.ranking {
             Some(ranking) => ranking.update_lease(lease, update),
             None => update(&mut lease.info),
-        });
-        &lease.info
+        })
     }
 
     fn revert_revoked(&mut self, lease: LeaseId, owner: PrincipalId) -> Result<(), Error> {

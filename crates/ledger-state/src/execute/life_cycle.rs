@@ -13,7 +13,7 @@ use super::cleanup::{DELEGATION_WORK, Task};
 use super::placement::PlacementRequest;
 use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
-use crate::store::encode_tuple;
+use crate::store::{Row, SharedRow, encode_tuple};
 
 impl PendingBlock {
     /// Takes the next number. Returns it with the name of the lease's executor.
@@ -25,8 +25,8 @@ impl PendingBlock {
         self.state.header.last_delegation_number += 1;
         let number = DelegationNumber(self.state.header.last_delegation_number);
         let (origin, start_height) = (origin.unwrap_or(number), self.get_height());
-        let executor = self.update_lease(lease, |info| info.delegation_count += 1);
-        (Assignment { number, origin, lease, start_height }, executor.executor.as_str().into())
+        let updated = self.update_lease(lease, |info| info.delegation_count += 1);
+        (Assignment { number, origin, lease, start_height }, updated.info.executor.as_str().into())
     }
 
     pub(super) fn start_delegation(&mut self, row: Delegation) {
@@ -37,10 +37,10 @@ impl PendingBlock {
         }
         self.log.push_event(lease, LeaseEvent::Granted(row.to_grant()));
         self.log.counts.started += 1;
-        self.log_change(&row, ChangedRecords::Locks);
+        self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
         self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
         self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
-        self.state.delegations.insert_row(row);
+        self.state.delegations.insert_row(row.into_shared());
         self.created_work += DELEGATION_WORK;
     }
 
@@ -138,7 +138,7 @@ impl PendingBlock {
     }
 
     /// Panics if the delegation has no row.
-    pub(super) fn get_row(&self, number: DelegationNumber) -> Arc<Delegation> {
+    pub(super) fn get_row(&self, number: DelegationNumber) -> SharedRow<Delegation> {
         self.state.delegations.get_row(number.0).expect("the caller found the row").clone()
     }
 
@@ -147,15 +147,10 @@ impl PendingBlock {
         number: DelegationNumber,
         records: ChangedRecords,
         update: impl FnOnce(&mut Delegation),
-    ) -> Arc<Delegation> {
-        let row = self.state.delegations.update_row(number.0, update).clone();
-        self.log_change(&row, records);
+    ) -> SharedRow<Delegation> {
+        let row = self.state.delegations.update_row(number.0, update);
+        self.log.delegation_changes.push(DelegationChange::new(&row, records));
         row
-    }
-
-    fn log_change(&mut self, row: &Delegation, records: ChangedRecords) {
-        let (assignment, lineage) = (row.assignment, row.lineage.clone());
-        self.log.delegation_changes.push(DelegationChange { assignment, lineage, records });
     }
 
     /// A row's continuation becomes final once, and only a name's last row becomes terminal. So

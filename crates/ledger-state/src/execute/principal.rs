@@ -8,6 +8,7 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::State;
+use crate::store::Row;
 
 /// A change of keys sends all of them to every lease.
 const MAX_PRINCIPAL_KEYS: usize = 2048;
@@ -84,7 +85,7 @@ impl State {
             maps.principal_keys.insert_encoded(&key.0, &info.id);
         }
         maps.principal_names.insert_encoded(info.principal.name.as_bytes(), &info.id);
-        self.principals.insert_row(info);
+        self.principals.insert_row(info.into_shared());
         has_new_keys
     }
 }

@@ -31,6 +31,10 @@ impl Clone for Page {
     }
 }
 
+fn encode_key_length(key: &[u8]) -> [u8; KEY_LENGTH_BYTES] {
+    u16::try_from(key.len()).expect("keys are limited").to_le_bytes()
+}
+
 impl Page {
     pub fn len(&self) -> usize {
         self.ends.len()
@@ -60,9 +64,18 @@ impl Page {
         self.get_entry(index).0
     }
 
+    pub fn get_last_key(&self) -> &[u8] {
+        self.get_key(self.len() - 1)
+    }
+
     /// Returns the index of `key`, or else the index at which it belongs.
     pub fn find_key(&self, key: &[u8]) -> Result<usize, usize> {
-        let (mut low, mut high) = (0, self.len());
+        self.find_key_from(0, key)
+    }
+
+    /// Ignores the entries before index `low`.
+    pub fn find_key_from(&self, mut low: usize, key: &[u8]) -> Result<usize, usize> {
+        let mut high = self.len();
         while low < high {
             let middle = low.midpoint(high);
             match self.get_key(middle).cmp(key) {
@@ -87,9 +100,25 @@ impl Page {
         self.ends.insert(index, self.get_start(index) as u32);
     }
 
+    /// Appends an entry with the greatest key, unless that would make the page overfull.
+    pub fn try_push(&mut self, key: &[u8], value_parts: &[&[u8]]) -> bool {
+        let value_length: usize = value_parts.iter().map(|part| part.len()).sum();
+        let size = self.data.len() + KEY_LENGTH_BYTES + key.len() + value_length;
+        if !self.is_empty() && (size > MAX_BYTES || self.len() == MAX_ENTRIES) {
+            self.release_capacity();
+            return false;
+        }
+        self.data.reserve_exact(size.max(MAX_BYTES) - self.data.len());
+        self.data.extend_from_slice(&encode_key_length(key));
+        self.data.extend_from_slice(key);
+        value_parts.iter().for_each(|part| self.data.extend_from_slice(part));
+        self.ends.push(size as u32);
+        true
+    }
+
     /// The value is the concatenation of `value_parts`.
     pub fn set_entry(&mut self, index: usize, key: &[u8], value_parts: &[&[u8]]) {
-        let key_length = u16::try_from(key.len()).expect("keys are limited").to_le_bytes();
+        let key_length = encode_key_length(key);
         let parts = || [&key_length[..], key].into_iter().chain(value_parts.iter().copied());
         let mut target = self.resize_entry(index, parts().map(<[u8]>::len).sum());
         for part in parts() {

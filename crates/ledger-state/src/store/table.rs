@@ -1,65 +1,213 @@
 //! A persistent map of decoded rows by number, for the rows that most blocks read or change.
+//!
+//! Numbers are issued in sequence, so a radix tree is dense, and needs one cache line per level.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use super::{Digest, prefetch_counts};
 
-use super::Digest;
+const LEVEL_BITS: u32 = 4;
+const FANOUT: usize = 1 << LEVEL_BITS;
 
 pub trait Row: Clone {
     fn get_id(&self) -> u64;
     /// Covers the ID and all other contents.
     fn compute_digest(&self) -> Digest;
+
+    fn into_shared(self) -> SharedRow<Self> {
+        Arc::new(DigestedRow { digest: self.compute_digest(), id: self.get_id(), row: self })
+    }
+}
+
+pub type SharedRow<R> = Arc<DigestedRow<R>>;
+
+/// The layout puts all that a table reads beside the reference count.
+#[derive(Clone)]
+#[repr(C)]
+pub struct DigestedRow<R> {
+    digest: Digest,
+    id: u64,
+    pub row: R,
+}
+
+impl<R> Deref for DigestedRow<R> {
+    type Target = R;
+
+    fn deref(&self) -> &R {
+        &self.row
+    }
 }
 
 #[derive(Clone)]
 pub struct Table<R> {
-    rows: OrdMap<u64, (Arc<R>, Digest)>,
+    root: Option<Arc<Node<R>>>,
+    /// The bits of an ID that the levels below the root consume.
+    root_shift: u32,
+    row_count: usize,
     digest: Digest,
+}
+
+/// Never empty.
+enum Node<R> {
+    Branch([Option<Arc<Node<R>>>; FANOUT]),
+    Leaf([Option<SharedRow<R>>; FANOUT]),
+}
+
+impl<R> Clone for Node<R> {
+    fn clone(&self) -> Self {
+        fn clone_slots<T>(slots: &[Option<Arc<T>>; FANOUT]) -> [Option<Arc<T>>; FANOUT] {
+            prefetch_counts(slots.iter().flatten());
+            slots.clone()
+        }
+        match self {
+            Self::Branch(children) => Self::Branch(clone_slots(children)),
+            Self::Leaf(rows) => Self::Leaf(clone_slots(rows)),
+        }
+    }
+}
+
+fn get_slot_index(id: u64, shift: u32) -> usize {
+    (id >> shift) as usize % FANOUT
 }
 
 impl<R> Default for Table<R> {
     fn default() -> Self {
-        Self { rows: OrdMap::new(), digest: 0 }
+        Self { root: None, root_shift: 0, row_count: 0, digest: 0 }
     }
 }
 
 impl<R: Row> Table<R> {
     pub fn len(&self) -> usize {
-        self.rows.len()
+        self.row_count
     }
 
     pub fn get_digest(&self) -> Digest {
         self.digest
     }
 
-    pub fn get_row(&self, id: u64) -> Option<&Arc<R>> {
-        self.rows.get(&id).map(|(row, _)| row)
+    pub fn get_row(&self, id: u64) -> Option<&SharedRow<R>> {
+        let (mut node, mut shift) =
+            (self.root.as_ref().filter(|_| self.spans_id(id))?, self.root_shift);
+        loop {
+            match node.as_ref() {
+                Node::Branch(children) => node = children[get_slot_index(id, shift)].as_ref()?,
+                Node::Leaf(rows) => return rows[get_slot_index(id, 0)].as_ref(),
+            }
+            shift -= LEVEL_BITS;
+        }
     }
 
+    /// Yields the rows by ascending ID.
     pub fn iterate_rows(&self) -> impl Iterator<Item = &R> {
-        self.rows.values().map(|(row, _)| row.as_ref())
+        let mut stack = Vec::from_iter(&self.root);
+        let leaves = std::iter::from_fn(move || {
+            loop {
+                match stack.pop()?.as_ref() {
+                    Node::Branch(children) => stack.extend(children.iter().rev().flatten()),
+                    Node::Leaf(rows) => return Some(rows.iter().flatten()),
+                }
+            }
+        });
+        leaves.flatten().map(|shared| &shared.row)
     }
 
-    pub fn insert_row(&mut self, row: impl Into<Arc<R>>) {
-        let row = row.into();
-        let digest = row.compute_digest();
-        let old_digest = self.rows.insert(row.get_id(), (row, digest)).map_or(0, |old| old.1);
-        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(digest);
+    pub fn insert_row(&mut self, row: SharedRow<R>) {
+        self.update_slot(row.id, |slot| *slot = Some(row));
     }
 
     /// Returns the changed row. Panics if there is none with `id`.
-    pub fn update_row(&mut self, id: u64, update: impl FnOnce(&mut R)) -> &Arc<R> {
-        let (row, digest) = self.rows.get_mut(&id).expect("the caller found the row");
-        update(Arc::make_mut(row));
-        let old_digest = std::mem::replace(digest, row.compute_digest());
-        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(*digest);
-        row
+    pub fn update_row(&mut self, id: u64, update: impl FnOnce(&mut R)) -> SharedRow<R> {
+        self.update_slot(id, |slot| {
+            let shared = slot.as_mut().expect("the caller found the row");
+            let DigestedRow { digest, row, .. } = Arc::make_mut(shared);
+            update(row);
+            *digest = row.compute_digest();
+            shared.clone()
+        })
     }
 
-    pub fn remove_row(&mut self, id: u64) -> Option<Arc<R>> {
-        let (row, digest) = self.rows.remove(&id)?;
-        self.digest = self.digest.wrapping_sub(digest);
-        Some(row)
+    pub fn remove_row(&mut self, id: u64) -> Option<SharedRow<R>> {
+        self.update_slot(id, Option::take)
+    }
+
+    fn spans_id(&self, id: u64) -> bool {
+        id >> self.root_shift < FANOUT as u64
+    }
+
+    fn update_slot<T>(
+        &mut self,
+        id: u64,
+        update: impl FnOnce(&mut Option<SharedRow<R>>) -> T,
+    ) -> T {
+        while !self.spans_id(id) {
+            self.root_shift += LEVEL_BITS;
+            if self.root.is_some() {
+                self.root = Some(Arc::new(Node::Branch(std::array::from_fn(|_| self.root.take()))));
+            }
+        }
+        update_subtree(&mut self.root, self.root_shift, id, |slot| {
+            let get_totals =
+                |slot: &Option<SharedRow<R>>| slot.as_ref().map_or((0, 0), |row| (1, row.digest));
+            let (old_count, old_digest) = get_totals(slot);
+            let result = update(slot);
+            let (new_count, new_digest) = get_totals(slot);
+            self.row_count = self.row_count - old_count + new_count;
+            self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(new_digest);
+            result
+        })
+    }
+}
+
+fn update_subtree<R, T>(
+    link: &mut Option<Arc<Node<R>>>,
+    shift: u32,
+    id: u64,
+    update: impl FnOnce(&mut Option<SharedRow<R>>) -> T,
+) -> T {
+    let node = link.get_or_insert_with(|| {
+        Arc::new(match shift {
+            0 => Node::Leaf(Default::default()),
+            _ => Node::Branch(Default::default()),
+        })
+    });
+    let index = get_slot_index(id, shift);
+    let (result, is_empty) = match Arc::make_mut(node) {
+        Node::Branch(children) => {
+            let result = update_subtree(&mut children[index], shift - LEVEL_BITS, id, update);
+            (result, children.iter().all(Option::is_none))
+        }
+        Node::Leaf(rows) => (update(&mut rows[index]), rows.iter().all(Option::is_none)),
+    };
+    link.take_if(|_| is_empty);
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Row for u64 {
+        fn get_id(&self) -> u64 {
+            *self
+        }
+
+        fn compute_digest(&self) -> Digest {
+            Digest::from(*self) + 1
+        }
+    }
+
+    #[test]
+    fn holds_any_id_in_order_and_frees_empty_nodes() {
+        let ids = [0, 15, 16, 4095, 1 << 40, u64::MAX];
+        let mut table = Table::default();
+        for id in ids {
+            assert!(table.get_row(id).is_none());
+            table.insert_row(id.into_shared());
+        }
+        let original = table.clone();
+        assert!(ids.iter().all(|&id| table.remove_row(id).is_some_and(|shared| shared.row == id)));
+        assert_eq!((table.root.is_none(), table.len(), table.get_digest()), (true, 0, 0));
+        assert!(original.iterate_rows().eq(&ids));
     }
 }

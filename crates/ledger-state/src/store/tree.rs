@@ -1,0 +1,140 @@
+//! A copy-on-write B+ tree whose nodes are pages.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::{Page, prefetch_counts};
+
+/// Only a root can be empty, and it is then a leaf.
+#[derive(Default)]
+pub struct Node {
+    /// A leaf's entries, or in a branch the lower bound of each child. The first bound is not
+    /// searched: it only reports the branch's own bound to its parent after a split.
+    page: Page,
+    /// Empty in a leaf.
+    children: Vec<Arc<Node>>,
+}
+
+impl Clone for Node {
+    fn clone(&self) -> Self {
+        prefetch_counts(self.children.iter());
+        Self { page: self.page.clone(), children: self.children.clone() }
+    }
+}
+
+impl Node {
+    /// `pages` are in ascending order and not empty.
+    pub fn build_tree(pages: Vec<Page>) -> Arc<Self> {
+        let mut level: Vec<_> =
+            pages.into_iter().map(|page| Self { page, children: Vec::new() }).collect();
+        while level.len() > 1 {
+            let mut parents: Vec<Self> = Vec::new();
+            for child in level {
+                let bound = child.page.get_key(0);
+                while !parents.last_mut().is_some_and(|last| last.page.try_push(bound, &[])) {
+                    parents.push(Self::default());
+                }
+                parents.last_mut().expect("it took the bound").children.push(Arc::new(child));
+            }
+            level = parents;
+        }
+        Arc::new(level.pop().unwrap_or_default())
+    }
+
+    /// Returns the leaf in which `key` is or belongs.
+    pub fn find_page(&self, key: &[u8]) -> &Page {
+        let mut node = self;
+        while !node.is_leaf() {
+            node = &node.children[node.find_child(key)];
+        }
+        &node.page
+    }
+
+    /// Yields the leaves from the one in which `start` belongs.
+    pub fn iterate_pages<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = &'a Page> + use<'a> {
+        let mut siblings = SmallVec::<[std::slice::Iter<'a, Arc<Self>>; 8]>::new();
+        let mut node = self;
+        while !node.is_leaf() {
+            let index = node.find_child(start);
+            siblings.push(node.children[index + 1..].iter());
+            node = &node.children[index];
+        }
+        std::iter::once(&node.page).chain(std::iter::from_fn(move || {
+            loop {
+                match siblings.last_mut()?.next() {
+                    Some(node) if node.is_leaf() => return Some(&node.page),
+                    Some(node) => siblings.push(node.children.iter()),
+                    None => drop(siblings.pop()),
+                }
+            }
+        }))
+    }
+
+    /// Lets `update` add, change or remove the entry of `key` in its leaf, and then rebalances.
+    pub fn update_page(root: &mut Arc<Self>, key: &[u8], update: impl FnOnce(&mut Page)) {
+        Arc::make_mut(root).update_subtree(key, update);
+        while root.page.is_overfull() {
+            let mut parent = Self::default();
+            parent.insert_child(0, std::mem::take(Arc::make_mut(root)));
+            parent.split_child(0);
+            *root = Arc::new(parent);
+        }
+        while let [only_child] = &root.children[..] {
+            *root = only_child.clone();
+        }
+    }
+
+    fn is_leaf(&self) -> bool {
+        self.children.is_empty()
+    }
+
+    fn find_child(&self, key: &[u8]) -> usize {
+        self.page.find_key_from(1, key).unwrap_or_else(|next| next - 1)
+    }
+
+    fn update_subtree(&mut self, key: &[u8], update: impl FnOnce(&mut Page)) {
+        if self.is_leaf() {
+            return update(&mut self.page);
+        }
+        let index = self.find_child(key);
+        let child = Arc::make_mut(&mut self.children[index]);
+        child.update_subtree(key, update);
+        if child.page.is_overfull() {
+            self.split_child(index);
+        } else if child.page.is_empty() {
+            self.remove_child(index);
+        } else if child.is_leaf()
+            && child.page.is_sparse()
+            && index > 0
+            && self.children[index - 1].page.is_sparse()
+        {
+            // Leaves hold nearly all of the memory, so branches are left to become empty.
+            let child = self.remove_child(index);
+            Arc::make_mut(&mut self.children[index - 1]).page.append_page(&child.page);
+        }
+    }
+
+    /// A large value can leave one half overfull, so this recurses.
+    fn split_child(&mut self, index: usize) {
+        while self.children[index].page.is_overfull() {
+            let child = Arc::make_mut(&mut self.children[index]);
+            let middle = child.page.find_middle();
+            let children = child.children.split_off(middle.min(child.children.len()));
+            let upper = Self { page: child.page.split_off(middle), children };
+            self.insert_child(index + 1, upper);
+            self.split_child(index + 1);
+        }
+    }
+
+    fn insert_child(&mut self, index: usize, child: Self) {
+        self.page.open_entry(index);
+        self.page.set_entry(index, child.page.get_key(0), &[]);
+        self.children.insert(index, Arc::new(child));
+    }
+
+    fn remove_child(&mut self, index: usize) -> Arc<Self> {
+        self.page.remove_entry(index);
+        self.children.remove(index)
+    }
+}
