@@ -125,7 +125,7 @@ impl Bench {
         Checkpoint { slots, ..create_checkpoint(number, sequence, (&base, &records), None) }
     }
 
-    fn commit_checkpoints(&mut self, block_count: usize) {
+    fn commit_checkpoints(&mut self, label: &str, block_count: usize) {
         let mut times = (Vec::new(), Vec::new());
         for block_index in 0..block_count {
             let mut requests = Vec::new();
@@ -144,7 +144,7 @@ impl Bench {
             times.extend([(execution, release)]);
         }
         let write_count = self.retained.back().unwrap().get_write_count();
-        print_times(&format!("block of 5000 checkpoints, {write_count} writes"), times.0);
+        print_times(&format!("block of 5000 checkpoints, {write_count} writes, {label}"), times.0);
         print_times("dropping a retained block", times.1);
     }
 
@@ -198,7 +198,9 @@ fn main() {
     let (delegated, plain) = match_indexes.split_at(match_count);
     let mut bench = Bench { ledger, retained: VecDeque::new(), random, queues };
     bench.start_matches(delegated);
-    bench.commit_checkpoints(100);
+    // The heap grows until the retention window is full, and a first touch of memory is slow.
+    bench.commit_checkpoints("growing heap", 60);
+    bench.commit_checkpoints("steady state", 60);
     print_memory("with delegations and retained blocks");
     for key_count in [1, MATCH_RECORDS] {
         bench.read_records("delegated", delegated, key_count);

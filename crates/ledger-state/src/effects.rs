@@ -11,6 +11,7 @@ use leasehold_protocol::{
 use crate::State;
 use crate::delegation::{Delegation, Lineage};
 use crate::records::collect_records;
+use crate::store::SharedRow;
 
 pub struct BlockEffects {
     state: State,
@@ -54,9 +55,15 @@ pub(crate) struct EffectLog {
     pub previous_committed_heights: Vec<Height>,
     pub transactions: Vec<IncludedTransaction>,
     pub counts: BlockCounts,
-    pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
+    pub lease_events: BTreeMap<LeaseId, Vec<FeedEntry>>,
     pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
     pub delegation_changes: Vec<DelegationChange>,
+}
+
+pub(crate) enum FeedEntry {
+    Event(Box<LeaseEvent>),
+    /// Only the node that serves the lease's feed builds the `Grant`, and outside the block.
+    Granted(SharedRow<Delegation>),
 }
 
 pub(crate) struct DelegationChange {
@@ -88,7 +95,11 @@ impl EffectLog {
     }
 
     pub fn push_event(&mut self, lease: LeaseId, event: LeaseEvent) {
-        self.lease_events.entry(lease).or_default().push(event);
+        self.lease_events.entry(lease).or_default().push(FeedEntry::Event(event.into()));
+    }
+
+    pub fn push_grant(&mut self, row: SharedRow<Delegation>) {
+        self.lease_events.entry(row.assignment.lease).or_default().push(FeedEntry::Granted(row));
     }
 }
 
@@ -143,8 +154,12 @@ impl BlockEffects {
     }
 
     pub fn to_feed_block(&self, lease: LeaseId) -> FeedBlock {
-        let events = self.log.lease_events.get(&lease).cloned().unwrap_or_default();
-        FeedBlock { height: self.get_height(), events }
+        let entries = self.log.lease_events.get(&lease).into_iter().flatten();
+        let events = entries.map(|entry| match entry {
+            FeedEntry::Event(event) => LeaseEvent::clone(event),
+            FeedEntry::Granted(row) => LeaseEvent::Granted(row.to_grant()),
+        });
+        FeedBlock { height: self.get_height(), events: events.collect() }
     }
 
     /// The keys are in ascending order, and so are the delegations.

@@ -6,7 +6,7 @@ use leasehold_protocol::import::read_records;
 use leasehold_protocol::{Error, FileHash, Genesis, Permission, PrincipalChange};
 
 use crate::State;
-use crate::records::{encode_value_entry, pack_version};
+use crate::records::{encode_value_header, pack_version};
 use crate::snapshot::to_io_error;
 use crate::state::{Chain, Header};
 use crate::store::{ByteMap, Digest, Page};
@@ -66,10 +66,10 @@ fn create_state(genesis: &Genesis) -> Result<State, Error> {
 fn import_records(input: &mut dyn Read, expected_hash: FileHash) -> io::Result<ByteMap> {
     let mut input = HashingReader { input, hasher: blake3::Hasher::new() };
     let mut loader = Loader::Ascending(Vec::new());
-    let version = pack_version(0, 0);
+    let header = encode_value_header(pack_version(0, 0));
     read_records(
         BufReader::with_capacity(READ_BUFFER_BYTES, &mut input),
-        |key, value| match loader.add_entry(key.as_bytes(), &encode_value_entry(&version, value)) {
+        |key, value| match loader.add_entry(key.as_bytes(), &header, value) {
             true => Ok(()),
             false => Err(to_io_error(format!("the import file lists key {key:?} twice"))),
         },
@@ -91,21 +91,21 @@ enum Loader {
 
 impl Loader {
     /// Returns whether `key` is new.
-    fn add_entry(&mut self, key: &[u8], value_parts: &[&[u8]]) -> bool {
+    fn add_entry(&mut self, key: &[u8], header: &[u8], value: &[u8]) -> bool {
         match self {
             Self::Ascending(pages) if pages.last().is_none_or(|last| last.get_last_key() < key) => {
-                while !pages.last_mut().is_some_and(|last| last.try_push(key, value_parts)) {
+                while !pages.last_mut().is_some_and(|last| last.try_push(key, &[header, value])) {
                     pages.push(Page::default());
                 }
                 true
             }
             Self::Ascending(_) => {
                 *self = Self::Unordered(self.take_map());
-                self.add_entry(key, value_parts)
+                self.add_entry(key, header, value)
             }
             Self::Unordered(map) => {
                 let entry_count = map.len();
-                map.insert(key, value_parts);
+                map.set_values([(key, Some((header, value)))]);
                 map.len() > entry_count
             }
         }

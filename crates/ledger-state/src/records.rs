@@ -5,7 +5,7 @@
 //! outlives its delegation until the key changes or cleanup copies the value back.
 
 use leasehold_protocol::{
-    DelegationNumber, Height, RecordIndex, RecordMetadata, RecordSet, Records, Version,
+    DelegationNumber, Height, KeyList, RecordIndex, RecordMetadata, RecordSet, Records, Version,
 };
 
 use crate::State;
@@ -29,21 +29,30 @@ pub fn unpack_version(version: &PackedVersion) -> Version {
     Version::Ledger { height: bits >> INDEX_BITS, index: bits as u32 % MAX_BLOCK_TRANSACTIONS }
 }
 
-/// Returns the parts of the entry for an unlocked record.
-pub fn encode_value_entry<'a>(version: &'a PackedVersion, value: &'a [u8]) -> [&'a [u8]; 3] {
-    [&[TAG_VALUE], version, value]
+/// Returns what precedes the value in the entry of an unlocked record.
+pub fn encode_value_header(version: PackedVersion) -> [u8; 9] {
+    let mut header = [TAG_VALUE; 9];
+    header[1..].copy_from_slice(&version);
+    header
 }
 
-/// Replaces the value or the lock of `key`.
-pub fn store_value(map: &mut ByteMap, key: &str, version: &PackedVersion, value: Option<&[u8]>) {
-    match value {
-        Some(value) => map.insert(key.as_bytes(), &encode_value_entry(version, value)),
-        None => map.remove(key.as_bytes()),
-    }
+/// Replaces the value or the lock of each key.
+pub fn store_values<'a>(
+    map: &mut ByteMap,
+    records: impl Iterator<Item = (&'a str, PackedVersion, Option<&'a [u8]>)>,
+) {
+    map.set_values(records.map(|(key, version, value)| {
+        (key.as_bytes(), value.map(|value| (encode_value_header(version), value)))
+    }));
 }
 
-pub fn store_lock(map: &mut ByteMap, key: &str, origin: DelegationNumber, index: RecordIndex) {
-    map.insert(key.as_bytes(), &[&[TAG_LOCK], &origin.0.to_le_bytes(), &index.to_le_bytes()]);
+pub fn store_locks(map: &mut ByteMap, keys: &KeyList, origin: DelegationNumber) {
+    map.set_values(keys.iter().zip(0..).map(|(key, index): (_, RecordIndex)| {
+        let mut lock = [TAG_LOCK; 11];
+        lock[1..9].copy_from_slice(&origin.0.to_le_bytes());
+        lock[9..].copy_from_slice(&index.to_le_bytes());
+        (key.as_bytes(), Some((lock, &[][..])))
+    }));
 }
 
 pub fn decode_lock(entry: &[u8]) -> Option<(DelegationNumber, RecordIndex)> {

@@ -13,7 +13,7 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::delegation::Delegation;
-use crate::records::{decode_lock, store_value};
+use crate::records::{decode_lock, store_values};
 use crate::state::encode_name;
 use crate::store::encode_tuple;
 
@@ -106,14 +106,15 @@ impl PendingBlock {
         if !is_terminal(row.end.as_ref()) {
             return 0;
         }
-        let records = &mut self.state.maps.records;
+        let mut cursor = self.state.maps.records.create_cursor();
         let values = row.contents.records.iter().zip(row.contents.versions.iter());
-        for (key, (value, version)) in row.lineage.keys.iter().zip(values) {
-            let lock = records.get_value(key.as_bytes()).and_then(decode_lock);
-            if lock.is_some_and(|(origin, _)| origin == row.assignment.origin) {
-                store_value(records, key, version, value);
-            }
-        }
+        let still_held =
+            row.lineage.keys.iter().zip(values).filter_map(|(key, (value, version))| {
+                let (origin, _) = cursor.get_value(key.as_bytes()).and_then(decode_lock)?;
+                (origin == row.assignment.origin).then_some((key, *version, value))
+            });
+        let still_held: Vec<_> = still_held.collect();
+        store_values(&mut self.state.maps.records, still_held.into_iter());
         count_release_work(&row)
     }
 

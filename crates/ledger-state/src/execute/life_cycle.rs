@@ -35,12 +35,13 @@ impl PendingBlock {
             let keys = self.state.get_principal(owner).keys.clone();
             self.log.push_event(lease, LeaseEvent::OwnerKeys { owner, keys });
         }
-        self.log.push_event(lease, LeaseEvent::Granted(row.to_grant()));
+        let row = row.into_shared();
+        self.log.push_grant(row.clone());
         self.log.counts.started += 1;
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
         self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
         self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
-        self.state.delegations.insert_row(row.into_shared());
+        self.state.delegations.insert_row(row);
         self.created_work += DELEGATION_WORK;
     }
 

@@ -12,7 +12,7 @@ use super::PendingBlock;
 use super::cleanup::count_release_work;
 use super::placement::PlacementRequest;
 use crate::delegation::{Delegation, Lineage};
-use crate::records::{RecordView, collect_values, store_lock, store_value, unpack_version};
+use crate::records::{RecordView, collect_values, store_locks, store_values, unpack_version};
 use crate::state::{NameEntry, encode_name};
 
 /// An outcome is retained for a day, so it names no more changed keys than one write pays for.
@@ -38,10 +38,8 @@ impl PendingBlock {
 
         self.abandon_conflicts(conflicts);
         let version = self.get_version();
-        for &index in &written {
-            let (key, value) = (keys.get_key(index), values.get_value(index));
-            store_value(&mut self.state.maps.records, key, &version, value);
-        }
+        let records = written.iter().map(|&i| (keys.get_key(i), version, values.get_value(i)));
+        store_values(&mut self.state.maps.records, records);
         self.log.writes.push((keys.clone(), written));
         Ok(Effect::Done)
     }
@@ -70,9 +68,7 @@ impl PendingBlock {
 
         self.abandon_conflicts(conflicts);
         let (assignment, executor) = self.assign_lease(lease, None);
-        for (index, key) in (0..).zip(keys.iter()) {
-            store_lock(&mut self.state.maps.records, key, assignment.origin, index);
-        }
+        store_locks(&mut self.state.maps.records, keys, assignment.origin);
         let entry = NameEntry { origin: assignment.origin, lineage_digest: lineage.digest };
         self.state.maps.names.insert_encoded(&encode_name(owner, &request.name), &entry);
         let row = Delegation {

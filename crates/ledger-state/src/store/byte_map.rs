@@ -77,13 +77,43 @@ impl ByteMap {
         })
     }
 
-    /// Sets the value of `key` to the concatenation of `value_parts`.
-    pub fn insert(&mut self, key: &[u8], value_parts: &[&[u8]]) {
-        self.set_value(key, Some(value_parts));
+    pub fn insert(&mut self, key: &[u8], value: &[u8]) {
+        self.set_values([(key, Some(([], value)))]);
     }
 
     pub fn remove(&mut self, key: &[u8]) {
-        self.set_value(key, None);
+        self.set_values([(key, None::<([u8; 0], _)>)]);
+    }
+
+    /// Sets each key to the concatenation of a header and a body, or removes it. Consecutive keys
+    /// of one page share one descent.
+    pub fn set_values<'a, H: AsRef<[u8]>>(
+        &mut self,
+        changes: impl IntoIterator<Item = (&'a [u8], Option<(H, &'a [u8])>)>,
+    ) {
+        let mut changes = changes.into_iter().peekable();
+        while let Some(&(first_key, _)) = changes.peek() {
+            Node::update_page(&mut self.root, first_key, |page| {
+                let mut next = changes.next();
+                while let Some((key, value)) = next {
+                    let position = page.find_key(key);
+                    if let Ok(index) = position {
+                        self.digest = self.digest.wrapping_sub(page.compute_entry_digest(index));
+                        self.entry_count -= 1;
+                    }
+                    if let Some((header, body)) = value {
+                        let (Ok(index) | Err(index)) =
+                            position.inspect_err(|&i| page.open_entry(i));
+                        page.set_entry(index, key, &[header.as_ref(), body]);
+                        self.digest = self.digest.wrapping_add(page.compute_entry_digest(index));
+                        self.entry_count += 1;
+                    } else if let Ok(index) = position {
+                        page.remove_entry(index);
+                    }
+                    next = changes.next_if(|(key, _)| !page.is_overfull() && page.covers_key(key));
+                }
+            });
+        }
     }
 
     pub fn get_decoded<V: DeserializeOwned>(&self, key: &[u8]) -> Option<V> {
@@ -95,7 +125,7 @@ impl ByteMap {
     }
 
     pub fn insert_encoded(&mut self, key: &[u8], value: &impl Serialize) {
-        self.insert(key, &[&encode_value(value)]);
+        self.insert(key, &encode_value(value));
     }
 
     /// Uses the map as a set of tuples.
@@ -116,30 +146,12 @@ impl ByteMap {
             std::array::from_fn(|index| u64::from_be_bytes(key.as_chunks().0[index]))
         })
     }
-
-    fn set_value(&mut self, key: &[u8], value_parts: Option<&[&[u8]]>) {
-        Node::update_page(&mut self.root, key, |page| {
-            let position = page.find_key(key);
-            if let Ok(index) = position {
-                self.digest = self.digest.wrapping_sub(page.compute_entry_digest(index));
-                self.entry_count -= 1;
-            }
-            let Some(value_parts) = value_parts else {
-                return position.into_iter().for_each(|index| page.remove_entry(index));
-            };
-            let (Ok(index) | Err(index)) = position.inspect_err(|&index| page.open_entry(index));
-            page.set_entry(index, key, value_parts);
-            self.digest = self.digest.wrapping_add(page.compute_entry_digest(index));
-            self.entry_count += 1;
-        });
-    }
 }
 
 impl<'a> Cursor<'a> {
     pub fn get_value(&mut self, key: &[u8]) -> Option<&'a [u8]> {
-        let covers_key =
-            |page: &&Page| !page.is_empty() && page.get_key(0) <= key && key <= page.get_last_key();
-        let page = self.page.filter(covers_key).unwrap_or_else(|| self.map.root.find_page(key));
+        let page = self.page.filter(|page| page.covers_key(key));
+        let page = page.unwrap_or_else(|| self.map.root.find_page(key));
         self.page = Some(page);
         page.find_key(key).ok().map(|index| page.get_entry(index).1)
     }
@@ -176,7 +188,7 @@ mod tests {
                 if random.random_bool(insert_probability) {
                     let max_length = if random.random_bool(0.01) { 9000 } else { 80 };
                     let value = vec![random.random(); random.random_range(0..max_length)];
-                    map.insert(&key, &[&value]);
+                    map.insert(&key, &value);
                     expected.insert(key, value);
                 } else {
                     map.remove(&key);

@@ -68,6 +68,11 @@ impl Page {
         self.get_key(self.len() - 1)
     }
 
+    /// Whether `key` lies between the first and the last key, and so belongs in no other page.
+    pub fn covers_key(&self, key: &[u8]) -> bool {
+        !self.is_empty() && self.get_key(0) <= key && key <= self.get_last_key()
+    }
+
     /// Returns the index of `key`, or else the index at which it belongs.
     pub fn find_key(&self, key: &[u8]) -> Result<usize, usize> {
         self.find_key_from(0, key)

@@ -71,7 +71,7 @@ impl Node {
         }))
     }
 
-    /// Lets `update` add, change or remove the entry of `key` in its leaf, and then rebalances.
+    /// Lets `update` change the leaf in which `key` belongs, and then rebalances.
     pub fn update_page(root: &mut Arc<Self>, key: &[u8], update: impl FnOnce(&mut Page)) {
         Arc::make_mut(root).update_subtree(key, update);
         while root.page.is_overfull() {
