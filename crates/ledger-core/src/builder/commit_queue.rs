@@ -1,0 +1,103 @@
+//! The commits that have arrived and are not yet in a block.
+//!
+//! Credits keep this queue near one block. It is longer only when executors resend their commits
+//! to a new leader, or miss a deadline.
+
+use std::collections::BTreeMap;
+
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{Error, LeaseId, SignedTransaction};
+
+use super::Allowance;
+
+const LEASE_LIMIT_BLOCKS: u32 = 2;
+const TOTAL_LIMIT_BLOCKS: u32 = 8;
+/// Renewals are exempt from the limits in writes, so that a backlog of checkpoints expires no lease.
+const MAX_LEASE_RENEWALS: u32 = 8;
+
+pub(super) struct QueuedCommit {
+    pub lease: LeaseId,
+    pub write_count: u32,
+    pub is_renewal: bool,
+    pub transaction: SignedTransaction,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct LeaseUsage {
+    write_count: u32,
+    renewal_count: u32,
+}
+
+pub(super) struct CommitQueue {
+    block_writes: u32,
+    /// In arrival order.
+    commits: Vec<QueuedCommit>,
+    usage: BTreeMap<LeaseId, LeaseUsage>,
+    write_count: u32,
+}
+
+impl CommitQueue {
+    pub fn new(block_writes: u32) -> Self {
+        Self { block_writes, commits: Vec::new(), usage: BTreeMap::new(), write_count: 0 }
+    }
+
+    pub fn get_write_count(&self) -> u32 {
+        self.write_count
+    }
+
+    pub fn iterate_commits(&self) -> impl Iterator<Item = &QueuedCommit> {
+        self.commits.iter()
+    }
+
+    pub fn push_commit(&mut self, commit: QueuedCommit) -> Result<(), Error> {
+        let mut usage = self.usage.get(&commit.lease).copied().unwrap_or_default();
+        usage.write_count += commit.write_count;
+        usage.renewal_count += u32::from(commit.is_renewal);
+        let is_full = if commit.is_renewal {
+            usage.renewal_count > MAX_LEASE_RENEWALS
+        } else {
+            usage.write_count > self.block_writes.saturating_mul(LEASE_LIMIT_BLOCKS)
+                || self.write_count > self.block_writes.saturating_mul(TOTAL_LIMIT_BLOCKS)
+        };
+        if is_full {
+            return Err(Error::Overloaded {
+                reason: format!("the commit queue of lease {} is full", commit.lease),
+                retry_after_ms: BLOCK_TIME.as_millis() as u32,
+            });
+        }
+        self.usage.insert(commit.lease, usage);
+        self.write_count += commit.write_count;
+        self.commits.push(commit);
+        Ok(())
+    }
+
+    /// Removes, in arrival order, the commits that `allowance` permits and `select` accepts.
+    pub fn take_commits(
+        &mut self,
+        mut allowance: Allowance,
+        mut select: impl FnMut(&QueuedCommit) -> bool,
+    ) -> Vec<QueuedCommit> {
+        let taken: Vec<_> = (self.commits)
+            .extract_if(.., |commit| {
+                let fits = commit.write_count <= allowance.write_count;
+                let is_taken = fits && select(commit);
+                if is_taken {
+                    allowance.write_count -= commit.write_count;
+                } else if !fits && !allowance.may_skip {
+                    allowance.write_count = 0;
+                }
+                is_taken
+            })
+            .collect();
+        for commit in &taken {
+            self.write_count -= commit.write_count;
+            let usage = self.usage.get_mut(&commit.lease).expect("push_commit added it");
+            usage.write_count -= commit.write_count;
+            usage.renewal_count -= u32::from(commit.is_renewal);
+            if *usage == LeaseUsage::default() {
+                self.usage.remove(&commit.lease);
+            }
+        }
+        taken
+    }
+}

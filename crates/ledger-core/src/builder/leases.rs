@@ -1,0 +1,100 @@
+//! The work that precedes all shares: expiries, renewals, and commits that hold a credit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leasehold_protocol::limits::RENEWAL_BLOCKS;
+use leasehold_protocol::{Body, Expiry, LeaseId};
+
+use super::{Builder, OpenBlock};
+
+impl Builder {
+    /// Applies the newest queued renewal of each lease, earliest expiry first. Returns the leases.
+    pub(super) fn apply_renewals(&mut self, block: &mut OpenBlock) -> BTreeSet<LeaseId> {
+        let state = block.pending.get_state();
+        let mut renewals = BTreeMap::new();
+        for commit in self.commits.iterate_commits() {
+            if commit.is_renewal && !block.renewed_leases.contains(&commit.lease) {
+                let expiry = state.find_lease(commit.lease).map(|lease| lease.info.expiry_height);
+                renewals.insert((expiry.unwrap_or(u64::MAX), commit.lease), commit.transaction.id);
+            }
+        }
+        let allowance = block.allow_free_writes();
+        let ids: BTreeSet<_> =
+            renewals.into_values().take(allowance.write_count as usize).collect();
+        let commits =
+            self.commits.take_commits(allowance, |commit| ids.contains(&commit.transaction.id));
+        block.apply_commits(&commits);
+        // A renewal that failed, such as one past its validity, leaves room for a later one.
+        let results = &block.outcomes[block.outcomes.len() - commits.len()..];
+        let leases: BTreeSet<_> = (commits.iter().zip(results))
+            .filter_map(|(commit, (_, result))| result.is_ok().then_some(commit.lease))
+            .collect();
+        block.renewed_leases.extend(&leases);
+        leases
+    }
+
+    /// Sets one write aside for each responsive lease that must renew in this block.
+    pub(super) fn reserve_renewals(&mut self, block: &mut OpenBlock) -> u32 {
+        let height = block.pending.get_height();
+        let mut due: Vec<_> = (block.pending.get_state().iterate_leases())
+            .filter(|lease| lease.info.renewal_height + RENEWAL_BLOCKS <= height)
+            .map(|lease| (lease.info.expiry_height, lease.info.id))
+            .collect();
+        due.sort_unstable();
+        let leases = due.into_iter().map(|(_, lease)| lease);
+        let write_count = self.credits.grant_renewals(leases, block.get_free_writes());
+        block.reserved_writes += write_count;
+        write_count
+    }
+
+    /// Applies the due expiries, after any commit that could still prevent one. Overdue leases
+    /// have the earliest expiry heights, so they precede the renewals of other leases.
+    pub(super) fn apply_expiries(&mut self, block: &mut OpenBlock) {
+        let grace_blocks = self.get_grace_blocks();
+        let overdue: BTreeSet<_> = (block.pending.list_due_expiries(grace_blocks).iter())
+            .filter_map(|expiry| find_expiring_lease(&expiry.transaction.body))
+            .collect();
+        if overdue.is_empty() {
+            return;
+        }
+        // Renewals go before larger commits, and both leave room for the expiries.
+        for is_renewal in [true, false] {
+            let mut allowance = block.allow_free_writes();
+            if !is_renewal {
+                allowance.write_count = allowance.write_count.saturating_sub(overdue.len() as u32);
+            }
+            let commits = self.commits.take_commits(allowance, |commit| {
+                commit.is_renewal == is_renewal && overdue.contains(&commit.lease)
+            });
+            block.apply_commits(&commits);
+        }
+        let expiries = block.pending.list_due_expiries(grace_blocks);
+        for expiry in expiries.iter().take(block.get_free_writes() as usize) {
+            block.outcomes.push((expiry.id, block.pending.apply_transaction(expiry)));
+        }
+    }
+
+    /// A renewal of one of `renewed_leases` has used one write of that lease's credit.
+    pub(super) fn apply_credited_commits(
+        &mut self,
+        block: &mut OpenBlock,
+        renewed_leases: &BTreeSet<LeaseId>,
+    ) {
+        let mut balances = BTreeMap::new();
+        let commits = self.commits.take_commits(block.allow_free_writes(), |commit| {
+            let balance = balances.entry(commit.lease).or_insert_with(|| {
+                let renewal_writes = u32::from(renewed_leases.contains(&commit.lease));
+                self.credits.get_credit(commit.lease).saturating_sub(renewal_writes)
+            });
+            balance.checked_sub(commit.write_count).map(|rest| *balance = rest).is_some()
+        });
+        block.apply_commits(&commits);
+    }
+}
+
+fn find_expiring_lease(body: &Body) -> Option<LeaseId> {
+    match body {
+        Body::Expire(Expiry::Lease(lease) | Expiry::Revoked { lease, .. }) => Some(*lease),
+        _ => None,
+    }
+}

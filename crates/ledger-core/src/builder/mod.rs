@@ -1,0 +1,254 @@
+//! Chooses what goes into each block.
+//!
+//! A block is built in two steps. `open_block` executes the queued transactions within their
+//! classes' shares, and turns the rest of the budget into credits. Failures are thus known before
+//! the credits are sized, and waste nothing. `seal_block` adds expiries, renewals and the credited
+//! commits, and fills what is left with the transactions that arrived in between.
+
+mod commit_queue;
+mod credits;
+mod fair_queue;
+mod leases;
+mod shares;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use commit_queue::{CommitQueue, QueuedCommit};
+use credits::Credits;
+use fair_queue::FairQueue;
+use leasehold_ledger_state::{PendingBlock, State};
+use leasehold_protocol::limits::{BLOCK_TIME, LEADER_GRACE_BLOCKS};
+use leasehold_protocol::{
+    Block, Body, Demand, Error, LeaseId, Parameters, PrincipalId, Receipt, SignedTransaction, Time,
+    TransactionId,
+};
+
+use crate::{BlockRecord, Class, ConnectionId, PerClass};
+
+/// The time from opening a block until its seal. It covers the execution of the queued
+/// transactions, a round trip between sites, and the encoding of a whole block by one executor.
+pub(crate) const OPEN_DURATION: Duration = Duration::from_millis(160);
+/// Existing delegations end over minutes, so admission does not reopen sooner.
+const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The weight of the latest block in `Builder::average_writes`.
+const AVERAGE_GAIN: f64 = 0.125;
+
+/// The result of a transaction that left its queue. A failed one is not in the block.
+pub(crate) type Outcome = (TransactionId, Result<Receipt, Error>);
+
+/// How many writes a class may use now.
+#[derive(Clone, Copy, Debug)]
+struct Allowance {
+    write_count: u32,
+    /// Whether a later item may overtake one that does not fit. Within a guaranteed share none
+    /// may, so that the deficit grows until the large item fits.
+    may_skip: bool,
+}
+
+pub(crate) struct OpenBlock {
+    pending: PendingBlock,
+    pub outcomes: Vec<Outcome>,
+    /// Writes that are set aside for credits, expiries and expected arrivals.
+    reserved_writes: u32,
+    /// Whether executors' demand is served with credits. After the deadline only commits count.
+    grants_credits: bool,
+    /// The leases that have used their one renewal without credit.
+    renewed_leases: BTreeSet<LeaseId>,
+    queued_writes: PerClass<u32>,
+}
+
+impl OpenBlock {
+    fn get_free_writes(&self) -> u32 {
+        self.pending.get_remaining_writes().saturating_sub(self.reserved_writes)
+    }
+
+    fn allow_free_writes(&self) -> Allowance {
+        Allowance { write_count: self.get_free_writes(), may_skip: true }
+    }
+
+    /// Returns the writes used.
+    fn apply_commits(&mut self, commits: &[QueuedCommit]) -> u32 {
+        let remaining_writes = self.pending.get_remaining_writes();
+        let transactions: Vec<_> = commits.iter().map(|commit| &commit.transaction).collect();
+        let results = self.pending.apply_transactions(&transactions);
+        self.outcomes.extend(transactions.iter().map(|transaction| transaction.id).zip(results));
+        remaining_writes - self.pending.get_remaining_writes()
+    }
+}
+
+/// Lives for one term of leadership.
+pub(crate) struct Builder {
+    parameters: Parameters,
+    /// Has the classes whose transactions clients submit.
+    queues: BTreeMap<Class, FairQueue<SignedTransaction>>,
+    commits: CommitQueue,
+    credits: Credits,
+    /// The guaranteed writes that each class has not used, while it has had a backlog.
+    deficits: PerClass<u32>,
+    /// A moving average of the writes per block that each of `queues` supplied.
+    average_writes: PerClass<f64>,
+    sealed_block_count: u64,
+}
+
+impl Builder {
+    pub fn new(parameters: Parameters) -> Self {
+        let block_writes = parameters.budget.get_block_writes();
+        let classes = [Class::Control, Class::Resume, Class::Delegate, Class::Direct];
+        Self {
+            parameters,
+            queues: classes.map(|class| (class, FairQueue::new(block_writes))).into(),
+            commits: CommitQueue::new(block_writes),
+            credits: Credits::default(),
+            deficits: PerClass::default(),
+            average_writes: PerClass::default(),
+            sealed_block_count: 0,
+        }
+    }
+
+    pub fn get_queued_writes(&self) -> PerClass<u32> {
+        let mut writes = PerClass::default();
+        self.queues.iter().for_each(|(class, queue)| writes[*class] = queue.get_write_count());
+        writes[Class::Periodic] = self.commits.get_write_count();
+        writes
+    }
+
+    /// Returns the transactions that are refused: perhaps this one, or others that it displaces.
+    pub fn enqueue_transaction(
+        &mut self,
+        now: Time,
+        state: &State,
+        principal: PrincipalId,
+        transaction: SignedTransaction,
+    ) -> Vec<Outcome> {
+        let (body, footprint) = (&transaction.transaction.body, transaction.get_footprint());
+        if let Body::Delegate(delegate) = body
+            && !state.has_name(principal, &delegate.name)
+            && let Err(error) = self.check_admission()
+        {
+            return vec![(transaction.id, Err(error))];
+        }
+        let class = Class::classify(body.get_kind(), footprint);
+        let Some(queue) = self.queues.get_mut(&class) else {
+            let message = format!("a client cannot submit a {} transaction", body.get_kind());
+            return vec![(transaction.id, Err(Error::Invalid(message)))];
+        };
+        let write_count = self.parameters.budget.count_writes(footprint);
+        let rejected = queue.push_item(now, principal, write_count, transaction).into_iter();
+        rejected
+            .map(|rejected| {
+                let reason = format!("the queue of the {} class is full", class.get_name());
+                let retry_after_ms = rejected.retry_delay.as_millis() as u32;
+                (rejected.item.id, Err(Error::Overloaded { reason, retry_after_ms }))
+            })
+            .collect()
+    }
+
+    pub fn enqueue_commit(
+        &mut self,
+        lease: LeaseId,
+        transaction: SignedTransaction,
+        is_renewal: bool,
+    ) -> Result<(), Error> {
+        let write_count = self.parameters.budget.count_writes(transaction.get_footprint());
+        let is_renewal = is_renewal && write_count == 1;
+        self.credits.record_commit(lease);
+        self.commits.push_commit(QueuedCommit { lease, write_count, is_renewal, transaction })
+    }
+
+    pub fn record_demand(
+        &mut self,
+        now: Time,
+        lease: LeaseId,
+        connection: ConnectionId,
+        demand: Demand,
+    ) {
+        self.credits.record_demand(now, lease, connection, demand);
+    }
+
+    pub fn cancel_demand(&mut self, lease: LeaseId, connection: ConnectionId) {
+        self.credits.remove_account(lease, connection);
+    }
+
+    /// Starts the block after `state`. Also returns each executor's connection and credit.
+    pub fn open_block(
+        &mut self,
+        now: Time,
+        state: &State,
+    ) -> (OpenBlock, Vec<(ConnectionId, u32)>) {
+        let mut block = OpenBlock {
+            pending: state.begin_block(),
+            outcomes: Vec::new(),
+            reserved_writes: state.list_due_expiries(self.get_grace_blocks()).len() as u32,
+            grants_credits: true,
+            renewed_leases: BTreeSet::new(),
+            queued_writes: PerClass::default(),
+        };
+        self.queues.values_mut().for_each(FairQueue::reset_failures);
+        self.credits.begin_block(now, |lease| state.find_lease(lease).is_some());
+        let renewal_writes =
+            self.apply_renewals(&mut block).len() as u32 + self.reserve_renewals(&mut block);
+        self.add_guaranteed_shares(renewal_writes);
+        self.serve_guaranteed_shares(now, &mut block);
+        self.reserve_expected_arrivals(&mut block);
+        self.serve_surplus(now, &mut block);
+        self.trim_deficits(now);
+        // The other half of the spare writes is for a burst of transactions before the seal.
+        let credits =
+            self.credits.issue_credits(state.get_height() + 1, block.get_free_writes() / 2);
+        (block, credits)
+    }
+
+    /// Returns the block's encoding, its record, and the results of all executed transactions.
+    pub fn seal_block(
+        &mut self,
+        now: Time,
+        sealed_unix_ms: u64,
+        mut block: OpenBlock,
+    ) -> (bytes::Bytes, BlockRecord, Vec<Outcome>) {
+        (block.reserved_writes, block.grants_credits) = (0, false);
+        self.apply_expiries(&mut block);
+        let renewed_leases = self.apply_renewals(&mut block);
+        self.apply_credited_commits(&mut block, &renewed_leases);
+        self.serve_guaranteed_shares(now, &mut block);
+        self.serve_surplus(now, &mut block);
+        for (class, queue) in &self.queues {
+            let average = &mut self.average_writes[*class];
+            *average += AVERAGE_GAIN * (f64::from(block.queued_writes[*class]) - *average);
+            if queue.get_write_count() == 0 {
+                self.deficits[*class] = 0;
+            }
+        }
+        self.sealed_block_count += 1;
+        let (_, contents, effects): (_, Block, _) = block.pending.finish(sealed_unix_ms);
+        (contents.encode(), BlockRecord::new(contents, effects), block.outcomes)
+    }
+
+    fn get_grace_blocks(&self) -> u64 {
+        if self.sealed_block_count < LEADER_GRACE_BLOCKS { LEADER_GRACE_BLOCKS } else { 0 }
+    }
+
+    fn get_guaranteed_writes(&self, class: Class) -> u32 {
+        class.get_guaranteed_writes(self.parameters.budget.get_block_writes())
+    }
+
+    /// Refuses a new delegation if one round of checkpoints already takes too long.
+    fn check_admission(&self) -> Result<(), Error> {
+        let other_writes: f64 = (self.queues.keys())
+            .map(|class| self.average_writes[*class].min(self.get_guaranteed_writes(*class).into()))
+            .sum();
+        let block_writes = f64::from(self.parameters.budget.get_block_writes()) - other_writes;
+        let round_s =
+            self.credits.get_round_writes() as f64 / block_writes * BLOCK_TIME.as_secs_f64();
+        let limit_s = self.parameters.max_checkpoint_interval_s;
+        if round_s <= f64::from(limit_s) {
+            return Ok(());
+        }
+        Err(Error::Overloaded {
+            reason: format!(
+                "one round of checkpoints takes {round_s:.1} s, and max_checkpoint_interval_s is {limit_s}"
+            ),
+            retry_after_ms: ADMISSION_RETRY_DELAY.as_millis() as u32,
+        })
+    }
+}

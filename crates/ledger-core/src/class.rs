@@ -1,0 +1,91 @@
+//! The classes of work that share a block's write budget.
+
+use std::ops::{Index, IndexMut};
+
+use leasehold_protocol::Footprint;
+
+/// Declared in the order in which surplus writes are distributed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Class {
+    /// Expiries and empty renewals. They precede all shares.
+    Lease,
+    /// Registrations, administration, and an owner's changes to its delegations.
+    Control,
+    /// Final and explicit checkpoints.
+    Urgent,
+    Resume,
+    Delegate,
+    /// Periodic checkpoints, including those that fill a renewal.
+    Periodic,
+    Direct,
+}
+
+impl Class {
+    pub const COUNT: usize = Self::ALL.len();
+    pub const ALL: [Self; 7] = [
+        Self::Lease,
+        Self::Control,
+        Self::Urgent,
+        Self::Resume,
+        Self::Delegate,
+        Self::Periodic,
+        Self::Direct,
+    ];
+
+    /// `kind` is that of `Body::get_kind`. A commit with checkpoints is `Periodic` as a whole,
+    /// because its bytes do not say which of them were urgent.
+    pub fn classify(kind: &str, footprint: Footprint) -> Self {
+        match kind {
+            "commit" if footprint.delegations > 0 => Self::Periodic,
+            "commit" | "expire" => Self::Lease,
+            "resume" => Self::Resume,
+            "delegate" => Self::Delegate,
+            "write" => Self::Direct,
+            _ => Self::Control,
+        }
+    }
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Lease => "lease",
+            Self::Control => "control",
+            Self::Urgent => "urgent",
+            Self::Resume => "resume",
+            Self::Delegate => "delegate",
+            Self::Periodic => "periodic",
+            Self::Direct => "direct",
+        }
+    }
+
+    /// Returns the writes per block that the class receives whatever the other classes demand.
+    pub fn get_guaranteed_writes(self, block_writes: u32) -> u32 {
+        let percent = match self {
+            Self::Lease => return 0,
+            Self::Control => 3,
+            Self::Urgent => 7,
+            Self::Resume => 5,
+            Self::Delegate => 10,
+            Self::Periodic => 30,
+            Self::Direct => 15,
+        };
+        (u64::from(block_writes) * percent).div_ceil(100) as u32
+    }
+}
+
+/// One value per class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PerClass<T>(pub [T; Class::COUNT]);
+
+impl<T> Index<Class> for PerClass<T> {
+    type Output = T;
+
+    fn index(&self, class: Class) -> &T {
+        &self.0[class as usize]
+    }
+}
+
+impl<T> IndexMut<Class> for PerClass<T> {
+    fn index_mut(&mut self, class: Class) -> &mut T {
+        &mut self.0[class as usize]
+    }
+}

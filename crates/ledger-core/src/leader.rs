@@ -1,0 +1,228 @@
+//! One term of leadership: the timing of blocks, and the requests that wait for them.
+//!
+//! The executors' self-fence depends on two invariants: a transaction arrives before the seal time
+//! of its block, and seal times are at least `BLOCK_TIME` apart, also across leaders.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_consensus::{Entry, Term};
+use leasehold_ledger_state::State;
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::wire::LedgerResponse;
+use leasehold_protocol::{Credit, Error, NodeIndex, Time, TransactionId};
+
+use crate::builder::{Builder, OPEN_DURATION, OpenBlock, Outcome};
+use crate::{BlockRecord, Command, ConnectionId, Output, PerClass, Requester};
+
+/// After a slow commit, the time for the executors to report their demand.
+const REPORT_DURATION: Duration = Duration::from_millis(20);
+/// After a slow commit, the seal waits until the executors have had their credits for this long.
+const MIN_CREDIT_DURATION: Duration = Duration::from_millis(50);
+/// The part of a credit's time that covers decoding, signature checks and scheduling delays.
+const CREDIT_MARGIN: Duration = Duration::from_millis(10);
+/// Bounds the memory that repeated submissions of one transaction take.
+const MAX_WAITERS: usize = 8;
+
+enum Phase {
+    /// All blocks have committed, and the next one opens at this time.
+    Idle(Time),
+    /// The credits are sent in a step of their own, because opening takes time, which their
+    /// deadlines must not include.
+    Crediting(OpenBlock, Vec<(ConnectionId, u32)>),
+    Open(OpenBlock),
+    /// The results are withheld until the block commits, which makes refusals linearizable.
+    Proposed {
+        data: Bytes,
+        block: Arc<BlockRecord>,
+        outcomes: Vec<Outcome>,
+    },
+}
+
+struct Waiter {
+    requester: Requester,
+    /// An executor learns of success from its feed.
+    needs_receipt: bool,
+}
+
+pub(crate) struct Leader {
+    term: Term,
+    builder: Builder,
+    phase: Phase,
+    /// The earliest time for the next seal.
+    seal_time: Time,
+    /// Has every transaction that is queued, or executed in a block that has not committed.
+    waiters: BTreeMap<TransactionId, Vec<Waiter>>,
+}
+
+impl Leader {
+    /// The previous leader sealed its last block before `now`.
+    pub fn new(now: Time, term: Term, state: &State) -> Self {
+        let seal_time = now + BLOCK_TIME;
+        Self {
+            term,
+            builder: Builder::new(*state.get_parameters()),
+            phase: Phase::Idle(seal_time - OPEN_DURATION),
+            seal_time,
+            waiters: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_queued_writes(&self) -> PerClass<u32> {
+        self.builder.get_queued_writes()
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        match self.phase {
+            Phase::Idle(open_time) => Some(open_time),
+            Phase::Crediting(..) => Some(Time::ZERO),
+            Phase::Open(_) => Some(self.seal_time),
+            Phase::Proposed { .. } => None,
+        }
+    }
+
+    pub fn handle_command(
+        &mut self,
+        now: Time,
+        state: &State,
+        command: Command,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        match command {
+            Command::Submit { requester, principal, transaction } => {
+                let waiter = Waiter { requester, needs_receipt: true };
+                if self.add_waiter(transaction.id, waiter, outputs) {
+                    let refused =
+                        self.builder.enqueue_transaction(now, state, principal, transaction);
+                    self.release_outcomes(refused, outputs);
+                }
+            }
+            Command::Commit { requester, lease, transaction, is_renewal } => {
+                let id = transaction.id;
+                if self.add_waiter(id, Waiter { requester, needs_receipt: false }, outputs)
+                    && let Err(error) = self.builder.enqueue_commit(lease, transaction, is_renewal)
+                {
+                    self.release_outcomes(vec![(id, Err(error))], outputs);
+                }
+            }
+            Command::Demand { connection, lease, demand } => {
+                self.builder.record_demand(now, lease, connection, demand);
+            }
+            Command::Detach { connection, lease } => self.builder.cancel_demand(lease, connection),
+        }
+    }
+
+    /// Takes one step, if the deadline has passed. `state` is the committed state.
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        unix_ms: u64,
+        state: &State,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        self.phase = match mem::replace(&mut self.phase, Phase::Idle(now)) {
+            Phase::Idle(_) => {
+                let (block, credits) = self.builder.open_block(now, state);
+                Phase::Crediting(block, credits)
+            }
+            Phase::Crediting(block, credits) => {
+                self.seal_time = self.seal_time.max(now + MIN_CREDIT_DURATION);
+                let height = state.get_height() + 1;
+                let deadline_in_us = (self.seal_time - CREDIT_MARGIN - now).as_micros() as u32;
+                outputs.extend(credits.into_iter().map(|(connection, write_count)| {
+                    let credit = Credit { height, write_count, deadline_in_us };
+                    Output::Respond { connection, response: LedgerResponse::Credit(credit) }
+                }));
+                Phase::Open(block)
+            }
+            Phase::Open(block) => {
+                self.seal_time = now + BLOCK_TIME;
+                let (data, block, outcomes) = self.builder.seal_block(now, unix_ms, block);
+                outputs.push_back(Output::Propose { term: self.term, data: data.clone() });
+                Phase::Proposed { data, block: Arc::new(block), outcomes }
+            }
+            proposed @ Phase::Proposed { .. } => proposed,
+        };
+    }
+
+    /// Returns the executed block, if `entry` is this leader's proposal.
+    pub fn find_proposal(&self, entry: &Entry) -> Option<Arc<BlockRecord>> {
+        let Phase::Proposed { data, block, .. } = &self.phase else { return None };
+        (entry.position.term == self.term && entry.data.len() == data.len()).then(|| block.clone())
+    }
+
+    /// Answers the requests of the proposed block, once `state` includes it.
+    pub fn handle_published(&mut self, now: Time, state: &State, outputs: &mut VecDeque<Output>) {
+        if let Phase::Proposed { block, outcomes, .. } = &mut self.phase
+            && block.height <= state.get_height()
+        {
+            let outcomes = mem::take(outcomes);
+            self.phase = Phase::Idle((self.seal_time - OPEN_DURATION).max(now + REPORT_DURATION));
+            self.release_outcomes(outcomes, outputs);
+        }
+    }
+
+    /// Answers every waiting request. Only those in the proposed block may still take effect.
+    pub fn step_down(mut self, leader: Option<NodeIndex>, outputs: &mut VecDeque<Output>) {
+        if let Phase::Proposed { outcomes, .. } = &self.phase {
+            let included = outcomes.iter().filter(|(_, result)| result.is_ok());
+            for waiter in included.filter_map(|(id, _)| self.waiters.remove(id)).flatten() {
+                outputs.push_back(report_undecided(waiter.requester, leader));
+            }
+        }
+        for waiter in self.waiters.into_values().flatten() {
+            outputs.push_back(refuse_request(waiter.requester, Error::NotLeader { leader }));
+        }
+    }
+
+    /// Returns whether the transaction is new. A duplicate shares the first copy's result.
+    fn add_waiter(
+        &mut self,
+        id: TransactionId,
+        waiter: Waiter,
+        outputs: &mut VecDeque<Output>,
+    ) -> bool {
+        let waiters = self.waiters.entry(id).or_default();
+        if waiters.len() == MAX_WAITERS {
+            // The first copy is kept: anyone who has seen a transaction can repeat it.
+            outputs.push_back(report_undecided(waiters.remove(1).requester, None));
+        }
+        waiters.push(waiter);
+        waiters.len() == 1
+    }
+
+    fn release_outcomes(&mut self, outcomes: Vec<Outcome>, outputs: &mut VecDeque<Output>) {
+        for (id, result) in outcomes {
+            for Waiter { requester, needs_receipt } in self.waiters.remove(&id).unwrap_or_default()
+            {
+                match &result {
+                    Err(error) => outputs.push_back(refuse_request(requester, error.clone())),
+                    Ok(receipt) if needs_receipt => outputs.push_back(Output::Respond {
+                        connection: requester.connection,
+                        response: LedgerResponse::Receipt {
+                            id: requester.request,
+                            receipt: receipt.clone(),
+                        },
+                    }),
+                    Ok(_) => {}
+                }
+            }
+        }
+    }
+}
+
+pub(crate) fn refuse_request(requester: Requester, error: Error) -> Output {
+    let response = LedgerResponse::Refused { id: requester.request, error };
+    Output::Respond { connection: requester.connection, response }
+}
+
+fn report_undecided(requester: Requester, leader: Option<NodeIndex>) -> Output {
+    let response = LedgerResponse::Undecided { id: requester.request, leader };
+    Output::Respond { connection: requester.connection, response }
+}

@@ -1,0 +1,19 @@
+//! The logic of a ledger node, without I/O, clocks or threads.
+//!
+//! The [`Sequencer`] turns consensus events into published [`View`]s and, while the node leads,
+//! builds blocks. A [`Session`] serves one client connection from the latest view, and passes
+//! [`Command`]s to the sequencer. A driver or a simulator connects the two.
+
+mod builder;
+mod class;
+mod leader;
+mod message;
+mod sequencer;
+mod session;
+mod view;
+
+pub use class::{Class, PerClass};
+pub use message::{Command, ConnectionId, Output, Requester};
+pub use sequencer::Sequencer;
+pub use session::{ReadBatchId, Session};
+pub use view::{BlockRecord, TransactionRecord, View};

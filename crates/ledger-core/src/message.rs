@@ -1,0 +1,69 @@
+//! The sequencer's inputs from sessions, and its outputs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_consensus::{LogPosition, Term};
+use leasehold_ledger_state::State;
+use leasehold_protocol::wire::{LedgerResponse, RequestId};
+use leasehold_protocol::{Demand, LeaseId, PrincipalId, SignedTransaction};
+
+use crate::View;
+
+/// Chosen by the driver, and not reused within a process.
+pub type ConnectionId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Requester {
+    pub connection: ConnectionId,
+    pub request: RequestId,
+}
+
+/// A request that a session has authenticated.
+#[derive(Debug)]
+pub enum Command {
+    /// Gets exactly one response.
+    Submit {
+        requester: Requester,
+        principal: PrincipalId,
+        transaction: SignedTransaction,
+    },
+    /// Gets a response only if this copy is dropped, or the leader changes.
+    Commit {
+        requester: Requester,
+        lease: LeaseId,
+        transaction: SignedTransaction,
+        is_renewal: bool,
+    },
+    Demand {
+        connection: ConnectionId,
+        lease: LeaseId,
+        demand: Demand,
+    },
+    /// The connection no longer follows the lease.
+    Detach {
+        connection: ConnectionId,
+        lease: LeaseId,
+    },
+}
+
+/// Work for the driver, to be done in order.
+pub enum Output {
+    /// Serve all later requests from this view.
+    Publish(Arc<View>),
+    /// Pass the response to `Session::handle_response`, if the connection still exists.
+    Respond {
+        connection: ConnectionId,
+        response: LedgerResponse,
+    },
+    Propose {
+        term: Term,
+        data: Bytes,
+    },
+    /// Call `Sequencer::handle_snapshot_written` when the snapshot is durable.
+    WriteSnapshot {
+        position: LogPosition,
+        state: Box<State>,
+    },
+    SetRestartPoint(LogPosition),
+}

@@ -1,0 +1,202 @@
+//! Serves one client connection.
+//!
+//! Responses are produced only when the driver asks for them, from the view of that moment. A
+//! client that does not read therefore holds no buffered blocks or answers, only its requests.
+
+mod reads;
+mod streams;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use leasehold_consensus::LogIndex;
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
+use leasehold_protocol::{Body, Error, SignedTransaction, Time};
+pub use reads::ReadBatchId;
+use reads::Reads;
+use streams::Streams;
+
+use crate::{Command, ConnectionId, Requester, View};
+
+const MAX_PENDING_SUBMISSIONS: usize = 16_384;
+
+/// After each input, the driver takes the commands and the read batch, and then as many responses
+/// as it can send. While `needs_view` holds it polls again after each new view, and it also does
+/// so at `get_deadline`. It passes no request while `poll_response` still has a response.
+pub struct Session {
+    connection: ConnectionId,
+    reads: Reads,
+    streams: Streams,
+    /// The submissions that the sequencer has yet to answer.
+    submissions: BTreeSet<RequestId>,
+    responses: VecDeque<LedgerResponse>,
+    commands: VecDeque<Command>,
+}
+
+impl Session {
+    /// `nonce` is that of the node's `Hello`.
+    pub fn new(connection: ConnectionId, nonce: [u8; 16]) -> Self {
+        Self {
+            connection,
+            reads: Reads::default(),
+            streams: Streams::new(connection, nonce),
+            submissions: BTreeSet::new(),
+            responses: VecDeque::new(),
+            commands: VecDeque::new(),
+        }
+    }
+
+    /// Whether the client has proved that it holds a live lease's key.
+    pub fn is_executor(&self) -> bool {
+        self.streams.get_lease().is_some()
+    }
+
+    pub fn needs_view(&self) -> bool {
+        self.reads.needs_view() || self.streams.needs_view()
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.reads.get_deadline()
+    }
+
+    /// `byte_count` is the size of the request's encoding.
+    pub fn handle_request(
+        &mut self,
+        now: Time,
+        view: &View,
+        request: LedgerRequest,
+        byte_count: usize,
+    ) {
+        let (id, result) = match request {
+            LedgerRequest::Status { id } => {
+                self.responses.push_back(LedgerResponse::Status { id, status: view.get_status() });
+                return;
+            }
+            LedgerRequest::Cancel { id } => return self.streams.cancel(id, &mut self.commands),
+            LedgerRequest::Demand(demand) => {
+                let (connection, lease) = (self.connection, self.streams.get_lease());
+                let lease = lease.filter(|_| view.leading_term.is_some());
+                self.commands.extend(lease.map(|lease| Command::Demand {
+                    connection,
+                    lease,
+                    demand,
+                }));
+                return;
+            }
+            LedgerRequest::Submit { id, transaction } => {
+                (id, view.check_recovered().and_then(|()| self.submit(view, id, transaction)))
+            }
+            LedgerRequest::Commit { id, transaction, is_renewal } => {
+                (id, self.submit_commit(view, id, transaction, is_renewal))
+            }
+            LedgerRequest::Query { id, consistency, query } => {
+                let add = |()| self.reads.add_read(now, view, id, consistency, query, byte_count);
+                (id, view.check_recovered().and_then(add))
+            }
+            LedgerRequest::Watch { id, filter, after_height } => {
+                let after_height = after_height.unwrap_or(view.get_height());
+                let add = |()| self.streams.add_watch(id, filter, after_height);
+                (id, view.check_recovered().and_then(add))
+            }
+            LedgerRequest::FollowLease { id, lease, after_height, proof } => {
+                let commands = &mut self.commands;
+                let follow =
+                    |()| self.streams.follow_lease(view, id, lease, after_height, proof, commands);
+                (id, view.check_recovered().and_then(follow))
+            }
+        };
+        self.responses.extend(result.err().map(|error| LedgerResponse::Refused { id, error }));
+    }
+
+    /// Takes an `Output::Respond` of the sequencer.
+    pub fn handle_response(&mut self, response: LedgerResponse) {
+        if let LedgerResponse::Receipt { id, .. }
+        | LedgerResponse::Refused { id, .. }
+        | LedgerResponse::Undecided { id, .. } = &response
+        {
+            self.submissions.remove(id);
+        }
+        self.responses.push_back(response);
+    }
+
+    /// Returns a batch of reads for which the driver must now request a read index.
+    pub fn take_read_batch(&mut self) -> Option<ReadBatchId> {
+        self.reads.take_batch()
+    }
+
+    /// `index` is `None` if the request failed. A result also applies to all earlier batches.
+    pub fn handle_read_index(&mut self, batch: ReadBatchId, index: Option<LogIndex>) {
+        self.reads.handle_read_index(batch, index);
+    }
+
+    /// Ends the session. The driver still takes its commands.
+    pub fn close(&mut self) {
+        self.streams.detach_lease(&mut self.commands);
+    }
+
+    pub fn poll_command(&mut self) -> Option<Command> {
+        self.commands.pop_front()
+    }
+
+    pub fn poll_response(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
+        (self.responses.pop_front())
+            .or_else(|| self.streams.poll_feed(view))
+            .or_else(|| self.reads.poll_response(now, view))
+            .or_else(|| self.streams.poll_watches(view))
+    }
+
+    fn submit(&mut self, view: &View, id: RequestId, encoding: Bytes) -> Result<(), Error> {
+        let transaction = SignedTransaction::decode(encoding)?;
+        if let Some(receipt) = view.state.find_receipt(&transaction.id) {
+            self.responses.push_back(LedgerResponse::Receipt { id, receipt });
+            return Ok(());
+        }
+        view.check_leading()?;
+        if self.submissions.len() >= MAX_PENDING_SUBMISSIONS {
+            return Err(refuse_overload("transactions", MAX_PENDING_SUBMISSIONS));
+        }
+        // The signature check is the most expensive, so an unknown signer does not reach it.
+        let principal = view.state.check_transaction(&transaction)?;
+        transaction.verify_signature()?;
+        let requester = Requester { connection: self.connection, request: id };
+        self.submissions.insert(id);
+        self.commands.push_back(Command::Submit { requester, principal, transaction });
+        Ok(())
+    }
+
+    fn submit_commit(
+        &mut self,
+        view: &View,
+        id: RequestId,
+        encoding: Bytes,
+        is_renewal: bool,
+    ) -> Result<(), Error> {
+        view.check_leading()?;
+        let transaction = SignedTransaction::decode(encoding)?;
+        if view.state.find_receipt(&transaction.id).is_some() {
+            return Ok(());
+        }
+        let Body::Commit(commit) = &transaction.transaction.body else {
+            return Err(Error::Invalid("the transaction is not a commit".to_owned()));
+        };
+        let lease = commit.lease;
+        view.state.check_transaction(&transaction)?;
+        self.streams.authenticate_feed(view)?;
+        if self.streams.get_lease() != Some(lease) {
+            let message = format!("this connection does not follow lease {lease}");
+            return Err(Error::Unauthorized(message));
+        }
+        transaction.verify_signature()?;
+        let requester = Requester { connection: self.connection, request: id };
+        self.commands.push_back(Command::Commit { requester, lease, transaction, is_renewal });
+        Ok(())
+    }
+}
+
+fn refuse_overload(subject: &str, limit: usize) -> Error {
+    Error::Overloaded {
+        reason: format!("the connection is at its limit of {limit} pending {subject}"),
+        retry_after_ms: BLOCK_TIME.as_millis() as u32,
+    }
+}

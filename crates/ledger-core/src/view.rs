@@ -1,0 +1,126 @@
+//! What a node has published: the committed state, and the blocks that led to it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_consensus::{LogPosition, Term};
+use leasehold_ledger_state::{BlockEffects, State};
+use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
+use leasehold_protocol::{
+    Block, Error, Footprint, Height, NodeIndex, NodeRole, NodeStatus, TransactionId,
+};
+
+use crate::Class;
+
+/// A block and its effects.
+pub struct BlockRecord {
+    pub height: Height,
+    pub sealed_unix_ms: u64,
+    pub write_count: u32,
+    /// Indexed like `Class::ALL`.
+    pub class_writes: [u32; Class::COUNT],
+    pub transactions: Vec<TransactionRecord>,
+    pub effects: BlockEffects,
+}
+
+#[derive(Clone, Debug)]
+pub struct TransactionRecord {
+    pub id: TransactionId,
+    pub kind: &'static str,
+    pub footprint: Footprint,
+    pub write_count: u32,
+    pub encoding: Bytes,
+}
+
+impl BlockRecord {
+    pub(crate) fn new(block: Block, effects: BlockEffects) -> Self {
+        let mut class_writes = [0; Class::COUNT];
+        let transactions = (effects.get_transactions().iter().zip(block.transactions))
+            .map(|(included, encoding)| {
+                let (kind, footprint) = (included.kind, included.footprint);
+                let write_count = included.write_count;
+                class_writes[Class::classify(kind, footprint) as usize] += write_count;
+                TransactionRecord { id: included.id, kind, footprint, write_count, encoding }
+            })
+            .collect();
+        Self {
+            height: block.height,
+            sealed_unix_ms: block.sealed_unix_ms,
+            write_count: effects.get_write_count(),
+            class_writes,
+            transactions,
+            effects,
+        }
+    }
+}
+
+/// Immutable once published, so any thread reads it without a lock.
+#[derive(Clone)]
+pub struct View {
+    pub name: Arc<str>,
+    pub node: NodeIndex,
+    /// Until this is true, the node answers only status requests.
+    pub is_recovered: bool,
+    pub leader: Option<NodeIndex>,
+    /// The term in which this node builds blocks.
+    pub leading_term: Option<Term>,
+    /// The last committed log entry that `state` includes.
+    pub position: LogPosition,
+    pub state: State,
+    /// Consecutive, and ending at the height of `state`.
+    pub blocks: VecDeque<Arc<BlockRecord>>,
+}
+
+impl View {
+    pub fn get_height(&self) -> Height {
+        self.state.get_height()
+    }
+
+    /// Returns `None` for a future height, and `Error::Gap` for one that is no longer retained.
+    pub fn find_block(&self, height: Height) -> Result<Option<&Arc<BlockRecord>>, Error> {
+        let oldest = self.get_height() + 1 - self.blocks.len() as u64;
+        let offset = height.checked_sub(oldest).ok_or(Error::Gap { oldest })?;
+        Ok(usize::try_from(offset).ok().and_then(|offset| self.blocks.get(offset)))
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let role = if !self.is_recovered {
+            NodeRole::Recovering
+        } else if self.leading_term.is_some() {
+            NodeRole::Leader
+        } else if usize::from(self.node) < VOTER_COUNT {
+            NodeRole::Follower
+        } else {
+            NodeRole::Replica
+        };
+        NodeStatus {
+            name: self.name.to_string(),
+            index: self.node,
+            role,
+            leader: self.leader,
+            term: self.position.term,
+            height: self.get_height(),
+            state_hash: self.state.get_hash(),
+        }
+    }
+
+    pub fn check_recovered(&self) -> Result<(), Error> {
+        if self.is_recovered {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!("node {} is recovering", self.name)))
+    }
+
+    pub fn check_leading(&self) -> Result<(), Error> {
+        self.leading_term.map(drop).ok_or(Error::NotLeader { leader: self.leader })
+    }
+
+    pub(crate) fn push_block(&mut self, block: Arc<BlockRecord>) {
+        self.state = block.effects.get_state().clone();
+        self.blocks.push_back(block);
+        if self.blocks.len() as u64 > FEED_RETENTION_BLOCKS {
+            self.blocks.pop_front();
+        }
+    }
+}

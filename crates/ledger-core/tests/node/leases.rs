@@ -1,0 +1,71 @@
+//! Renewals, expiries and lease feeds.
+
+use leasehold_protocol::wire::LedgerResponse;
+use leasehold_protocol::{LeaseEvent, LeaseId};
+
+use crate::fixture::*;
+
+fn run_to_height(node: &mut Node, height: u64) {
+    while node.get_view().get_height() < height {
+        node.run_block();
+    }
+}
+
+/// Returns the height of the block that expires the lease.
+fn run_to_expiry(node: &mut Node, lease: LeaseId) -> u64 {
+    while !node.get_view().state.has_lease_ended(lease) {
+        assert!(node.run_block().height < 100, "lease {lease} did not expire");
+    }
+    node.get_view().get_height()
+}
+
+#[test]
+fn expires_a_silent_lease_on_time_in_a_full_block_and_charges_nothing_for_its_commits() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    run_to_height(&mut node, 15);
+    (0..2 * BLOCK_WRITES).for_each(|_| node.submit_body(ALICE, create_write("a", b"1")));
+    assert_eq!(run_to_expiry(&mut node, lease), 16);
+    let Some(LedgerResponse::FeedBlock { block, .. }) = node.take_responses(EXECUTOR).pop() else {
+        panic!("the feed did not end with a block");
+    };
+    assert_eq!(block.events, [LeaseEvent::LeaseExpired]);
+    node.send_renewal(lease);
+    assert_eq!(node.take_kinds(EXECUTOR), ["lease_ended"]);
+    assert!(node.run_block().transactions.iter().all(|transaction| transaction.kind == "write"));
+}
+
+#[test]
+fn applies_a_renewal_that_arrives_just_before_the_expiry_in_a_full_block() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    run_to_height(&mut node, 15);
+    (0..2 * BLOCK_WRITES).for_each(|_| node.submit_body(ALICE, create_write("a", b"1")));
+    node.open_block();
+    node.send_renewal(lease);
+    assert_eq!(run_to_expiry(&mut node, lease), 30);
+}
+
+#[test]
+fn a_new_leader_delays_an_expiry_by_its_grace_but_does_not_reset_the_lease() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    for height in [14, 18] {
+        run_to_height(&mut node, height);
+        node.win_election();
+    }
+    assert_eq!(run_to_expiry(&mut node, lease), 21);
+}
+
+#[test]
+fn replays_the_feed_of_an_ended_lease_only_for_its_key() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    run_to_height(&mut node, 20);
+    node.follow_lease(BOB, lease, 13);
+    assert_eq!(node.take_kinds(BOB), ["unauthorized"]);
+    node.follow_lease(EXECUTOR, lease, 13);
+    assert_eq!(node.take_kinds(EXECUTOR), ["feed_block"; 3]);
+    node.follow_lease(EXECUTOR, lease, 17);
+    assert_eq!(node.take_kinds(EXECUTOR), ["lease_ended"]);
+}

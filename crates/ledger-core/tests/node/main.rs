@@ -1,0 +1,7 @@
+//! Tests of one node, whose consensus, clients and clock are scripted.
+
+mod fixture;
+mod leases;
+mod scheduling;
+mod sequencing;
+mod serving;

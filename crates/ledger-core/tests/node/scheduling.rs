@@ -1,0 +1,117 @@
+//! Shares, fairness and admission control under overload.
+
+use leasehold_ledger_core::Class;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::{Body, Demand, DemandBucket, KeyList, Operation};
+
+use crate::fixture::*;
+
+fn flood_writes(node: &mut Node, principal: usize, count: u32) {
+    (0..count).for_each(|_| node.submit_body(principal, create_write("flood", b"1")));
+}
+
+fn report_demand(node: &mut Node, urgent_writes: u64, round_writes: u64) {
+    let demand = Demand {
+        urgent_milliwrites: urgent_writes * 1000,
+        periodic: vec![DemandBucket { weighted_age_ms: 5000, milliwrites: round_writes * 1000 }],
+        min_write_count: 1,
+        round_milliwrites: round_writes * 1000,
+        ..Demand::default()
+    };
+    node.send_request(EXECUTOR, LedgerRequest::Demand(demand));
+}
+
+fn take_credit(node: &mut Node) -> u32 {
+    let credits = node.take_responses(EXECUTOR).into_iter().map(|response| match response {
+        LedgerResponse::Credit(credit) => credit.write_count,
+        _ => 0,
+    });
+    credits.sum()
+}
+
+#[test]
+fn serves_another_principal_in_the_next_block_during_a_flood() {
+    let mut node = Node::start_leading();
+    flood_writes(&mut node, ALICE, 3 * BLOCK_WRITES);
+    assert_eq!(node.take_kinds(ALICE), ["overloaded"; BLOCK_WRITES as usize]);
+    flood_writes(&mut node, BOB, 10);
+    assert_eq!(node.run_block().write_count, BLOCK_WRITES);
+    assert_eq!(node.take_kinds(BOB), ["receipt"; 10]);
+}
+
+#[test]
+fn gives_each_saturated_class_its_share_and_the_surplus_in_table_order() {
+    let mut node = Node::start_leading();
+    node.register_lease();
+    report_demand(&mut node, 0, 1000);
+    flood_writes(&mut node, BOB, BLOCK_WRITES);
+    (0..BLOCK_WRITES)
+        .for_each(|index| node.submit_body(ALICE, create_delegate(&index.to_string())));
+    node.open_block();
+    assert_eq!(take_credit(&mut node), 30);
+    // The executor does not use its credit, so it goes to the queues as surplus.
+    let class_writes = node.run_block().class_writes;
+    assert_eq!(
+        [Class::Delegate, Class::Direct].map(|class| class_writes[class as usize]),
+        [85, 15]
+    );
+}
+
+#[test]
+fn credits_the_writes_that_failing_transactions_do_not_use() {
+    let mut node = Node::start_leading();
+    node.register_lease();
+    report_demand(&mut node, 0, 1000);
+    let guard = Operation::ExpectValue { record: 0, value: b"absent" };
+    (0..2 * BLOCK_WRITES).for_each(|_| node.submit_body(ALICE, create_body("a", &[guard])));
+    flood_writes(&mut node, BOB, 5);
+    node.open_block();
+    assert_eq!(take_credit(&mut node), BLOCK_WRITES - 5);
+    assert_eq!(node.run_block().write_count, 5);
+    assert_eq!(node.take_kinds(ALICE), ["operation_failed"; BLOCK_WRITES as usize / 2]);
+}
+
+#[test]
+fn accumulates_a_deficit_for_a_write_larger_than_its_share() {
+    let mut node = Node::start_leading();
+    node.register_lease();
+    let mut operations = Vec::new();
+    (0..3)
+        .for_each(|record| Operation::Put { record, value: &[0; 65_536] }.encode(&mut operations));
+    let keys = KeyList::new(["x", "y", "z"]).unwrap();
+    node.submit_body(BOB, Body::Write { keys, operations: operations.into() });
+    let direct_writes = [0, 1, 2, 3].map(|block| {
+        for index in 0..BLOCK_WRITES {
+            node.submit_body(ALICE, create_delegate(&format!("{block}/{index}")));
+        }
+        node.run_block().class_writes[Class::Direct as usize]
+    });
+    assert_eq!(direct_writes, [0, 0, 0, 49]);
+}
+
+#[test]
+fn serves_urgent_checkpoints_before_new_delegations() {
+    let mut node = Node::start_leading();
+    node.register_lease();
+    report_demand(&mut node, 500, 1000);
+    (0..BLOCK_WRITES)
+        .for_each(|index| node.submit_body(ALICE, create_delegate(&index.to_string())));
+    node.open_block();
+    assert_eq!(take_credit(&mut node), 90);
+}
+
+#[test]
+fn refuses_new_names_while_a_round_of_checkpoints_exceeds_the_limit() {
+    let mut node = Node::start_leading();
+    node.register_lease();
+    node.submit_body(ALICE, create_delegate("old"));
+    for (round_s, expected) in [(125, ["overloaded", "receipt"]), (110, ["receipt"; 2])] {
+        report_demand(&mut node, 0, round_s * 250);
+        node.run_block();
+        node.take_responses(ALICE);
+        node.submit_body(ALICE, create_delegate("new"));
+        node.submit_body(ALICE, create_delegate("old"));
+        node.run_block();
+        assert_eq!(node.take_kinds(ALICE), expected);
+    }
+}

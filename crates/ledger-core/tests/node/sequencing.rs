@@ -1,0 +1,102 @@
+//! Pacing, publication, changes of leader, and snapshots.
+
+use std::time::Duration;
+
+use leasehold_consensus::Event;
+use leasehold_protocol::Operation;
+use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
+use leasehold_protocol::wire::LedgerRequest;
+
+use crate::fixture::*;
+
+const FAILING_GUARD: [Operation; 1] = [Operation::ExpectValue { record: 0, value: b"absent" }];
+
+#[test]
+fn times_each_block_from_the_previous_seal_or_from_the_election() {
+    let mut node = Node::start_leading();
+    node.seal_block();
+    assert_eq!(node.sequencer.get_deadline(), None, "a second block before the first commits");
+    node.now += Duration::from_millis(100);
+    node.commit_log();
+    assert_eq!(node.run_block().sealed_unix_ms, 800);
+    node.now += Duration::from_millis(390);
+    node.win_election();
+    assert_eq!(node.run_block().sealed_unix_ms, 1590);
+}
+
+#[test]
+fn withholds_receipts_and_refusals_until_the_block_commits() {
+    let mut node = Node::start_leading();
+    node.submit_body(ALICE, create_write("a", b"1"));
+    node.submit_body(ALICE, create_body("a", &FAILING_GUARD));
+    node.seal_block();
+    assert_eq!((node.take_kinds(ALICE), node.get_view().get_height()), (vec![], 0));
+    node.commit_log();
+    assert_eq!(node.take_kinds(ALICE), ["receipt", "operation_failed"]);
+    assert_eq!(node.get_view().blocks[0].write_count, 1);
+}
+
+#[test]
+fn includes_a_duplicate_once_and_answers_every_copy() {
+    let mut node = Node::start_leading();
+    let transaction = node.sign_body(ALICE, create_write("a", b"1"));
+    let request = LedgerRequest::Submit { id: 1, transaction };
+    node.send_request(ALICE, request.clone());
+    node.seal_block();
+    node.send_request(BOB, request.clone());
+    node.commit_log();
+    node.send_request(EXECUTOR, request);
+    let receipts = node.take_responses(ALICE);
+    assert_eq!(receipts.len(), 1);
+    assert_eq!(
+        [node.take_responses(BOB), node.take_responses(EXECUTOR)].concat(),
+        [&receipts[..]; 2].concat()
+    );
+    assert_eq!(node.run_block().write_count, 0);
+}
+
+#[test]
+fn reports_only_proposed_transactions_as_undecided_and_discards_a_truncated_block() {
+    let mut node = Node::start_leading();
+    let genesis_hash = node.get_view().state.get_hash();
+    node.submit_body(ALICE, create_write("a", b"1"));
+    node.submit_body(BOB, create_body("a", &FAILING_GUARD));
+    node.seal_block();
+    node.submit_body(BOB, create_write("b", b"1"));
+    node.deliver_event(Event::Following { leader: Some(1) });
+    assert_eq!(node.take_kinds(ALICE), ["undecided"]);
+    assert_eq!(node.take_kinds(BOB), ["not_leader"; 2]);
+    node.deliver_event(Event::Truncated { first_index: 1 });
+    node.last_position.index = 0;
+    node.append_entry(Default::default());
+    node.commit_log();
+    assert_eq!(
+        (node.get_view().position.index, node.get_view().state.get_hash()),
+        (1, genesis_hash)
+    );
+}
+
+#[test]
+fn a_follower_executes_several_uncommitted_blocks_to_the_leaders_state() {
+    let (mut leader, mut follower) = (Node::start_leading(), Node::start_recovering());
+    for value in [b"1", b"2", b"3"] {
+        leader.submit_body(ALICE, create_write("a", value));
+        follower.append_entry(leader.seal_block());
+        leader.commit_log();
+    }
+    assert_eq!(follower.get_view().get_height(), 0);
+    follower.commit_log();
+    assert_eq!(follower.get_view().state.get_hash(), leader.get_view().state.get_hash());
+}
+
+#[test]
+fn makes_a_snapshot_the_restart_point_only_when_the_feeds_can_be_replayed() {
+    let mut node = Node::start_leading();
+    node.run_block();
+    node.deliver_event(Event::SnapshotDue);
+    node.sequencer.handle_snapshot_written(node.snapshots[0]);
+    (1..FEED_RETENTION_BLOCKS).for_each(|_| drop(node.run_block()));
+    assert_eq!(node.restart_points, []);
+    node.run_block();
+    assert_eq!(node.restart_points, node.snapshots);
+}

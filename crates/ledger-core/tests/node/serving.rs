@@ -1,0 +1,87 @@
+//! Queries and watches.
+
+use std::time::Duration;
+
+use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
+use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::{Consistency, Query, WatchFilter};
+
+use crate::fixture::*;
+
+fn send_query(node: &mut Node, consistency: Consistency) {
+    node.send_request(ALICE, LedgerRequest::Query { id: 1, consistency, query: Query::Parameters });
+}
+
+#[test]
+fn a_recovering_node_answers_only_status() {
+    let mut node = Node::start_recovering();
+    send_query(&mut node, Consistency::MinHeight(0));
+    node.submit_body(ALICE, create_write("a", b"1"));
+    node.send_request(ALICE, LedgerRequest::Status { id: 2 });
+    assert_eq!(node.take_kinds(ALICE), ["unavailable", "unavailable", "status"]);
+}
+
+#[test]
+fn a_read_waits_until_a_read_index_requested_after_it_is_published() {
+    let mut node = Node::start_leading();
+    node.seal_block();
+    send_query(&mut node, Consistency::Linearizable);
+    let batch = node.sessions[ALICE].take_read_batch().unwrap();
+    send_query(&mut node, Consistency::Linearizable);
+    node.sessions[ALICE].handle_read_index(batch, Some(1));
+    assert_eq!(node.take_responses(ALICE), []);
+    node.commit_log();
+    assert_eq!(node.take_kinds(ALICE), ["answer"]);
+    let batch = node.sessions[ALICE].take_read_batch().unwrap();
+    node.sessions[ALICE].handle_read_index(batch, None);
+    assert_eq!(node.take_kinds(ALICE), ["unavailable"]);
+}
+
+#[test]
+fn a_long_poll_ends_at_its_height_or_at_its_deadline() {
+    let mut node = Node::start_leading();
+    send_query(&mut node, Consistency::MinHeight(1000));
+    send_query(&mut node, Consistency::MinHeight(1));
+    assert_eq!(node.take_responses(ALICE), []);
+    node.run_block();
+    assert_eq!(node.take_kinds(ALICE), ["answer"]);
+    node.now += Duration::from_secs(5);
+    assert_eq!(node.take_kinds(ALICE), ["unavailable"]);
+    assert_eq!(node.sessions[ALICE].get_deadline(), None);
+}
+
+#[test]
+fn refuses_queries_beyond_the_connections_limit() {
+    let mut node = Node::start_leading();
+    (0..20_000).for_each(|_| send_query(&mut node, Consistency::MinHeight(1)));
+    let refusals = node.take_kinds(ALICE);
+    assert!(!refusals.is_empty() && refusals.iter().all(|kind| *kind == "overloaded"));
+    node.run_block();
+    assert_eq!(node.take_kinds(ALICE).len(), 20_000 - refusals.len());
+}
+
+#[test]
+fn a_slow_watch_ends_with_a_gap_and_a_fast_one_gets_every_block() {
+    let mut node = Node::start_leading();
+    for connection in [ALICE, BOB] {
+        let filter = WatchFilter::Prefix(String::new());
+        node.send_request(connection, LedgerRequest::Watch { id: 1, filter, after_height: None });
+    }
+    for _ in 0..=FEED_RETENTION_BLOCKS {
+        node.run_block();
+        assert_eq!(node.take_kinds(ALICE), ["watch_block"]);
+    }
+    assert_eq!(node.take_kinds(BOB), ["gap"]);
+}
+
+#[test]
+fn refuses_a_wrong_signature_and_a_truncated_transaction_at_once() {
+    let mut node = Node::start_leading();
+    let mut forged = node.sign_body(ALICE, create_write("a", b"1")).to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    for transaction in [forged.clone().into(), forged[..70].to_vec().into()] {
+        node.send_request(ALICE, LedgerRequest::Submit { id: 1, transaction });
+    }
+    assert_eq!(node.take_kinds(ALICE), ["unauthorized", "malformed"]);
+    assert_eq!(node.run_block().write_count, 0);
+}
