@@ -28,6 +28,8 @@ enum Command {
     Dev(dev::DevArguments),
     /// Generate a deployment's keys, certificates and configuration from a host list.
     Init(init::InitArguments),
+    /// Run one ledger node or read replica.
+    Ledger(node::NodeArguments),
     /// Run an executor, or one per core.
     Executor(node::ExecutorArguments),
 }
@@ -36,6 +38,7 @@ fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Init(arguments) => init::run_init(arguments),
+        Command::Ledger(arguments) => node::run_ledger(arguments),
         Command::Executor(arguments) => node::run_executor(arguments),
     };
     match result {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use leasehold_config::ExecutorConfig;
+use leasehold_config::{ExecutorConfig, LedgerConfig};
 
 use crate::logging::LogArguments;
 use crate::supervisor;
@@ -30,6 +30,11 @@ pub struct ExecutorArguments {
     /// Added by `--per-core` to the arguments of each of its processes.
     #[arg(long, hide = true)]
     instance: Option<NonZeroU16>,
+}
+
+pub fn run_ledger(arguments: NodeArguments) -> Result<()> {
+    prepare_process(&arguments)?;
+    leasehold_ledger::run_ledger(LedgerConfig::load(&arguments.config_path)?)
 }
 
 pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {

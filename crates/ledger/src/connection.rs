@@ -1,0 +1,224 @@
+//! Serves the binary protocol on one connection, in turns of bounded length.
+//!
+//! A turn handles requests and encodes responses, and then writes them. Nothing is read while a
+//! write is blocked, so a client that does not read holds one turn's output at most.
+
+use std::mem;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures_util::FutureExt;
+use leasehold_net::{FRAME_TIMEOUT, FrameBudget, FrameReader, HANDSHAKE_TIMEOUT, Listener, Stream};
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_REQUEST_FRAME_BYTES};
+use leasehold_protocol::wire::{Hello, LedgerResponse, append_value, encode_value};
+use leasehold_protocol::{Error, Time};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::NodeHandle;
+use crate::session_driver::SessionDriver;
+use crate::transport::{Closed, Transport};
+
+const TURN_DURATION: Duration = Duration::from_millis(1);
+const TURN_OUTPUT_BYTES: usize = 64 * 1024;
+/// Only one large request or response makes a turn this long.
+const EXPENSIVE_TURN_DURATION: Duration = Duration::from_millis(10);
+const MAX_INCOMPLETE_FRAME_BYTES: usize = 128 * 1024 * 1024;
+/// Holds several answers of the maximum size.
+const MAX_UNSENT_BYTES: usize = 512 * 1024 * 1024;
+/// A client has `FRAME_TIMEOUT` to read a payload, and more time at this rate for a large one.
+const MIN_CLIENT_BYTES_PER_S: f64 = 1e6;
+
+/// What all connections other than those of executors share.
+pub(crate) struct AnonymousLimits {
+    incomplete_frames: FrameBudget,
+    /// One permit per byte of the payloads that are larger than two turns' output.
+    unsent_bytes: Semaphore,
+    /// A connection whose last turn was expensive needs a permit for its next one, which keeps
+    /// threads free for small requests.
+    expensive_turns: Semaphore,
+}
+
+impl AnonymousLimits {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            incomplete_frames: FrameBudget::new(MAX_INCOMPLETE_FRAME_BYTES),
+            unsent_bytes: Semaphore::new(MAX_UNSENT_BYTES),
+            expensive_turns: Semaphore::new((thread_count / 2).max(1)),
+        }
+    }
+}
+
+/// A connection that proves a lease moves to `lease_runtime`, where no anonymous work runs.
+pub(crate) async fn accept_clients(
+    node: NodeHandle,
+    mut listener: Listener,
+    lease_runtime: Handle,
+) {
+    loop {
+        let (stream, _) = listener.accept().await;
+        tokio::spawn(serve_stream(node.clone(), stream, lease_runtime.clone()));
+    }
+}
+
+async fn serve_stream(node: NodeHandle, stream: Stream, lease_runtime: Handle) {
+    let mut reader = FrameReader::new(stream, MAX_REQUEST_FRAME_BYTES);
+    reader.set_frame_timeout(Some(FRAME_TIMEOUT));
+    reader.set_budget(Some(node.0.limits.incomplete_frames.clone()));
+    let Some(mut connection) = Connection::accept(node, reader).await else { return };
+    while !connection.session.is_executor() {
+        if connection.serve_turn().await.is_break() {
+            return;
+        }
+    }
+    connection.transport.set_budget(None);
+    lease_runtime.spawn(async move { while connection.serve_turn().await.is_continue() {} });
+}
+
+pub(crate) struct Connection<T> {
+    transport: T,
+    session: SessionDriver,
+    /// The requests of the last payload that have not been handled.
+    input: Bytes,
+    output: Vec<u8>,
+    /// The last turn handled all requests and encoded all responses.
+    is_idle: bool,
+    is_expensive: bool,
+}
+
+impl<T: Transport> Connection<T> {
+    /// Returns `None` if the handshake fails.
+    pub async fn accept(node: NodeHandle, transport: T) -> Option<Self> {
+        let hello = Hello { chain_id: node.get_chain_id(), nonce: rand::random() };
+        node.0.metrics.connections.inc();
+        let mut connection = Self {
+            transport,
+            session: SessionDriver::new(node, hello.nonce),
+            input: Bytes::new(),
+            output: Vec::new(),
+            is_idle: true,
+            is_expensive: false,
+        };
+        let handshake = async {
+            connection.transport.write_payload(hello.encode().into()).await?;
+            let payload = connection.transport.read_payload().await?;
+            Hello::decode(&payload, hello.chain_id).map_err(|error| Closed(Some(error)))
+        };
+        let closed = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+            Ok(Ok(_)) => return Some(connection),
+            Ok(Err(closed)) => closed,
+            Err(_) => {
+                let message = format!("no handshake arrived within {HANDSHAKE_TIMEOUT:?}");
+                Closed(Some(Error::Malformed(message)))
+            }
+        };
+        connection.report_closure(closed).await;
+        None
+    }
+
+    pub async fn serve_turn(&mut self) -> ControlFlow<()> {
+        let Err(closed) = self.run_turn().await else { return ControlFlow::Continue(()) };
+        self.report_closure(closed).await;
+        ControlFlow::Break(())
+    }
+
+    async fn run_turn(&mut self) -> Result<(), Closed> {
+        if self.is_idle {
+            tokio::select! {
+                biased;
+                payload = self.transport.read_payload() => self.input = payload?,
+                () = self.session.wait_for_input() => {}
+            }
+        } else {
+            tokio::task::yield_now().await;
+        }
+        let node = self.session.node.clone();
+        let permit = match self.is_expensive && !self.session.is_executor() {
+            true => node.0.limits.expensive_turns.acquire().await.ok(),
+            false => None,
+        };
+        let start_time = Time::read_clock();
+        let result = self.fill_output(start_time);
+        self.session.release_view();
+        self.is_expensive = Time::read_clock() - start_time >= EXPENSIVE_TURN_DURATION;
+        drop(permit);
+        // The requests before a malformed one still get their responses.
+        self.write_output(&node).await?;
+        self.is_idle = result?;
+        Ok(())
+    }
+
+    /// Returns whether the connection has no work left.
+    fn fill_output(&mut self, start_time: Time) -> Result<bool, Closed> {
+        let mut is_exchanged = false;
+        loop {
+            let now = Time::read_clock();
+            if self.output.len() >= TURN_OUTPUT_BYTES || now - start_time >= TURN_DURATION {
+                self.session.exchange_read_indexes();
+                return Ok(false);
+            } else if let Some(response) = self.session.poll_response(now) {
+                append_value(&mut self.output, &response);
+            } else if !self.input.is_empty() {
+                self.handle_next_request()?;
+                is_exchanged = false;
+            } else if let Some(payload) = self.transport.read_payload().now_or_never() {
+                self.input = payload?;
+                // A request must not be served from a view that is older than the request.
+                self.session.release_view();
+            } else if mem::replace(&mut is_exchanged, true) {
+                return Ok(true);
+            } else {
+                self.session.exchange_read_indexes();
+            }
+        }
+    }
+
+    fn handle_next_request(&mut self) -> Result<(), Closed> {
+        let (request, rest) = postcard::take_from_bytes(&self.input)
+            .map_err(|error| Closed(Some(Error::Malformed(error.to_string()))))?;
+        let byte_count = self.input.len() - rest.len();
+        self.input.advance(byte_count);
+        if self.input.is_empty() {
+            self.input = Bytes::new();
+        }
+        self.session.handle_request(request, byte_count);
+        Ok(())
+    }
+
+    async fn write_output(&mut self, node: &NodeHandle) -> Result<(), Closed> {
+        if self.output.is_empty() {
+            return Ok(());
+        }
+        let payload = Bytes::from(mem::take(&mut self.output));
+        let is_charged = payload.len() > 2 * TURN_OUTPUT_BYTES && !self.session.is_executor();
+        let charged_bytes = if is_charged { payload.len().min(MAX_UNSENT_BYTES) } else { 0 };
+        let Ok(_permit) = node.0.limits.unsent_bytes.try_acquire_many(charged_bytes as u32) else {
+            return Err(Closed(Some(Error::Overloaded {
+                reason: "too many large responses are being sent".to_owned(),
+                retry_after_ms: BLOCK_TIME.as_millis() as u32,
+            })));
+        };
+        let transfer = Duration::from_secs_f64(payload.len() as f64 / MIN_CLIENT_BYTES_PER_S);
+        let write = timeout(FRAME_TIMEOUT + transfer, self.transport.write_payload(payload));
+        write.await.unwrap_or_else(|_| {
+            // No reason can follow an incomplete frame.
+            node.0.metrics.slow_clients.inc();
+            Err(Closed(None))
+        })
+    }
+
+    async fn report_closure(&mut self, Closed(error): Closed) {
+        let Some(error) = error else { return };
+        tracing::debug!(%error, "closing a client connection");
+        let payload = encode_value(&LedgerResponse::Disconnect(error)).into();
+        drop(timeout(HANDSHAKE_TIMEOUT, self.transport.write_payload(payload)).await);
+    }
+}
+
+impl<T> Drop for Connection<T> {
+    fn drop(&mut self) {
+        self.session.node.0.metrics.connections.dec();
+    }
+}

@@ -1,0 +1,162 @@
+//! The running node, as its servers see it.
+
+use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures_util::{Sink, Stream};
+use leasehold_config::LedgerConfig;
+use leasehold_ledger_core::{BlockRecord, Command, ConnectionId, View};
+use leasehold_ledger_state::State;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::{
+    Answer, ChainId, Consistency, Error, Height, NodeIndex, NodeStatus, Parameters, Query, Receipt,
+    WatchBlock, WatchFilter,
+};
+use leasehold_replication::Replication;
+use prometheus_client::registry::Registry;
+use tokio::sync::{mpsc, watch};
+
+use crate::connection::{AnonymousLimits, Connection};
+use crate::metrics::Metrics;
+use crate::session_driver::SessionDriver;
+use crate::transport::MessageTransport;
+
+pub(crate) struct Shared {
+    pub config: LedgerConfig,
+    pub replication: Replication,
+    pub view: watch::Sender<Arc<View>>,
+    pub commands: crossbeam_channel::Sender<Command>,
+    /// Has the sessions that have sent a command. A session bounds its pending requests, and so
+    /// the length of its channel.
+    pub responders: Mutex<HashMap<ConnectionId, mpsc::UnboundedSender<LedgerResponse>>>,
+    pub connection_count: AtomicU64,
+    pub limits: AnonymousLimits,
+    pub metrics: Metrics,
+    pub registry: Mutex<Registry>,
+}
+
+#[derive(Clone)]
+pub struct NodeHandle(pub(crate) Arc<Shared>);
+
+#[derive(Debug)]
+pub enum SubmitError {
+    /// This copy of the transaction had no effect.
+    Refused(Error),
+    /// The transaction may still commit. Submitting the same bytes again is safe.
+    Undecided { leader: Option<NodeIndex> },
+}
+
+pub struct Watch(SessionDriver);
+
+impl Watch {
+    /// Cancel-safe. An error ends the watch.
+    pub async fn next_block(&mut self) -> Result<WatchBlock, Error> {
+        match self.0.receive_response().await {
+            LedgerResponse::WatchBlock { block, .. } => Ok(block),
+            LedgerResponse::Refused { error, .. } => Err(error),
+            response => unreachable!("a watch received {response:?}"),
+        }
+    }
+}
+
+impl NodeHandle {
+    pub fn get_config(&self) -> &LedgerConfig {
+        &self.0.config
+    }
+
+    pub fn get_chain_id(&self) -> ChainId {
+        self.get_view().state.get_chain_id()
+    }
+
+    pub fn get_parameters(&self) -> Parameters {
+        *self.get_view().state.get_parameters()
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        self.get_view().get_status()
+    }
+
+    pub fn get_consensus_status(&self) -> leasehold_consensus::Status {
+        self.0.replication.get_status()
+    }
+
+    /// Returns `None` while the node is recovering.
+    pub fn get_state(&self) -> Option<State> {
+        let view = self.get_view();
+        view.is_recovered.then(|| view.state.clone())
+    }
+
+    pub fn get_block(&self, height: Height) -> Option<Arc<BlockRecord>> {
+        self.get_view().find_block(height).ok().flatten().cloned()
+    }
+
+    /// Returns the retained blocks by ascending height.
+    pub fn get_recent_blocks(&self) -> Vec<Arc<BlockRecord>> {
+        self.get_view().blocks.iter().cloned().collect()
+    }
+
+    pub fn get_registry(&self) -> &Mutex<Registry> {
+        &self.0.registry
+    }
+
+    pub async fn wait_for_height(&self, height: Height) {
+        self.wait_for_view(|view| view.get_height() >= height).await;
+    }
+
+    /// A node that does not lead refuses with `Error::NotLeader`.
+    pub async fn submit(&self, transaction: Bytes) -> Result<Receipt, SubmitError> {
+        let mut session = self.start_request(LedgerRequest::Submit { id: 0, transaction });
+        match session.receive_response().await {
+            LedgerResponse::Receipt { receipt, .. } => Ok(receipt),
+            LedgerResponse::Refused { error, .. } => Err(SubmitError::Refused(error)),
+            LedgerResponse::Undecided { leader, .. } => Err(SubmitError::Undecided { leader }),
+            response => unreachable!("a submission received {response:?}"),
+        }
+    }
+
+    pub async fn query(
+        &self,
+        consistency: Consistency,
+        query: Query,
+    ) -> Result<(Height, Answer), Error> {
+        let mut session = self.start_request(LedgerRequest::Query { id: 0, consistency, query });
+        match session.receive_response().await {
+            LedgerResponse::Answer { height, answer, .. } => Ok((height, answer)),
+            LedgerResponse::Refused { error, .. } => Err(error),
+            response => unreachable!("a query received {response:?}"),
+        }
+    }
+
+    pub fn watch(&self, filter: WatchFilter, after_height: Option<Height>) -> Watch {
+        Watch(self.start_request(LedgerRequest::Watch { id: 0, filter, after_height }))
+    }
+
+    /// Serves the binary protocol, with one payload per item, until either side ends.
+    pub async fn serve_payloads(
+        &self,
+        input: impl Stream<Item = Bytes> + Unpin + Send,
+        output: impl Sink<Bytes> + Unpin + Send,
+    ) {
+        let transport = MessageTransport { input, output };
+        if let Some(mut connection) = Connection::accept(self.clone(), transport).await {
+            while connection.serve_turn().await.is_continue() {}
+        }
+    }
+
+    pub(crate) fn get_view(&self) -> Arc<View> {
+        self.0.view.borrow().clone()
+    }
+
+    pub(crate) async fn wait_for_view(&self, is_ready: impl Fn(&View) -> bool) {
+        let mut views = self.0.view.subscribe();
+        drop(views.wait_for(|view| is_ready(view)).await.expect("the handle owns the sender"));
+    }
+
+    fn start_request(&self, request: LedgerRequest) -> SessionDriver {
+        let mut session = SessionDriver::new(self.clone(), [0; 16]);
+        session.handle_request(request, 0);
+        session
+    }
+}

@@ -1,0 +1,16 @@
+//! A ledger node: the threads and sockets around `leasehold-ledger-core`.
+//!
+//! Replication has its own threads. One thread runs the sequencer, and publishes each committed
+//! block as an immutable view. Tokio tasks serve the clients from the latest view, and check the
+//! signatures of what they pass to the sequencer.
+
+mod connection;
+mod handle;
+mod metrics;
+mod node;
+mod sequencer_thread;
+mod session_driver;
+mod transport;
+
+pub use handle::{NodeHandle, SubmitError, Watch};
+pub use node::run_ledger;

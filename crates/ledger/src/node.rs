@@ -1,0 +1,130 @@
+//! Starts and stops a ledger node.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use leasehold_config::{GenesisFile, LedgerConfig};
+use leasehold_consensus::LogPosition;
+use leasehold_ledger_core::Sequencer;
+use leasehold_ledger_state::State;
+use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_replication::{Replication, ReplicationConfig, SnapshotReader, Storage};
+use prometheus_client::registry::Registry;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+
+use crate::NodeHandle;
+use crate::connection::{AnonymousLimits, accept_clients};
+use crate::handle::Shared;
+use crate::metrics::Metrics;
+use crate::sequencer_thread::{InputSender, SequencerThread};
+
+const INPUT_QUEUE_LENGTH: usize = 8;
+/// Holds the requests that arrive while the sequencer executes one block.
+const COMMAND_QUEUE_LENGTH: usize = 16_384;
+/// A leader that cannot hand over in this time stops anyway, and its peers elect another.
+const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Runs a node until SIGTERM or SIGINT, or until its disk or its log cannot be used. The caller
+/// must then exit the process, which is faster than freeing the state.
+pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
+    let genesis = config.load_genesis()?;
+    let (storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
+    let (position, state) = load_state(&genesis, snapshot)?;
+    let sequencer = Sequencer::new(&config.name, config.index, position, state);
+
+    let core_count = thread::available_parallelism()?.get();
+    let client_thread_count = (core_count / 4).clamp(2, 8);
+    let client_runtime = create_runtime("client", client_thread_count)?;
+    let lease_runtime = create_runtime("lease", (core_count / 8).clamp(1, 4))?;
+    let _context = client_runtime.enter();
+    let listener = config.bind_client_listener()?;
+
+    let (input_sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
+    let (command_sender, commands) = crossbeam_channel::bounded(COMMAND_QUEUE_LENGTH);
+    let replication_config = configure_replication(&config, &genesis);
+    let replication =
+        Replication::start(replication_config, storage, InputSender(input_sender.clone()))?;
+    let mut registry = Registry::default();
+    let node = NodeHandle(Arc::new(Shared {
+        config,
+        replication,
+        view: watch::Sender::new(sequencer.get_view().clone()),
+        commands: command_sender,
+        responders: Mutex::default(),
+        connection_count: 0.into(),
+        limits: AnonymousLimits::new(client_thread_count),
+        metrics: Metrics::register(&mut registry),
+        registry: Mutex::new(registry),
+    }));
+
+    let (failure_sender, failure) = oneshot::channel();
+    let sequencer_thread = SequencerThread::new(node.clone(), sequencer, input_sender);
+    thread::Builder::new()
+        .name("sequencer".to_owned())
+        .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;
+    client_runtime.spawn(accept_clients(node.clone(), listener, lease_runtime.handle().clone()));
+
+    let result = client_runtime.block_on(wait_for_shutdown(&node, failure));
+    node.0.replication.stop();
+    result
+}
+
+fn create_runtime(name: &str, thread_count: usize) -> io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // A turn of a connection can take a millisecond, so sockets are polled after few of them.
+    builder.worker_threads(thread_count).thread_name(name).event_interval(8).enable_all().build()
+}
+
+fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> ReplicationConfig {
+    let (voters, tls) = (config.peers[..VOTER_COUNT].to_vec(), config.tls.clone());
+    ReplicationConfig::new(config.index, genesis.chain_id, config.peer_listen, voters, tls)
+}
+
+fn load_state(
+    genesis: &GenesisFile,
+    snapshot: Option<SnapshotReader>,
+) -> anyhow::Result<(LogPosition, State)> {
+    let start_time = Instant::now();
+    let position = snapshot.as_ref().map(SnapshotReader::position).unwrap_or_default();
+    let state = match snapshot {
+        Some(snapshot) => State::read_snapshot(snapshot).context("cannot load the snapshot")?,
+        None => {
+            let open = |path: &std::path::Path| {
+                File::open(path).with_context(|| format!("cannot open {}", path.display()))
+            };
+            let mut import =
+                genesis.import.as_ref().map(|import| open(&import.path)).transpose()?;
+            let import = import.as_mut().map(|file| file as &mut dyn Read);
+            State::from_genesis(&genesis.to_genesis(), import).context("cannot load the genesis")?
+        }
+    };
+    let (height, duration) = (state.get_height(), start_time.elapsed());
+    tracing::info!(height, key_count = state.get_key_count(), ?duration, "loaded the state");
+    Ok((position, state))
+}
+
+async fn wait_for_shutdown(
+    node: &NodeHandle,
+    failure: oneshot::Receiver<anyhow::Error>,
+) -> anyhow::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    tokio::select! {
+        error = failure => return Err(error.context("the sequencer panicked")?),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    if node.get_view().leading_term.is_some() {
+        node.0.replication.transfer_leadership(None);
+        let transfer = node.wait_for_view(|view| view.leading_term.is_none());
+        drop(tokio::time::timeout(LEADERSHIP_TRANSFER_TIMEOUT, transfer).await);
+    }
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! The thread that runs the sequencer, and its input from replication.
+
+use std::io;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use crossbeam_channel::{Receiver, Sender, select_biased};
+use leasehold_consensus::{Event, LogPosition};
+use leasehold_ledger_core::{Class, Command, Output, Sequencer, View};
+use leasehold_ledger_state::State;
+use leasehold_protocol::Time;
+use leasehold_replication::{Application, SnapshotReader, WrittenSnapshot};
+
+use crate::NodeHandle;
+
+/// A smaller change of the wall clock is ignored, so that the differences between the blocks'
+/// timestamps are exactly those of the monotonic clock.
+const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
+/// Writing a snapshot takes seconds of CPU time, and nothing waits for it.
+const SNAPSHOT_NICENESS: i32 = 10;
+
+pub(crate) enum Input {
+    Event(Event),
+    Restore(LogPosition, Box<State>),
+    SnapshotWritten(LogPosition, WrittenSnapshot),
+    Failure(anyhow::Error),
+}
+
+/// The channel is short, so replication delivers entries no faster than they are executed.
+pub(crate) struct InputSender(pub Sender<Input>);
+
+impl InputSender {
+    fn send_input(&self, input: Input) {
+        // The receiver is gone only if the node is stopping.
+        drop(self.0.send(input));
+    }
+}
+
+impl Application for InputSender {
+    fn handle_event(&mut self, event: Event) {
+        self.send_input(Input::Event(event));
+    }
+
+    fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()> {
+        let position = snapshot.position();
+        self.send_input(Input::Restore(position, Box::new(State::read_snapshot(snapshot)?)));
+        Ok(())
+    }
+
+    fn handle_failure(&mut self, error: leasehold_replication::Error) {
+        self.send_input(Input::Failure(error.into()));
+    }
+}
+
+pub(crate) struct SequencerThread {
+    node: NodeHandle,
+    sequencer: Sequencer,
+    input_sender: Sender<Input>,
+    written_snapshot: Option<WrittenSnapshot>,
+    /// Freeing a block takes milliseconds. This reference outlasts those of the readers, so that
+    /// none of them does it.
+    retired_view: Option<Arc<View>>,
+    /// When the last block was proposed or executed, until it is published.
+    execution_time: Option<Time>,
+    /// The wall clock at `Time::ZERO`.
+    wall_clock_offset: Duration,
+}
+
+impl SequencerThread {
+    pub fn new(node: NodeHandle, sequencer: Sequencer, input_sender: Sender<Input>) -> Self {
+        Self {
+            node,
+            sequencer,
+            input_sender,
+            written_snapshot: None,
+            retired_view: None,
+            execution_time: None,
+            wall_clock_offset: Duration::ZERO,
+        }
+    }
+
+    /// Returns only if the node must stop.
+    pub fn run(mut self, inputs: Receiver<Input>, commands: Receiver<Command>) -> anyhow::Error {
+        loop {
+            let deadline = self.sequencer.get_deadline().unwrap_or(Time::MAX);
+            let timeout = deadline - Time::read_clock();
+            if timeout.is_zero() && inputs.is_empty() {
+                for command in commands.try_iter().take(commands.len()) {
+                    self.sequencer.handle_command(Time::read_clock(), command);
+                }
+                self.handle_timeout();
+            } else {
+                select_biased! {
+                    recv(inputs) -> input => {
+                        if let Err(error) = self.handle_input(input.expect("self has a sender")) {
+                            return error;
+                        }
+                    }
+                    recv(commands) -> command => {
+                        let command = command.expect("the node has a sender");
+                        self.sequencer.handle_command(Time::read_clock(), command);
+                    }
+                    default(timeout.min(Duration::from_secs(60))) => {}
+                }
+            }
+            self.dispatch_outputs();
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
+        match input {
+            Input::Event(event) => {
+                if let Event::Leading { .. } | Event::Following { .. } | Event::Recovered = event {
+                    let height = self.sequencer.get_view().get_height();
+                    tracing::info!(?event, height, "the node's role changed");
+                }
+                let is_block = matches!(&event, Event::Appended(entry) if !entry.data.is_empty());
+                let now = Time::read_clock();
+                self.sequencer.handle_event(now, event).context("cannot execute a block")?;
+                if is_block && self.sequencer.get_view().leading_term.is_none() {
+                    self.execution_time = Some(self.record_step("execute", now));
+                }
+            }
+            Input::Restore(position, state) => self.sequencer.handle_restore(position, *state),
+            Input::SnapshotWritten(position, snapshot) => {
+                self.written_snapshot = Some(snapshot);
+                self.sequencer.handle_snapshot_written(position);
+            }
+            Input::Failure(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn handle_timeout(&mut self) {
+        let now = Time::read_clock();
+        let unix_ms = self.convert_to_unix_ms(now);
+        self.sequencer.handle_timeout(now, unix_ms);
+        match self.sequencer.get_deadline() {
+            None => self.execution_time = Some(self.record_step("seal", now)),
+            Some(deadline) if deadline <= now => drop(self.record_step("open", now)),
+            Some(_) => {}
+        }
+    }
+
+    fn dispatch_outputs(&mut self) {
+        let mut retired_views = Vec::new();
+        while let Some(output) = self.sequencer.poll_output() {
+            match output {
+                Output::Publish(view) => retired_views.extend(self.publish_view(view)),
+                Output::Respond { connection, response } => {
+                    let responders = self.node.0.responders.lock().expect("no holder panics");
+                    if let Some(responder) = responders.get(&connection) {
+                        drop(responder.send(response));
+                    }
+                }
+                Output::Propose { term, data } => self.node.0.replication.propose(term, data),
+                Output::WriteSnapshot { position, state } => self.spawn_snapshot(position, state),
+                Output::SetRestartPoint(_) => {
+                    let snapshot =
+                        self.written_snapshot.take().expect("the sequencer saw it written");
+                    self.node.0.replication.set_restart_point(snapshot);
+                }
+            }
+        }
+    }
+
+    /// Returns a view that no reader uses any longer.
+    fn publish_view(&mut self, view: Arc<View>) -> Option<Arc<View>> {
+        let height = view.get_height();
+        let previous = self.node.0.view.send_replace(view);
+        if let Some(time) = self.execution_time.take_if(|_| previous.get_height() < height) {
+            self.record_step("commit", time);
+        }
+        let queued_writes = self.sequencer.get_queued_writes();
+        for class in Class::ALL {
+            let gauges = &self.node.0.metrics.queued_writes;
+            gauges.get_or_create(&[("class", class.get_name())]).set(queued_writes[class].into());
+        }
+        self.retired_view.replace(previous)
+    }
+
+    fn spawn_snapshot(&self, position: LogPosition, state: Box<State>) {
+        let replication = self.node.0.replication.clone();
+        let sender = InputSender(self.input_sender.clone());
+        thread::spawn(move || {
+            // Only Linux has a priority per thread. A failure leaves the normal priority.
+            if cfg!(target_os = "linux") {
+                rustix::process::nice(SNAPSHOT_NICENESS).ok();
+            }
+            let start_time = Time::read_clock();
+            let result =
+                replication.write_snapshot(position, |output| state.write_snapshot(output));
+            let duration = Time::read_clock() - start_time;
+            sender.send_input(match result.context("cannot write a snapshot") {
+                Ok(snapshot) => {
+                    tracing::info!(height = state.get_height(), ?duration, "wrote a snapshot");
+                    Input::SnapshotWritten(position, snapshot)
+                }
+                Err(error) => Input::Failure(error),
+            });
+        });
+    }
+
+    /// Returns the end of the step.
+    fn record_step(&self, step: &'static str, start_time: Time) -> Time {
+        let now = Time::read_clock();
+        let histogram = self.node.0.metrics.block_steps.get_or_create(&[("step", step)]);
+        histogram.observe((now - start_time).as_secs_f64());
+        tracing::debug!(step, duration = ?(now - start_time), "finished a step of a block");
+        now
+    }
+
+    fn convert_to_unix_ms(&mut self, now: Time) -> u64 {
+        let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let offset = wall_clock.saturating_sub(Time::read_clock() - Time::ZERO);
+        if offset.abs_diff(self.wall_clock_offset) > WALL_CLOCK_TOLERANCE {
+            self.wall_clock_offset = offset;
+        }
+        (self.wall_clock_offset + (now - Time::ZERO)).as_millis() as u64
+    }
+}

@@ -1,0 +1,153 @@
+//! Connects one `Session` to the sequencer, to ReadIndex and to the published views.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
+use leasehold_consensus::LogIndex;
+use leasehold_ledger_core::{Command, ConnectionId, ReadBatchId, Session, View};
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::{Error, Time};
+use tokio::sync::{mpsc, watch};
+
+use crate::NodeHandle;
+
+pub(crate) struct SessionDriver {
+    pub node: NodeHandle,
+    connection: ConnectionId,
+    session: Session,
+    views: watch::Receiver<Arc<View>>,
+    /// Loaded when it is first needed, and released before waiting: an idle session must not keep
+    /// an old state alive.
+    view: Option<Arc<View>>,
+    /// Created with the first command, so that a session that only reads takes no lock.
+    responses: Option<mpsc::UnboundedReceiver<LedgerResponse>>,
+    read_indexes: FuturesOrdered<BoxFuture<'static, (ReadBatchId, Option<LogIndex>)>>,
+}
+
+impl SessionDriver {
+    pub fn new(node: NodeHandle, nonce: [u8; 16]) -> Self {
+        let connection = node.0.connection_count.fetch_add(1, Ordering::Relaxed);
+        Self {
+            views: node.0.view.subscribe(),
+            node,
+            connection,
+            session: Session::new(connection, nonce),
+            view: None,
+            responses: None,
+            read_indexes: FuturesOrdered::new(),
+        }
+    }
+
+    pub fn is_executor(&self) -> bool {
+        self.session.is_executor()
+    }
+
+    pub fn handle_request(&mut self, request: LedgerRequest, byte_count: usize) {
+        let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
+        self.session.handle_request(Time::read_clock(), view, request, byte_count);
+        self.send_commands();
+    }
+
+    pub fn poll_response(&mut self, now: Time) -> Option<LedgerResponse> {
+        if let Some(response) = self.responses.as_mut().and_then(|channel| channel.try_recv().ok())
+        {
+            self.session.handle_response(response);
+        }
+        let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
+        let response = self.session.poll_response(now, view)?;
+        let metrics = &self.node.0.metrics;
+        match &response {
+            LedgerResponse::Answer { .. } => drop(metrics.answers.inc()),
+            LedgerResponse::Refused { error, .. } => {
+                metrics.refusals.get_or_create(&[("code", error.get_code())]).inc();
+            }
+            _ => {}
+        }
+        Some(response)
+    }
+
+    /// Requests one read index for the reads since the last call, and takes those that are ready.
+    pub fn exchange_read_indexes(&mut self) {
+        if let Some(batch) = self.session.take_read_batch() {
+            let replication = self.node.0.replication.clone();
+            let read_index = async move { (batch, replication.read_index().await.ok()) };
+            self.read_indexes.push_back(read_index.boxed());
+        }
+        while let Some((batch, index)) = self.read_indexes.next().now_or_never().flatten() {
+            self.session.handle_read_index(batch, index);
+        }
+    }
+
+    /// Makes the next request or response use the latest view.
+    pub fn release_view(&mut self) {
+        self.view = None;
+    }
+
+    /// Returns when `poll_response` may have a new response. Cancel-safe.
+    pub async fn wait_for_input(&mut self) {
+        self.release_view();
+        let timeout = self.session.get_deadline().map(|deadline| deadline - Time::read_clock());
+        let response = async { self.responses.as_mut()?.recv().await };
+        tokio::select! {
+            biased;
+            Some(response) = response => self.session.handle_response(response),
+            Some((batch, index)) = self.read_indexes.next() => {
+                self.session.handle_read_index(batch, index);
+            }
+            _ = self.views.changed(), if self.session.needs_view() => {}
+            () = async { tokio::time::sleep(timeout.unwrap_or_default()).await },
+                if timeout.is_some() => {}
+            else => std::future::pending().await,
+        }
+    }
+
+    /// For a session with a single request. Cancel-safe.
+    pub async fn receive_response(&mut self) -> LedgerResponse {
+        loop {
+            self.exchange_read_indexes();
+            let response = self.poll_response(Time::read_clock());
+            self.release_view();
+            match response {
+                Some(response) => return response,
+                None => self.wait_for_input().await,
+            }
+        }
+    }
+
+    fn send_commands(&mut self) {
+        while let Some(command) = self.session.poll_command() {
+            self.responses.get_or_insert_with(|| {
+                let (sender, receiver) = mpsc::unbounded_channel();
+                let mut responders = self.node.0.responders.lock().expect("no holder panics");
+                responders.insert(self.connection, sender);
+                receiver
+            });
+            // A lost `Demand` or `Detach` is harmless: the next report or its timeout replaces it.
+            if let Err(error) = self.node.0.commands.try_send(command)
+                && let Command::Submit { requester, .. } | Command::Commit { requester, .. } =
+                    error.into_inner()
+            {
+                let error = Error::Overloaded {
+                    reason: "the sequencer's input queue is full".to_owned(),
+                    retry_after_ms: BLOCK_TIME.as_millis() as u32,
+                };
+                self.session
+                    .handle_response(LedgerResponse::Refused { id: requester.request, error });
+            }
+        }
+    }
+}
+
+impl Drop for SessionDriver {
+    fn drop(&mut self) {
+        self.session.close();
+        self.send_commands();
+        if self.responses.is_some() {
+            self.node.0.responders.lock().expect("no holder panics").remove(&self.connection);
+        }
+    }
+}
