@@ -8,6 +8,7 @@ mod delegation;
 mod effects;
 mod execute;
 mod genesis;
+mod parallel;
 mod query;
 mod records;
 mod snapshot;

@@ -10,11 +10,11 @@ use std::io::{self, Read, Write};
 use leasehold_protocol::varint::Reader;
 use leasehold_protocol::wire::{append_value, decode_messages, decode_value};
 use leasehold_protocol::{Error, PrincipalInfo, StateHash};
-use rayon::prelude::*;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::delegation::Delegation;
+use crate::parallel::{map_inputs, run_beside};
 use crate::state::{Chain, Header, Maps};
 use crate::store::{ByteMap, Digest, Page, Row};
 use crate::{Lease, State};
@@ -161,12 +161,12 @@ fn read_header(input: &mut impl Read) -> io::Result<(Chain, Header, StateHash)> 
 fn read_frames(input: &mut impl Read, mut visit: impl FnMut(Elements)) -> io::Result<()> {
     let (mut batch, mut is_last) = read_batch(input)?;
     while !is_last {
-        let mut decoded = Ok(Vec::new());
-        let next = rayon::in_place_scope(|scope| {
-            scope.spawn(|_| decoded = batch.par_iter().map(Frame::decode_elements).collect());
-            read_batch(input)
-        });
-        decoded.map_err(to_io_error)?.into_iter().for_each(&mut visit);
+        let decode_batch = || map_inputs(&batch, BATCH_BYTES, Frame::decode_elements);
+        let (decoded, next) = run_beside(decode_batch, || read_batch(input));
+        decoded
+            .into_iter()
+            .try_for_each(|elements| elements.map(&mut visit))
+            .map_err(to_io_error)?;
         (batch, is_last) = next?;
     }
     // A small state is all in this batch, and so uses no other thread.

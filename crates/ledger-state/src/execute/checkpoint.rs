@@ -9,10 +9,11 @@ use leasehold_protocol::{
     check_limit,
 };
 
-use super::{PendingBlock, map_inputs};
+use super::PendingBlock;
 use crate::State;
 use crate::delegation::{Contents, Delegation};
 use crate::effects::{ChangedRecords, DelegationChange};
+use crate::parallel::{PARALLEL_MIN_BYTES, map_inputs, run_beside};
 use crate::records::{PackedVersion, pack_version};
 use crate::store::{Row, SharedRow};
 
@@ -30,7 +31,7 @@ impl PendingBlock {
     /// Returns one element per checkpoint of each transaction, on the assumption that all of
     /// `transactions` will be included. `None` leaves the checkpoint to `resolve_checkpoint`.
     pub(super) fn prepare_checkpoints(
-        &self,
+        &mut self,
         transactions: &[&SignedTransaction],
     ) -> Vec<Vec<Option<PreparedCheckpoint>>> {
         let (mut inputs, mut counts, mut byte_count) = (Vec::new(), Vec::new(), 0);
@@ -43,10 +44,20 @@ impl PendingBlock {
             }
             counts.push(inputs.len() - start);
         }
-        let state = &self.state;
-        let prepared = map_inputs(&inputs, byte_count, |&(lease, checkpoint, version)| {
-            prepare_checkpoint(state, lease, checkpoint, version).ok()
-        });
+        let prepare_all = |state: &State| {
+            map_inputs(&inputs, byte_count, |&(lease, checkpoint, version)| {
+                prepare_checkpoint(state, lease, checkpoint, version).ok()
+            })
+        };
+        let prepared = if byte_count < PARALLEL_MIN_BYTES {
+            prepare_all(&self.state)
+        } else {
+            // Copying the table's nodes is most of the sequential work, and needs no result.
+            let (base, table) = (self.state.clone(), &mut self.state.delegations);
+            let unshare_all =
+                || inputs.iter().for_each(|input| table.unshare_slot(input.1.delegation.0));
+            run_beside(|| prepare_all(&base), unshare_all).0
+        };
         let mut prepared = prepared.into_iter();
         counts.into_iter().map(|count| prepared.by_ref().take(count).collect()).collect()
     }

@@ -20,17 +20,14 @@ use leasehold_protocol::{
     Block, Body, Effect, Error, Height, LeaseId, PrincipalId, Receipt, SignedTransaction,
     Transaction,
 };
-use rayon::prelude::*;
 
 use self::checkpoint::PreparedCheckpoint;
 use self::cleanup::Task;
 use self::placement::LeaseRanking;
 use crate::effects::{EffectLog, IncludedTransaction};
+use crate::parallel::map_inputs;
 use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
 use crate::{BlockEffects, State};
-
-/// Less input than this is processed on the calling thread, which is faster than waking others.
-const PARALLEL_MIN_BYTES: usize = 64 * 1024;
 
 /// A block in progress. Dropping it discards all of its changes.
 pub struct PendingBlock {
@@ -45,19 +42,6 @@ pub struct PendingBlock {
     announced_owners: BTreeSet<(LeaseId, PrincipalId)>,
     /// The cleanup work that this block has created: see [`cleanup`].
     created_work: usize,
-}
-
-/// Maps `inputs` in order, on several threads if `byte_count` makes that worthwhile.
-fn map_inputs<T: Sync, U: Send>(
-    inputs: &[T],
-    byte_count: usize,
-    map: impl Fn(&T) -> U + Send + Sync,
-) -> Vec<U> {
-    if byte_count < PARALLEL_MIN_BYTES {
-        return inputs.iter().map(map).collect();
-    }
-    let min_length = (inputs.len() * PARALLEL_MIN_BYTES / 4).div_ceil(byte_count);
-    inputs.par_iter().with_min_len(min_length).map(map).collect()
 }
 
 impl State {
