@@ -29,7 +29,7 @@ enum Command {
     /// Generate a deployment's keys, certificates and configuration from a host list.
     Init(init::InitArguments),
     /// Run one ledger node or read replica.
-    Ledger(node::NodeArguments),
+    Ledger(node::LedgerArguments),
     /// Run an executor, or one per core.
     Executor(node::ExecutorArguments),
 }

@@ -4,19 +4,30 @@ use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::Args;
+use clap::{Args, value_parser};
 use leasehold_config::{ExecutorConfig, LedgerConfig};
 
 use crate::logging::LogArguments;
 use crate::supervisor;
 
 #[derive(Args)]
-pub struct NodeArguments {
+struct NodeArguments {
     /// The node's configuration, as `init` or `dev` wrote it.
     #[arg(long = "config", value_name = "FILE")]
     config_path: PathBuf,
     #[command(flatten)]
     logging: LogArguments,
+}
+
+#[derive(Args)]
+pub struct LedgerArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// When no voter leads, recover once N of the other voters answer, instead of all four. This
+    /// loses committed blocks if an answering voter has an old or empty disk. See the operations
+    /// guide first.
+    #[arg(long = "unsafe-poll-answers", value_name = "N", value_parser = value_parser!(u8).range(2..=3))]
+    poll_answers: Option<u8>,
 }
 
 #[derive(Args)]
@@ -32,9 +43,10 @@ pub struct ExecutorArguments {
     instance: Option<NonZeroU16>,
 }
 
-pub fn run_ledger(arguments: NodeArguments) -> Result<()> {
-    prepare_process(&arguments)?;
-    leasehold_ledger::run_ledger(LedgerConfig::load(&arguments.config_path)?)
+pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
+    prepare_process(&arguments.node)?;
+    let config = LedgerConfig::load(&arguments.node.config_path)?;
+    leasehold_ledger::run_ledger(config, arguments.poll_answers.map(usize::from))
 }
 
 pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {

@@ -11,13 +11,14 @@ use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
 use leasehold_net::{FRAME_TIMEOUT, FrameBudget, FrameReader, HANDSHAKE_TIMEOUT, Listener, Stream};
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_REQUEST_FRAME_BYTES};
-use leasehold_protocol::wire::{Hello, LedgerResponse, append_value, encode_value};
+use leasehold_protocol::wire::{Hello, LedgerRequest, LedgerResponse, append_value, encode_value};
 use leasehold_protocol::{Error, Time};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::NodeHandle;
+use crate::operations::{OperationRequest, run_operation};
 use crate::session_driver::SessionDriver;
 use crate::transport::{Closed, Transport};
 
@@ -86,6 +87,10 @@ pub(crate) struct Connection<T> {
     /// The last turn handled all requests and encoded all responses.
     is_idle: bool,
     is_expensive: bool,
+    /// The nonce of this node's `Hello`.
+    nonce: [u8; 16],
+    /// Ends the turn, and runs after it.
+    operation: Option<OperationRequest>,
 }
 
 impl<T: Transport> Connection<T> {
@@ -100,6 +105,8 @@ impl<T: Transport> Connection<T> {
             output: Vec::new(),
             is_idle: true,
             is_expensive: false,
+            nonce: hello.nonce,
+            operation: None,
         };
         let handshake = async {
             connection.transport.write_payload(hello.encode().into()).await?;
@@ -147,6 +154,9 @@ impl<T: Transport> Connection<T> {
         // The requests before a malformed one still get their responses.
         self.write_output(&node).await?;
         self.is_idle = result?;
+        if let Some(request) = self.operation.take() {
+            run_operation(&node, &self.nonce, request, &mut self.transport).await?;
+        }
         Ok(())
     }
 
@@ -155,7 +165,10 @@ impl<T: Transport> Connection<T> {
         let mut is_exchanged = false;
         loop {
             let now = Time::read_clock();
-            if self.output.len() >= TURN_OUTPUT_BYTES || now - start_time >= TURN_DURATION {
+            if self.operation.is_some()
+                || self.output.len() >= TURN_OUTPUT_BYTES
+                || now - start_time >= TURN_DURATION
+            {
                 self.session.exchange_read_indexes();
                 return Ok(false);
             } else if let Some(response) = self.session.poll_response(now) {
@@ -183,7 +196,12 @@ impl<T: Transport> Connection<T> {
         if self.input.is_empty() {
             self.input = Bytes::new();
         }
-        self.session.handle_request(request, byte_count);
+        match request {
+            LedgerRequest::Operate { id, key, proof, operation } => {
+                self.operation = Some(OperationRequest { id, key, proof, operation });
+            }
+            request => self.session.handle_request(request, byte_count),
+        }
         Ok(())
     }
 

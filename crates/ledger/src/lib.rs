@@ -8,6 +8,7 @@ mod connection;
 mod handle;
 mod metrics;
 mod node;
+mod operations;
 mod sequencer_thread;
 mod session_driver;
 mod transport;

@@ -1,7 +1,7 @@
 //! Starts and stops a ledger node.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,7 +32,12 @@ const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs a node until SIGTERM or SIGINT, or until its disk or its log cannot be used. The caller
 /// must then exit the process, which is faster than freeing the state.
-pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
+///
+/// `required_poll_answers` overrides [`leasehold_consensus::Config::required_poll_answers`].
+pub fn run_ledger(
+    config: LedgerConfig,
+    required_poll_answers: Option<usize>,
+) -> anyhow::Result<()> {
     let genesis = config.load_genesis()?;
     let (storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let (position, state) = load_state(&genesis, snapshot)?;
@@ -47,7 +52,11 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
 
     let (input_sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
     let (command_sender, commands) = crossbeam_channel::bounded(COMMAND_QUEUE_LENGTH);
-    let replication_config = configure_replication(&config, &genesis);
+    let mut replication_config = configure_replication(&config, &genesis);
+    if let Some(answer_count) = required_poll_answers {
+        tracing::warn!(answer_count, "recovering without all voters, which can lose blocks");
+        replication_config.consensus.required_poll_answers = answer_count;
+    }
     let replication =
         Replication::start(replication_config, storage, InputSender(input_sender.clone()))?;
     let mut registry = Registry::default();
@@ -94,6 +103,10 @@ fn load_state(
     let position = snapshot.as_ref().map(SnapshotReader::position).unwrap_or_default();
     let state = match snapshot {
         Some(snapshot) => State::read_snapshot(snapshot).context("cannot load the snapshot")?,
+        None if let Some(backup) = &genesis.backup => {
+            let state = State::read_snapshot(BufReader::new(backup.open()?));
+            state.context("cannot load the backup")?.restore_as_chain(genesis.chain_id)
+        }
         None => {
             let open = |path: &std::path::Path| {
                 File::open(path).with_context(|| format!("cannot open {}", path.display()))
@@ -105,7 +118,8 @@ fn load_state(
         }
     };
     let (height, duration) = (state.get_height(), start_time.elapsed());
-    tracing::info!(height, key_count = state.get_key_count(), ?duration, "loaded the state");
+    let state_hash = state.get_hash();
+    tracing::info!(height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
     Ok((position, state))
 }
 

@@ -21,6 +21,13 @@ const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 /// Writing a snapshot takes seconds of CPU time, and nothing waits for it.
 const SNAPSHOT_NICENESS: i32 = 10;
 
+/// Only Linux has a priority per thread. A failure leaves the normal priority.
+pub(crate) fn lower_thread_priority() {
+    if cfg!(target_os = "linux") {
+        rustix::process::nice(SNAPSHOT_NICENESS).ok();
+    }
+}
+
 pub(crate) enum Input {
     Event(Event),
     Restore(LogPosition, Box<State>),
@@ -185,10 +192,7 @@ impl SequencerThread {
         let replication = self.node.0.replication.clone();
         let sender = InputSender(self.input_sender.clone());
         thread::spawn(move || {
-            // Only Linux has a priority per thread. A failure leaves the normal priority.
-            if cfg!(target_os = "linux") {
-                rustix::process::nice(SNAPSHOT_NICENESS).ok();
-            }
+            lower_thread_priority();
             let start_time = Time::read_clock();
             let result =
                 replication.write_snapshot(position, |output| state.write_snapshot(output));

@@ -212,7 +212,10 @@ impl Engine {
             LedgerResponse::Disconnect(error) => {
                 tracing::warn!(node, %error, "a voter closed the connection");
             }
-            LedgerResponse::Answer { .. } | LedgerResponse::WatchBlock { .. } => {}
+            LedgerResponse::Answer { .. }
+            | LedgerResponse::WatchBlock { .. }
+            | LedgerResponse::BackupChunk { .. }
+            | LedgerResponse::Operated { .. } => {}
         }
     }
 

@@ -84,6 +84,9 @@ impl Session {
                 }));
                 return;
             }
+            LedgerRequest::Operate { id, .. } => {
+                (id, Err(Error::Invalid("only a connection's driver serves operations".to_owned())))
+            }
             LedgerRequest::Submit { id, transaction } => {
                 (id, view.check_recovered().and_then(|()| self.submit(view, id, transaction)))
             }

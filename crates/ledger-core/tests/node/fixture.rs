@@ -211,6 +211,7 @@ impl Node {
             LedgerResponse::Status { .. } => "status",
             LedgerResponse::FeedBlock { .. } => "feed_block",
             LedgerResponse::Credit(_) => "credit",
+            LedgerResponse::BackupChunk { .. } | LedgerResponse::Operated { .. } => "operation",
         };
         self.take_responses(connection).into_iter().map(get_kind).collect()
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Consistency, Credit, Demand, Error, FeedBlock, Height, LeaseId, NodeIndex, NodeStatus,
-    Query, Receipt, WatchBlock, WatchFilter,
+    PublicKey, Query, Receipt, StateHash, WatchBlock, WatchFilter,
 };
 
 /// Chosen by the client. Responses repeat it, and may arrive in any order.
@@ -55,6 +55,23 @@ pub enum LedgerRequest {
         transaction: Bytes,
         is_renewal: bool,
     },
+    /// `proof` signs the node's `Hello` nonce with an administrator's `key`. Answered with
+    /// `Operated` or `Disconnect`. The node handles no other request of the connection meanwhile.
+    Operate {
+        id: RequestId,
+        key: PublicKey,
+        proof: Bytes,
+        operation: NodeOperation,
+    },
+}
+
+/// What an administrator asks of one node, outside the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeOperation {
+    /// To this voter, or to the most current one.
+    TransferLeadership(Option<NodeIndex>),
+    /// Sends the serialized state in `BackupChunk`s. It has every block that had committed.
+    Backup,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,4 +112,13 @@ pub enum LedgerResponse {
     Credit(Credit),
     /// The node closes the connection after this message.
     Disconnect(Error),
+    BackupChunk {
+        id: RequestId,
+        bytes: Bytes,
+    },
+    /// `state_hash` is that of the state in which the operation began.
+    Operated {
+        id: RequestId,
+        state_hash: StateHash,
+    },
 }
