@@ -1,0 +1,256 @@
+//! Times the engine alone, without sockets: `measure_engine MATCHES UPDATES_PER_TRANSACTION`.
+//!
+//! Each match has 50 records of 64 bytes, and patches 12 bytes of each ten times per virtual
+//! second. A stub ledger grants the whole budget and includes every commit.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use leasehold_executor::engine::{Engine, EngineConfig, LedgerAction};
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const CHAIN_ID: ChainId = ChainId([0; 8]);
+const LEASE: LeaseId = LeaseId(1);
+const RECORD_COUNT: u16 = 50;
+const CONNECTION_COUNT: usize = 32;
+const TICK_MS: usize = 100;
+const BLOCK_MS: usize = 400;
+const WARMUP_MS: usize = 4000;
+const MEASURED_MS: usize = 4000;
+
+struct Harness {
+    engine: Engine,
+    now: Time,
+    height: Height,
+    feed_id: RequestId,
+    events: Vec<LeaseEvent>,
+    task_time: Duration,
+    longest_task: Duration,
+}
+
+impl Harness {
+    fn respond(&mut self, response: LedgerResponse) {
+        self.engine.handle_ledger_response(0, response, self.now);
+    }
+
+    fn run_tasks(&mut self) {
+        loop {
+            while let Some(action) = self.engine.poll_ledger_action() {
+                match action {
+                    LedgerAction::Connect(_) => {
+                        self.engine.handle_ledger_connected(0, [0; 16], self.now)
+                    }
+                    LedgerAction::Send(_, request) => self.handle_request(request),
+                }
+            }
+            if self.engine.get_deadline() > self.now {
+                return;
+            }
+            let start = Instant::now();
+            self.engine.run_tasks(self.now);
+            self.task_time += start.elapsed();
+            self.longest_task = self.longest_task.max(start.elapsed());
+        }
+    }
+
+    fn handle_request(&mut self, request: LedgerRequest) {
+        let (height, expiry_height) = (self.height, self.height + 15);
+        match request {
+            LedgerRequest::Status { id } => {
+                let (name, role, state_hash) =
+                    (String::new(), NodeRole::Leader, StateHash([0; 16]));
+                let status = NodeStatus {
+                    name,
+                    index: 0,
+                    role,
+                    leader: Some(0),
+                    term: 1,
+                    height,
+                    state_hash,
+                };
+                self.respond(LedgerResponse::Status { id, status });
+            }
+            LedgerRequest::Query { id, .. } => {
+                let answer = Answer::Parameters(Parameters::default());
+                self.respond(LedgerResponse::Answer { id, height, answer });
+            }
+            LedgerRequest::Submit { id, .. } => {
+                let result = Ok(Effect::Registered { lease: LEASE, expiry_height });
+                let receipt = Receipt { height: height + 1, index: 0, result };
+                self.respond(LedgerResponse::Receipt { id, receipt });
+            }
+            LedgerRequest::FollowLease { id, .. } => self.feed_id = id,
+            LedgerRequest::Commit { transaction, .. } => {
+                let id = SignedTransaction::decode(transaction).expect("a valid commit").id;
+                self.events.push(LeaseEvent::Committed { id, expiry_height, failures: Vec::new() });
+            }
+            _ => {}
+        }
+    }
+
+    fn seal_block(&mut self) {
+        self.height += 1;
+        let block = FeedBlock { height: self.height, events: std::mem::take(&mut self.events) };
+        self.respond(LedgerResponse::FeedBlock { id: self.feed_id, block, leader: Some(0) });
+        self.run_tasks();
+        let credit = Credit { height: self.height + 1, write_count: 800, deadline_in_us: 390_000 };
+        self.respond(LedgerResponse::Credit(credit));
+    }
+
+    fn open_match(&mut self, index: usize, token: &bytes::Bytes) {
+        let open = Open {
+            channel: (index / CONNECTION_COUNT) as u32,
+            assignment: create_assignment(index),
+            token: token.clone(),
+            writer: Some(SlotClaim { slot: 0, holder_id: 1, attempt: 1, rank: None }),
+            is_subscribed: false,
+        };
+        let (connection, payload) =
+            (index % CONNECTION_COUNT, ExecutorRequest::Open(Box::new(open)));
+        self.engine.handle_client_payload(
+            connection,
+            &encode_value(&payload),
+            Duration::ZERO,
+            self.now,
+        );
+        self.engine.take_output(connection, self.now, &mut Vec::new());
+    }
+}
+
+fn create_assignment(index: usize) -> Assignment {
+    let number = DelegationNumber(index as u64 + 1);
+    Assignment { number, origin: number, lease: LEASE, start_height: 1 }
+}
+
+fn create_grant(index: usize) -> LeaseEvent {
+    let keys = (0..RECORD_COUNT).map(|record| format!("match/{index}/{record}"));
+    LeaseEvent::Granted(Grant {
+        assignment: create_assignment(index),
+        owner: PrincipalId(0),
+        terms: Terms {
+            end_height: Height::MAX,
+            checkpoint_interval_ms: 1000,
+            weight: 1,
+            closed_slots: 0,
+        },
+        sequence: 0,
+        slots: Vec::new(),
+        keys: KeyList::new(keys).expect("valid keys"),
+        records: Arc::new((0..RECORD_COUNT).map(|_| Some([0; 64])).collect()),
+        versions: vec![Version::Ledger { height: 0, index: 0 }; RECORD_COUNT.into()],
+    })
+}
+
+fn start_harness(match_count: usize) -> Harness {
+    let key = SigningKey::from_seed([1; 32]);
+    let signer = key.get_public_key();
+    let token = Token {
+        chain_id: CHAIN_ID,
+        signer,
+        valid_until_height: Height::MAX,
+        access: Access::Owner,
+    }
+    .sign(&key);
+    let (name, address) = (String::new(), String::new());
+    let config = EngineConfig {
+        name,
+        address,
+        capacity: 0,
+        chain_id: CHAIN_ID,
+        key,
+        voter_count: 1,
+        seed: 0,
+    };
+    let mut harness = Harness {
+        engine: Engine::new(config),
+        now: Time::ZERO,
+        height: 0,
+        feed_id: 0,
+        events: vec![LeaseEvent::OwnerKeys { owner: PrincipalId(0), keys: vec![signer] }],
+        task_time: Duration::ZERO,
+        longest_task: Duration::ZERO,
+    };
+    harness.run_tasks();
+    harness.events.extend((0..match_count).map(create_grant));
+    harness.seal_block();
+    (0..CONNECTION_COUNT).for_each(|_| _ = harness.engine.open_connection(Time::ZERO));
+    (0..match_count).for_each(|index| harness.open_match(index, &token));
+    harness
+}
+
+fn append_tick(
+    payload: &mut Vec<u8>,
+    index: usize,
+    tick: usize,
+    batch_size: usize,
+    rng: &mut SmallRng,
+) {
+    let records: [u16; RECORD_COUNT as usize] = std::array::from_fn(|record| record as u16);
+    let batches = records.chunks(batch_size);
+    let mut operations = Vec::new();
+    for (number, batch) in ((tick * batches.len()) as u64 + 1..).zip(batches) {
+        operations.clear();
+        for &record in batch {
+            let (offset, bytes) = (index as u32 % 53, &rng.random::<u128>().to_le_bytes()[..12]);
+            Operation::Patch { record, offset, bytes }.encode(&mut operations);
+        }
+        let channel = (index / CONNECTION_COUNT) as u32;
+        append_value(payload, &ExecutorRequest::Apply { channel, number, operations: &operations });
+    }
+}
+
+fn main() {
+    let arguments: Vec<usize> =
+        std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
+    let [match_count @ (1..), batch_size @ (1..)] = arguments[..] else {
+        eprintln!("usage: measure_engine MATCHES UPDATES_PER_TRANSACTION");
+        std::process::exit(2);
+    };
+    let mut harness = start_harness(match_count);
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut order: Vec<usize> = (0..match_count).collect();
+    order.shuffle(&mut rng);
+    let (mut payloads, mut output) = (vec![Vec::new(); CONNECTION_COUNT], Vec::new());
+    let (mut apply_time, mut before) = (Duration::ZERO, Default::default());
+    for elapsed_ms in 0..WARMUP_MS + MEASURED_MS {
+        harness.now += Duration::from_millis(1);
+        if elapsed_ms == WARMUP_MS {
+            (apply_time, harness.task_time, harness.longest_task) = Default::default();
+            before = harness.engine.get_status(harness.now).counters;
+        }
+        for &index in order.iter().skip(elapsed_ms % TICK_MS).step_by(TICK_MS) {
+            let payload = &mut payloads[index % CONNECTION_COUNT];
+            append_tick(payload, index, elapsed_ms / TICK_MS, batch_size, &mut rng);
+        }
+        let start = Instant::now();
+        for (connection, payload) in payloads.iter_mut().enumerate() {
+            harness.engine.handle_client_payload(connection, payload, Duration::ZERO, harness.now);
+            harness.engine.take_output(connection, harness.now, &mut output);
+            payload.clear();
+            output.clear();
+        }
+        apply_time += start.elapsed();
+        harness.run_tasks();
+        if elapsed_ms % BLOCK_MS == BLOCK_MS - 1 {
+            harness.seal_block();
+        }
+    }
+    let after = harness.engine.get_status(harness.now).counters;
+    assert_eq!(after.rejected_transactions, 0);
+    let update_count = after.applied_updates - before.applied_updates;
+    let checkpoint_count = after.committed_checkpoints - before.committed_checkpoints;
+    println!(
+        "{:.2} ns per update, {:.2} us per checkpoint, longest task {:.2} ms, {:.0}% of a core",
+        apply_time.as_nanos() as f64 / update_count as f64,
+        harness.task_time.as_secs_f64() * 1e6 / checkpoint_count as f64,
+        harness.longest_task.as_secs_f64() * 1e3,
+        (apply_time + harness.task_time).as_secs_f64() * 1e5 / MEASURED_MS as f64,
+    );
+}

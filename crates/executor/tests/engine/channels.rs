@@ -1,0 +1,236 @@
+//! Transactions, writer slots, tokens and subscriptions.
+
+use std::time::Duration;
+
+use leasehold_executor::engine::MAX_QUEUE_DELAY;
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::fixture::*;
+
+fn is_unauthorized(reason: &CloseReason) -> bool {
+    matches!(reason, CloseReason::Error(Error::Unauthorized(_)))
+}
+
+#[test]
+fn acknowledges_a_pipeline_in_one_run_and_rejects_what_follows_a_failure() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 2);
+    let writer = fixture.open_writer(assignment);
+    let (put, mut failing) = (encode_put(0, b"a"), encode_put(1, b"lost"));
+    Operation::ExpectAbsent { record: 0 }.encode(&mut failing);
+    let requests = [(1, &put), (2, &put), (3, &failing), (4, &put)]
+        .map(|(number, operations)| ExecutorRequest::Apply { channel: 0, number, operations });
+    fixture.send_requests(writer.connection, &requests);
+    let responses = fixture.receive_responses(writer.connection);
+    assert_eq!(
+        responses[0],
+        Response::Applied { channel: 0, number: 2, sequence: 2, run_length: 2 }
+    );
+    assert!(matches!(&responses[1], Response::Rejected { number: 3, error, .. }
+        if matches!(**error, Error::OperationFailed { operation_index: 1, .. })));
+    let error = Box::new(Error::OutOfOrder { expected: 3 });
+    assert_eq!(responses[2..], [Response::Rejected { channel: 0, number: 4, error }]);
+
+    fixture.run_blocks(1);
+    let watermark = Watermark { sequence: 2, height: fixture.state.get_height(), count: 2 };
+    let committed = Response::Committed { channel: 0, watermark };
+    assert_eq!(fixture.receive_responses(writer.connection), [committed]);
+    assert_eq!([fixture.read_value("m/0"), fixture.read_value("m/1")], [Some(b"a".to_vec()), None]);
+}
+
+#[test]
+fn matches_a_version_only_while_the_record_has_it() {
+    let mut fixture = Fixture::new();
+    let operations = encode_put(0, b"a").into();
+    let assignment = fixture.delegate_with(Delegate { operations, ..create_delegate("m", 1) });
+    let (mut writer, opened) = fixture.open_channel(create_open(assignment)).unwrap();
+    let mut apply_guarded = |version, operation: Operation<'_>| {
+        let mut operations = Vec::new();
+        Operation::ExpectVersion { record: 0, version }.encode(&mut operations);
+        operation.encode(&mut operations);
+        fixture.apply(&mut writer, &operations).is_ok()
+    };
+    let get_version = |sequence| Version::Executor { delegation: assignment.number, sequence };
+    let put = Operation::Put { record: 0, value: b"b" };
+    assert!(apply_guarded(opened.snapshot.versions[0], put));
+    assert!(!apply_guarded(opened.snapshot.versions[0], put));
+    assert!(apply_guarded(get_version(1), Operation::Delete { record: 0 }));
+    for version in [opened.snapshot.versions[0], get_version(1), get_version(2)] {
+        assert!(!apply_guarded(version, put));
+    }
+}
+
+#[test]
+fn continues_the_epoch_of_a_returning_holder_and_fences_a_displaced_one() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let open_slot = |fixture: &mut Fixture, holder_id, attempt| {
+        let writer = Some(create_claim(holder_id, attempt));
+        let result = fixture.open_channel(Open { writer, ..create_open(assignment) });
+        result.map(|(writer, opened)| (writer, opened.writer.unwrap()))
+    };
+    let (mut first, _) = open_slot(&mut fixture, 1, 1).unwrap();
+    fixture.apply(&mut first, &encode_put(0, b"a")).unwrap();
+    let (mut returned, grant) = open_slot(&mut fixture, 1, 3).unwrap();
+    assert_eq!((grant.epoch, grant.count, grant.last_sequence), (0, 1, 1));
+    assert!(matches!(open_slot(&mut fixture, 1, 2), Err(Error::Invalid(_))));
+    fixture.apply(&mut returned, &encode_put(0, b"b")).unwrap();
+
+    let (mut second, grant) = open_slot(&mut fixture, 2, 1).unwrap();
+    assert_eq!((grant.epoch, grant.count), (1, 2));
+    assert_eq!(fixture.expect_close(&returned), CloseReason::Error(Error::Displaced));
+    assert!(matches!(open_slot(&mut fixture, 1, 4), Err(Error::Displaced)));
+    let operations = &encode_put(0, b"stale");
+    fixture.send_requests(
+        returned.connection,
+        &[ExecutorRequest::Apply { channel: 0, number: 3, operations }],
+    );
+    assert_eq!(fixture.apply(&mut second, &encode_put(0, b"c")), Ok(3));
+    fixture.run_blocks(1);
+    let slot = &fixture.get_info(assignment).slots[0];
+    assert_eq!((slot.count, slot.epoch_starts.as_slice()), (3, &[0, 2][..]));
+}
+
+#[test]
+fn refuses_tokens_beyond_their_scope() {
+    let mut fixture = Fixture::new();
+    let (assignment, other) = (fixture.delegate("m", 2), fixture.delegate("n", 1));
+    let scope = Scope::new(Some(&[1]), Some(&[OperationKind::Put]), false);
+    let create_access = |origin, slot| Access::Writer { origin, slot, scope: scope.clone() };
+    let valid = sign_token(&get_owner_key(), create_access(assignment.origin, 0), 100);
+    let mut forged = valid.to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    for token in [
+        forged.into(),
+        sign_token(&create_key(9), Access::Owner, 100),
+        sign_token(&get_owner_key(), Access::Owner, 1),
+        sign_token(&get_owner_key(), create_access(other.origin, 0), 100),
+        sign_token(&get_owner_key(), create_access(assignment.origin, 1), 100),
+        sign_token(&get_owner_key(), Access::Observer { origin: assignment.origin }, 100),
+    ] {
+        let result = fixture.open_channel(Open { token, ..create_open(assignment) });
+        assert!(matches!(result, Err(Error::Unauthorized(_))));
+    }
+    let (mut writer, _) =
+        fixture.open_channel(Open { token: valid, ..create_open(assignment) }).unwrap();
+    assert!(matches!(
+        fixture.apply(&mut writer, &encode_put(0, b"a")),
+        Err(Error::Unauthorized(_))
+    ));
+    assert!(matches!(fixture.finish(&mut writer, &[]), Err(Error::Unauthorized(_))));
+    assert_eq!(fixture.apply(&mut writer, &encode_put(1, b"a")), Ok(1));
+}
+
+#[test]
+fn closes_open_channels_whose_tokens_become_invalid() {
+    let mut fixture = Fixture::new();
+    let administer = |change| Body::Administer { principal: "owner".into(), changes: vec![change] };
+    let second_key = create_key(3);
+    fixture.submit(administer(PrincipalChange::AddKey(second_key.get_public_key()))).unwrap();
+    let assignment = fixture.delegate("m", 1);
+    let height = fixture.state.get_height();
+    let tokens = [(0, 1, height), (1, 1, 1000), (2, 3, 1000), (3, 1, 1000)];
+    let [expiring, closed, withdrawn, mut kept] = tokens.map(|(slot, key_seed, valid_until)| {
+        let scope = Scope::new(None, None, true);
+        let access = Access::Writer { origin: assignment.origin, slot, scope };
+        let token = sign_token(&create_key(key_seed), access, valid_until);
+        let writer = Some(SlotClaim { slot, ..create_claim(1, 1) });
+        fixture.open_channel(Open { token, writer, ..create_open(assignment) }).unwrap().0
+    });
+    fixture.run_blocks(1);
+    assert!(is_unauthorized(&fixture.expect_close(&expiring)));
+    fixture.submit(Body::CloseSlots { delegation: assignment.number, slots: 1 << 1 }).unwrap();
+    assert!(is_unauthorized(&fixture.expect_close(&closed)));
+    fixture.submit(administer(PrincipalChange::RemoveKey(second_key.get_public_key()))).unwrap();
+    assert!(is_unauthorized(&fixture.expect_close(&withdrawn)));
+    assert_eq!(fixture.apply(&mut kept, &encode_put(0, b"a")), Ok(1));
+}
+
+#[test]
+fn defers_an_open_until_the_feed_has_the_grant() {
+    let mut fixture = Fixture::new();
+    fixture.holds_feed = true;
+    let assignment = fixture.delegate("m", 1);
+    let connection = fixture.engine.open_connection(fixture.now);
+    fixture.send_requests(connection, &[ExecutorRequest::Open(Box::new(create_open(assignment)))]);
+    assert_eq!(fixture.receive_responses(connection), []);
+    fixture.holds_feed = false;
+    fixture.advance_time(Duration::ZERO);
+    assert!(matches!(fixture.receive_responses(connection)[..], [Response::Opened { .. }]));
+}
+
+#[test]
+fn refuses_a_transaction_that_waited_too_long_and_accepts_its_retry() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    let operations = &encode_put(0, b"a");
+    let payload = encode_value(&ExecutorRequest::Apply { channel: 0, number: 1, operations });
+    fixture.engine.handle_client_payload(
+        writer.connection,
+        &payload,
+        MAX_QUEUE_DELAY * 2,
+        fixture.now,
+    );
+    assert!(matches!(&fixture.receive_responses(writer.connection)[..],
+        [Response::Rejected { error, .. }] if error.get_code() == "overloaded"));
+    assert_eq!(fixture.apply(&mut writer, operations), Ok(1));
+}
+
+#[test]
+fn answers_a_flood_of_reads_only_as_fast_as_the_client_reads() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    fixture.apply(&mut writer, &encode_put(0, &[1; 60_000])).unwrap();
+    fixture.send_requests(writer.connection, &vec![ExecutorRequest::Read { channel: 0 }; 100]);
+    let mut snapshot_count = 0;
+    while snapshot_count < 100 {
+        fixture.advance_time(Duration::ZERO);
+        assert!(fixture.engine.get_buffered_bytes(writer.connection) < 1 << 20);
+        let responses = fixture.receive_responses(writer.connection);
+        assert!(!responses.is_empty());
+        snapshot_count += responses.len();
+    }
+    assert!(fixture.engine.is_accepting_input(writer.connection));
+}
+
+#[test]
+fn disconnects_a_slow_subscriber_with_a_reason_and_no_gap() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    let open = Open { writer: None, is_subscribed: true, ..create_open(assignment) };
+    let [fast, slow] = [(); 2].map(|()| fixture.open_channel(open.clone()).unwrap().0.connection);
+    let operations = encode_put(0, &[1; 60_000]);
+    for sequence in 1..=400 {
+        assert_eq!(fixture.apply(&mut writer, &operations), Ok(sequence));
+        let update = ExecutorResponse::Update { channel: 0, sequence, operations: &operations };
+        assert_eq!(fixture.receive_responses(fast), [update]);
+    }
+    assert!(fixture.engine.get_buffered_bytes(slow) <= 16 << 20);
+    let mut responses = fixture.receive_responses(slow);
+    assert_eq!(responses.pop(), Some(Response::Disconnect(Box::new(Error::SlowConsumer))));
+    for (expected, response) in (1..).zip(responses) {
+        assert!(matches!(response, Response::Update { sequence, .. } if sequence == expected));
+    }
+}
+
+#[test]
+fn disconnects_after_a_malformed_request_and_keeps_the_earlier_ones() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let writer = fixture.open_writer(assignment);
+    let operations = &encode_put(0, b"a");
+    let mut payload = encode_value(&ExecutorRequest::Apply { channel: 0, number: 1, operations });
+    payload.extend([0, 0, 2, 99]);
+    fixture.engine.handle_client_payload(writer.connection, &payload, Duration::ZERO, fixture.now);
+    assert!(matches!(&fixture.receive_responses(writer.connection)[..],
+        [Response::Applied { number: 1, .. }, Response::Disconnect(error)]
+        if error.get_code() == "malformed"));
+    fixture.engine.close_connection(writer.connection);
+    fixture.run_blocks(1);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 1);
+}

@@ -1,0 +1,253 @@
+//! When checkpoints are sent, how they are packed, and how delegations end.
+
+use leasehold_protocol::limits::{MAX_DELEGATION_BYTES, MAX_RECORDS};
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+
+use crate::client::*;
+use crate::fixture::*;
+
+fn create_value(seed: u64, length: usize) -> Vec<u8> {
+    let mut value = vec![0; length];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut value);
+    value
+}
+
+fn open_matches(fixture: &mut Fixture, weights: &[u8]) -> Vec<(Assignment, Writer)> {
+    let open_match = |(index, &weight)| {
+        let delegate = Delegate { weight, ..create_delegate(&format!("m{index}"), 1) };
+        let assignment = fixture.delegate_with(delegate);
+        (assignment, fixture.open_writer(assignment))
+    };
+    weights.iter().enumerate().map(open_match).collect()
+}
+
+/// Rewrites every match, runs a block, and returns the writes that the executor sent for it.
+fn run_tick(fixture: &mut Fixture, matches: &mut [(Assignment, Writer)], length: usize) -> u32 {
+    for (_, writer) in matches {
+        fixture.apply(writer, &encode_put(0, &create_value(writer.count, length))).unwrap();
+    }
+    let first = fixture.sent_commits.len();
+    fixture.run_blocks(1);
+    let budget = fixture.state.get_parameters().budget;
+    let commits = &fixture.sent_commits[first..];
+    commits.iter().map(|(_, commit)| budget.count_writes(commit.get_footprint())).sum()
+}
+
+fn get_end_reason(fixture: &Fixture, assignment: Assignment) -> Option<(EndReason, bool)> {
+    fixture.get_info(assignment).end.map(|end| (end.reason, end.is_reverted))
+}
+
+#[test]
+fn commits_a_delegation_at_its_size_limit_and_refuses_one_more_byte() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", MAX_RECORDS);
+    let mut writer = fixture.open_writer(assignment);
+    let length = MAX_DELEGATION_BYTES / MAX_RECORDS;
+    for record in 0..MAX_RECORDS as RecordIndex {
+        fixture
+            .apply(&mut writer, &encode_put(record, &create_value(record.into(), length)))
+            .unwrap();
+    }
+    let error = fixture.apply(&mut writer, &encode_put(0, &vec![0; length + 1])).unwrap_err();
+    let limit = MAX_DELEGATION_BYTES as u64;
+    assert!(
+        matches!(error, Error::TooLarge { size, limit: l, .. } if (size, l) == (limit + 1, limit))
+    );
+    fixture.finish(&mut writer, &[]).unwrap();
+    fixture.run_blocks(1);
+    assert_eq!(get_end_reason(&fixture, assignment), Some((EndReason::Finished, false)));
+    assert_eq!(fixture.read_value("m/0"), Some(create_value(0, length)));
+}
+
+#[test]
+fn asks_for_the_credit_that_a_grown_checkpoint_needs() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    fixture.credit = 2;
+    fixture.apply(&mut writer, &encode_put(0, &create_value(0, 60_000))).unwrap();
+    fixture.run_blocks(2);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 0);
+    assert_eq!(fixture.demand.min_write_count, 15);
+    fixture.credit = 15;
+    fixture.run_blocks(1);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 1);
+}
+
+#[test]
+fn fills_exactly_its_credit_and_serves_every_match_in_turn() {
+    let mut fixture = Fixture::new();
+    let mut matches = open_matches(&mut fixture, &[1; 300]);
+    fixture.credit = 70;
+    run_tick(&mut fixture, &mut matches, 3000);
+    let before = fixture.engine.get_status(fixture.now).counters;
+    for _ in 0..8 {
+        assert_eq!(run_tick(&mut fixture, &mut matches, 3000), 70);
+    }
+    let after = fixture.engine.get_status(fixture.now).counters;
+    assert!((after.commit_bytes - before.commit_bytes) as f64 > 0.985 * 8.0 * 70.0 * 4096.0);
+    for (assignment, writer) in &matches {
+        assert!(fixture.get_info(*assignment).committed_sequence + 4 > writer.count);
+    }
+}
+
+#[test]
+fn divides_a_strict_budget_by_weight() {
+    let mut fixture =
+        Fixture::with_budget(Budget { max_delegations_per_write: 1, ..Budget::default() });
+    let mut matches = open_matches(&mut fixture, &[[4].as_slice(), &[1; 40]].concat());
+    fixture.credit = 2;
+    // A renewal that was sent before this tick can take one of its writes.
+    run_tick(&mut fixture, &mut matches, 10);
+    let first = fixture.sent_commits.len();
+    for _ in 0..220 {
+        assert_eq!(run_tick(&mut fixture, &mut matches, 10), 2);
+    }
+    let count_checkpoints = |number| {
+        let commits = fixture.sent_commits[first..].iter().map(|sent| &sent.1.transaction.body);
+        let has_number = |body: &&Body| {
+            matches!(body, Body::Commit(commit)
+            if commit.checkpoints.iter().any(|checkpoint| checkpoint.delegation == number))
+        };
+        commits.filter(has_number).count()
+    };
+    assert!((35..=45).contains(&count_checkpoints(matches[0].0.number)));
+    assert!((9..=11).contains(&count_checkpoints(matches[7].0.number)));
+}
+
+#[test]
+fn waits_for_the_interval_unless_asked_and_limits_the_rate_of_requests() {
+    let mut fixture = Fixture::new();
+    let delegate = Delegate { checkpoint_interval_ms: 60_000, ..create_delegate("m", 1) };
+    let assignment = fixture.delegate_with(delegate);
+    let mut writer = fixture.open_writer(assignment);
+    fixture.apply(&mut writer, &encode_put(0, b"a")).unwrap();
+    fixture.run_blocks(148);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 0);
+    fixture.run_blocks(2);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 1);
+
+    for _ in 0..50 {
+        fixture.apply(&mut writer, &encode_put(0, b"b")).unwrap();
+        fixture.send_requests(writer.connection, &[ExecutorRequest::Checkpoint { channel: 0 }]);
+        fixture.run_blocks(1);
+    }
+    let checkpoint_count = fixture.engine.get_status(fixture.now).counters.committed_checkpoints;
+    assert!((20..=26).contains(&checkpoint_count), "{checkpoint_count} checkpoints in 20 s");
+    fixture.run_blocks(3);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 51);
+}
+
+#[test]
+fn keeps_a_lost_commit_in_flight_until_it_has_expired() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    fixture.apply(&mut writer, &encode_put(0, b"a")).unwrap();
+    fixture.holds_commits = true;
+    fixture.run_blocks(1);
+    fixture.holds_commits = false;
+    let valid_until_height = fixture.held_commits[0].transaction.valid_until_height;
+    fixture.apply(&mut writer, &encode_put(0, b"b")).unwrap();
+    fixture.run_blocks(valid_until_height - fixture.state.get_height());
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 0);
+    fixture.run_blocks(1);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 2);
+}
+
+#[test]
+fn pays_out_once_when_the_final_commit_is_repeated() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    let mut payout = Vec::new();
+    Operation::Add { record: 0, offset: 0, delta: 10 }.encode(&mut payout);
+    fixture.finish(&mut writer, &payout).unwrap();
+    assert_eq!(fixture.apply(&mut writer, &payout), Err(Error::Ending(assignment.number)));
+    fixture.holds_feed = true;
+    fixture.run_blocks(1);
+    let keys = KeyList::new(["m/0"]).unwrap();
+    fixture.submit(Body::Write { keys: keys.clone(), operations: payout.into() }).unwrap();
+    let next = fixture.delegate_with(Delegate { keys, ..create_delegate("n", 1) });
+    let sent_count = fixture.sent_commits.len();
+    fixture.elect_leader(4);
+    fixture.run_blocks(2);
+    assert!(fixture.sent_commits.len() > sent_count);
+    fixture.holds_feed = false;
+    fixture.run_blocks(1);
+
+    assert_eq!(fixture.read_value("m/0"), Some(20u64.to_le_bytes().to_vec()));
+    let responses = fixture.receive_responses(writer.connection);
+    assert!(matches!(
+        responses[0],
+        Response::Committed { watermark: Watermark { count: 1, .. }, .. }
+    ));
+    let end = fixture.get_info(assignment).end.unwrap();
+    assert_eq!(
+        end.continuation,
+        Continuation::Terminal(Outcome::Finished { result: "won".into() })
+    );
+    assert_eq!(find_close_reason(&responses[1]), Some(CloseReason::Ended(end)));
+    assert_eq!(
+        fixture.open_channel(create_open(assignment)).err(),
+        Some(Error::StaleDelegation(assignment.number))
+    );
+    let (_, opened) = fixture.open_channel(create_open(next)).unwrap();
+    assert_eq!(opened.snapshot.records.get_value(0), Some(&20u64.to_le_bytes()[..]));
+}
+
+#[test]
+fn hands_back_at_the_extended_end_height() {
+    let mut fixture = Fixture::new();
+    let assignment =
+        fixture.delegate_with(Delegate { duration_blocks: 3, ..create_delegate("m", 1) });
+    let mut writer = fixture.open_writer(assignment);
+    let end_height = assignment.start_height + 6;
+    fixture.submit(Body::Extend(vec![(assignment.number, end_height)])).unwrap();
+    fixture.run_blocks(4);
+    fixture.apply(&mut writer, &encode_put(0, b"a")).unwrap();
+    fixture.run_blocks(1);
+    assert_eq!(fixture.apply(&mut writer, &[]), Err(Error::Ending(assignment.number)));
+    fixture.run_blocks(1);
+    assert_eq!(get_end_reason(&fixture, assignment), Some((EndReason::TimedOut, false)));
+    assert_eq!(fixture.read_value("m/0"), Some(b"a".to_vec()));
+}
+
+#[test]
+fn returns_a_revoked_delegation_ahead_of_older_checkpoints() {
+    let mut fixture =
+        Fixture::with_budget(Budget { max_delegations_per_write: 1, ..Budget::default() });
+    let mut matches = open_matches(&mut fixture, &[1; 10]);
+    fixture.credit = 1;
+    run_tick(&mut fixture, &mut matches, 10);
+    let (assignment, writer) = &mut matches[9];
+    fixture.submit(Body::Revoke(vec![assignment.number])).unwrap();
+    assert_eq!(fixture.apply(writer, &[]), Err(Error::Ending(assignment.number)));
+    assert_eq!(fixture.demand.revoked_milliwrites, 1000);
+    fixture.run_blocks(1);
+    assert_eq!(get_end_reason(&fixture, *assignment), Some((EndReason::Revoked, false)));
+    assert_eq!(fixture.get_info(*assignment).committed_sequence, 1);
+}
+
+#[test]
+fn drains_without_a_rollback_and_applies_until_each_snapshot() {
+    let mut fixture =
+        Fixture::with_budget(Budget { max_delegations_per_write: 1, ..Budget::default() });
+    let mut matches = open_matches(&mut fixture, &[1; 8]);
+    fixture.credit = 2;
+    fixture.engine.start_drain();
+    while !matches.is_empty() {
+        assert!(!fixture.engine.is_drained());
+        run_tick(&mut fixture, &mut matches, 10);
+        matches.retain(|(assignment, writer)| {
+            let Some(end) = get_end_reason(&fixture, *assignment) else { return true };
+            assert_eq!(end, (EndReason::Moved, false));
+            assert_eq!(fixture.get_info(*assignment).committed_sequence, writer.count);
+            false
+        });
+    }
+    assert!(fixture.engine.is_drained());
+}

@@ -1,0 +1,118 @@
+//! A scripted client of the fixture's engine.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_executor::engine::ConnectionId;
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+use crate::fixture::{CHAIN_ID, Fixture, get_owner_key};
+
+pub type Response = ExecutorResponse<'static>;
+
+/// A connection whose channel 0 holds a writer slot.
+pub struct Writer {
+    pub connection: ConnectionId,
+    pub count: u64,
+}
+
+pub fn sign_token(key: &SigningKey, access: Access, valid_until_height: Height) -> Bytes {
+    Token { chain_id: CHAIN_ID, signer: key.get_public_key(), valid_until_height, access }.sign(key)
+}
+
+pub fn create_claim(holder_id: u64, attempt: u32) -> SlotClaim {
+    SlotClaim { slot: 0, holder_id, attempt, rank: None }
+}
+
+/// Opens slot 0 on channel 0 with the owner's token.
+pub fn create_open(assignment: Assignment) -> Open {
+    let token = sign_token(&get_owner_key(), Access::Owner, Height::MAX);
+    Open { channel: 0, assignment, token, writer: Some(create_claim(1, 1)), is_subscribed: false }
+}
+
+pub fn encode_put(record: RecordIndex, value: &[u8]) -> Vec<u8> {
+    let mut operations = Vec::new();
+    Operation::Put { record, value }.encode(&mut operations);
+    operations
+}
+
+/// Returns the reason if `response` closes a channel.
+pub fn find_close_reason(response: &Response) -> Option<CloseReason> {
+    match response {
+        Response::Closed { reason, .. } => Some((**reason).clone()),
+        _ => None,
+    }
+}
+
+impl Fixture {
+    pub fn send_requests(&mut self, connection: ConnectionId, requests: &[ExecutorRequest<'_>]) {
+        let payload: Vec<u8> = requests.iter().flat_map(encode_value).collect();
+        self.engine.handle_client_payload(connection, &payload, Duration::ZERO, self.now);
+    }
+
+    /// Returns the pending messages other than heartbeats.
+    pub fn receive_responses(&mut self, connection: ConnectionId) -> Vec<Response> {
+        let mut responses = self.receive_messages(connection);
+        responses.retain(|response| !matches!(response, Response::Heartbeat { .. }));
+        responses
+    }
+
+    pub fn receive_messages(&mut self, connection: ConnectionId) -> Vec<Response> {
+        let mut payload = Vec::new();
+        self.engine.take_output(connection, self.now, &mut payload);
+        decode_messages(payload.leak()).map(Result::unwrap).collect()
+    }
+
+    /// Sends `open` on a new connection.
+    pub fn open_channel(&mut self, open: Open) -> Result<(Writer, Opened), Error> {
+        let connection = self.engine.open_connection(self.now);
+        self.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+        match self.receive_responses(connection).as_slice() {
+            [Response::Opened { opened, .. }] => {
+                let count = opened.writer.map_or(0, |grant| grant.count);
+                Ok((Writer { connection, count }, (**opened).clone()))
+            }
+            [Response::Closed { reason, .. }] if let CloseReason::Error(error) = &**reason => {
+                Err(error.clone())
+            }
+            responses => panic!("expected one answer to the open, not {responses:?}"),
+        }
+    }
+
+    pub fn open_writer(&mut self, assignment: Assignment) -> Writer {
+        self.open_channel(create_open(assignment)).unwrap().0
+    }
+
+    pub fn apply(&mut self, writer: &mut Writer, operations: &[u8]) -> Result<Sequence, Error> {
+        let request = ExecutorRequest::Apply { channel: 0, number: writer.count + 1, operations };
+        self.await_answer(writer, request)
+    }
+
+    pub fn finish(&mut self, writer: &mut Writer, operations: &[u8]) -> Result<Sequence, Error> {
+        let number = writer.count + 1;
+        let request = ExecutorRequest::Finish { channel: 0, number, operations, result: b"won" };
+        self.await_answer(writer, request)
+    }
+
+    fn await_answer(
+        &mut self,
+        writer: &mut Writer,
+        request: ExecutorRequest<'_>,
+    ) -> Result<Sequence, Error> {
+        self.send_requests(writer.connection, &[request]);
+        match self.receive_responses(writer.connection).pop() {
+            Some(Response::Applied { number, sequence, .. }) => {
+                writer.count = number;
+                Ok(sequence)
+            }
+            Some(Response::Rejected { error, .. }) => Err(*error),
+            response => panic!("expected Applied or Rejected, not {response:?}"),
+        }
+    }
+
+    pub fn expect_close(&mut self, writer: &Writer) -> CloseReason {
+        let responses = self.receive_responses(writer.connection);
+        responses.last().and_then(find_close_reason).expect("the last response closes the channel")
+    }
+}

@@ -1,0 +1,320 @@
+//! Five scripted voters that share one state, and an engine that is connected to them.
+
+use std::time::Duration;
+
+use leasehold_executor::engine::{Engine, EngineConfig, LedgerAction};
+use leasehold_ledger_state::{BlockEffects, State};
+use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
+use leasehold_protocol::*;
+
+pub const CHAIN_ID: ChainId = ChainId([7; 8]);
+const CREDIT_DELAY: Duration = Duration::from_millis(250);
+
+pub fn create_key(seed: u8) -> SigningKey {
+    SigningKey::from_seed([seed; 32])
+}
+
+pub fn get_owner_key() -> SigningKey {
+    create_key(1)
+}
+
+pub struct Fixture {
+    pub engine: Engine,
+    pub now: Time,
+    pub state: State,
+    pub leader: NodeIndex,
+    /// The writes that the executor is granted for each block.
+    pub credit: u32,
+    /// The executor's messages are lost in both directions.
+    pub is_partitioned: bool,
+    /// Commits are kept in `held_commits` instead of entering a block.
+    pub holds_commits: bool,
+    pub holds_feed: bool,
+    /// The engine gets no input and runs no task.
+    pub is_paused: bool,
+    /// Feeds can start only after this height or later.
+    pub min_feed_height: Height,
+    pub held_commits: Vec<SignedTransaction>,
+    /// Every commit that the executor sent, with the height at that time.
+    pub sent_commits: Vec<(Height, SignedTransaction)>,
+    pub demand: Demand,
+    blocks: Vec<BlockEffects>,
+    queue: Vec<(Option<RequestId>, SignedTransaction)>,
+    feed: Option<(NodeIndex, RequestId, LeaseId, Height)>,
+    term: u64,
+    nonce: u64,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        Self::with_budget(Budget::default())
+    }
+
+    pub fn with_budget(budget: Budget) -> Self {
+        let create_principal = |name: &str, seed, permissions| Principal {
+            name: name.to_owned(),
+            keys: vec![create_key(seed).get_public_key()],
+            permissions,
+        };
+        let principals = vec![
+            create_principal(
+                "owner",
+                1,
+                vec![Permission::Administer, Permission::Write("".into())],
+            ),
+            create_principal("executor", 2, vec![Permission::Execute]),
+        ];
+        let parameters = Parameters { budget, ..Parameters::default() };
+        let genesis = Genesis { chain_id: CHAIN_ID, parameters, principals, import_hash: None };
+        let mut fixture = Self {
+            engine: create_engine(1),
+            now: Time::ZERO + Duration::from_secs(100),
+            state: State::from_genesis(&genesis, None).unwrap(),
+            leader: 2,
+            credit: 400,
+            is_partitioned: false,
+            holds_commits: false,
+            holds_feed: false,
+            is_paused: false,
+            min_feed_height: 0,
+            held_commits: Vec::new(),
+            sent_commits: Vec::new(),
+            demand: Demand::default(),
+            blocks: Vec::new(),
+            queue: Vec::new(),
+            feed: None,
+            term: 1,
+            nonce: 0,
+        };
+        fixture.run_blocks(2);
+        assert!(fixture.get_lease().is_some());
+        fixture
+    }
+
+    pub fn restart_engine(&mut self) {
+        (self.engine, self.feed) = (create_engine(1000), None);
+    }
+
+    pub fn get_lease(&self) -> Option<LeaseId> {
+        self.engine.get_status(self.now).lease
+    }
+
+    /// The old leader loses its queue, and goes silent without closing its connection.
+    pub fn elect_leader(&mut self, leader: NodeIndex) {
+        (self.leader, self.feed) = (leader, None);
+        self.term += 1;
+        self.queue.clear();
+    }
+
+    /// Lets time pass without blocks.
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while !self.is_paused {
+            self.exchange_messages();
+            let deadline = self.engine.get_deadline();
+            if deadline > end {
+                break;
+            }
+            self.now = self.now.max(deadline);
+            self.engine.run_tasks(self.now);
+        }
+        self.now = end;
+    }
+
+    pub fn run_blocks(&mut self, block_count: u64) {
+        for _ in 0..block_count {
+            self.run_block(None);
+        }
+    }
+
+    /// Includes a transaction of the owner in the next block.
+    pub fn submit(&mut self, body: Body) -> Result<Effect, Error> {
+        self.nonce += 1;
+        let transaction = Transaction {
+            chain_id: CHAIN_ID,
+            signer: get_owner_key().get_public_key(),
+            valid_until_height: self.state.get_height() + 10,
+            nonce: self.nonce,
+            body,
+        };
+        self.include_transaction(&transaction.sign(&get_owner_key()))
+    }
+
+    pub fn include_transaction(&mut self, signed: &SignedTransaction) -> Result<Effect, Error> {
+        self.run_block(Some(signed)).expect("the block had a transaction")?.result
+    }
+
+    fn run_block(&mut self, extra: Option<&SignedTransaction>) -> Option<Result<Receipt, Error>> {
+        self.advance_time(CREDIT_DELAY);
+        let height = self.state.get_height() + 1;
+        let credit = Credit { height, write_count: self.credit, deadline_in_us: 140_000 };
+        self.respond(self.leader, LedgerResponse::Credit(credit));
+        self.advance_time(BLOCK_TIME - CREDIT_DELAY);
+        let mut block = self.state.begin_block();
+        let results: Vec<_> = (std::mem::take(&mut self.queue).into_iter())
+            .map(|(id, transaction)| (id, block.apply_transaction(&transaction)))
+            .collect();
+        for expiry in block.list_due_expiries(0) {
+            block.apply_transaction(&expiry).unwrap();
+        }
+        let extra_result = extra.map(|transaction| block.apply_transaction(transaction));
+        let (state, _, effects) = block.finish(0);
+        self.state = state;
+        self.blocks.push(effects);
+        for (id, result) in results {
+            match (id, result) {
+                (Some(id), Ok(receipt)) => {
+                    self.respond(self.leader, LedgerResponse::Receipt { id, receipt })
+                }
+                (Some(id), Err(error)) => {
+                    self.respond(self.leader, LedgerResponse::Refused { id, error })
+                }
+                (None, _) => {}
+            }
+        }
+        self.advance_time(Duration::ZERO);
+        extra_result
+    }
+
+    fn respond(&mut self, node: NodeIndex, response: LedgerResponse) {
+        if !self.is_partitioned && !self.is_paused {
+            self.engine.handle_ledger_response(node, response, self.now);
+        }
+    }
+
+    fn exchange_messages(&mut self) {
+        while let Some(action) = self.engine.poll_ledger_action() {
+            match action {
+                LedgerAction::Connect(node) => {
+                    self.feed.take_if(|feed| feed.0 == node);
+                    if !self.is_partitioned {
+                        self.engine.handle_ledger_connected(node, [node as u8; 16], self.now);
+                    }
+                }
+                LedgerAction::Send(..) if self.is_partitioned => {}
+                LedgerAction::Send(node, request) => self.handle_request(node, request),
+            }
+        }
+        while !self.is_partitioned
+            && !self.holds_feed
+            && let Some((node, id, lease, height)) = self.feed
+            && let Some(effects) = self.blocks.get(height as usize)
+        {
+            self.feed = Some((node, id, lease, height + 1));
+            let (block, leader) = (effects.to_feed_block(lease), Some(self.leader));
+            self.respond(node, LedgerResponse::FeedBlock { id, block, leader });
+        }
+    }
+
+    fn handle_request(&mut self, node: NodeIndex, request: LedgerRequest) {
+        let height = self.state.get_height();
+        let response = match request {
+            LedgerRequest::Status { id } => {
+                let status = NodeStatus {
+                    name: node.to_string(),
+                    index: node,
+                    role: if node == self.leader { NodeRole::Leader } else { NodeRole::Follower },
+                    leader: Some(self.leader),
+                    term: self.term,
+                    height,
+                    state_hash: self.state.get_hash(),
+                };
+                LedgerResponse::Status { id, status }
+            }
+            LedgerRequest::Query { id, query, .. } => LedgerResponse::Answer {
+                id,
+                height,
+                answer: self.state.answer_query(&query).unwrap(),
+            },
+            LedgerRequest::FollowLease { id, after_height, .. }
+                if after_height < self.min_feed_height =>
+            {
+                LedgerResponse::Refused {
+                    id,
+                    error: Error::Gap { oldest: self.min_feed_height + 1 },
+                }
+            }
+            LedgerRequest::FollowLease { id, lease, after_height, proof } => {
+                let digest = SignaturePurpose::Connection.compute_digest(&[node as u8; 16]);
+                create_key(2).get_public_key().verify_digest(&digest, &proof).unwrap();
+                self.feed = Some((node, id, lease, after_height));
+                return;
+            }
+            LedgerRequest::Submit { .. } | LedgerRequest::Commit { .. } if node != self.leader => {
+                return;
+            }
+            LedgerRequest::Submit { id, transaction } => {
+                return self
+                    .queue
+                    .push((Some(id), SignedTransaction::decode(transaction).unwrap()));
+            }
+            LedgerRequest::Commit { transaction, .. } => {
+                let commit = SignedTransaction::decode(transaction).unwrap();
+                commit.verify_signature().unwrap();
+                self.sent_commits.push((height, commit.clone()));
+                return match self.holds_commits {
+                    true => self.held_commits.push(commit),
+                    false => self.queue.push((None, commit)),
+                };
+            }
+            LedgerRequest::Demand(demand) => return self.demand = demand,
+            LedgerRequest::Cancel { id } => {
+                return self.feed = self.feed.filter(|feed| feed.1 != id);
+            }
+            LedgerRequest::Watch { .. } => panic!("an executor watches nothing"),
+        };
+        self.respond(node, response);
+    }
+
+    pub fn delegate(&mut self, name: &str, record_count: usize) -> Assignment {
+        self.delegate_with(create_delegate(name, record_count))
+    }
+
+    pub fn delegate_with(&mut self, delegate: Delegate) -> Assignment {
+        match self.submit(Body::Delegate(delegate)).unwrap() {
+            Effect::Delegated { assignment, .. } => assignment,
+            effect => panic!("expected Delegated, not {effect:?}"),
+        }
+    }
+
+    pub fn get_info(&self, assignment: Assignment) -> DelegationInfo {
+        let query = Query::Delegations { numbers: vec![assignment.number], with_keys: false };
+        match self.state.answer_query(&query).unwrap() {
+            Answer::Delegations(mut infos) => infos.remove(0).unwrap(),
+            answer => panic!("expected Delegations, not {answer:?}"),
+        }
+    }
+
+    pub fn read_value(&self, key: &str) -> Option<Vec<u8>> {
+        match self.state.answer_query(&Query::Records(KeyList::new([key]).unwrap())).unwrap() {
+            Answer::Records(records) => records.values.get_value(0).map(<[u8]>::to_vec),
+            answer => panic!("expected Records, not {answer:?}"),
+        }
+    }
+}
+
+/// The keys are `NAME/0`, `NAME/1` and so on, and a checkpoint is due in every block.
+pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
+    Delegate {
+        name: name.to_owned(),
+        keys: KeyList::new((0..record_count).map(|index| format!("{name}/{index}"))).unwrap(),
+        operations: Default::default(),
+        placement: Placement::default(),
+        duration_blocks: 10_000,
+        checkpoint_interval_ms: 400,
+        weight: 1,
+    }
+}
+
+fn create_engine(seed: u64) -> Engine {
+    Engine::new(EngineConfig {
+        name: "executor-1".to_owned(),
+        address: "127.0.0.1:1".to_owned(),
+        capacity: 10_000,
+        chain_id: CHAIN_ID,
+        key: create_key(2),
+        voter_count: VOTER_COUNT,
+        seed,
+    })
+}

@@ -1,0 +1,7 @@
+//! The engine against the ledger's real state machine, with scripted blocks and a virtual clock.
+
+mod channels;
+mod checkpoints;
+mod client;
+mod fixture;
+mod leases;
