@@ -2,8 +2,7 @@
 
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
-    self as protocol, Budget, ChainId, Error, NodeRole, NodeStatus, Permission, PrincipalInfo,
-    SignedTransaction,
+    self as protocol, ChainId, NodeRole, NodeStatus, Permission, PrincipalInfo,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -105,36 +104,6 @@ impl From<&NodeStatus> for Status {
             term: status.term,
             height: status.height,
             state_hash: status.state_hash.to_string(),
-        }
-    }
-}
-
-impl Block {
-    /// Decodes the transactions of `block`, and computes what `budget` charges for each.
-    pub fn new(block: &protocol::Block, budget: &Budget) -> Result<Self, Error> {
-        let transactions = (block.transactions.iter().cloned())
-            .map(|encoding| Ok(BlockTransaction::new(SignedTransaction::decode(encoding)?, budget)))
-            .collect::<Result<Vec<_>, Error>>()?;
-        Ok(Self {
-            height: block.height,
-            sealed_unix_ms: block.sealed_unix_ms,
-            write_count: transactions.iter().map(|transaction| transaction.write_count).sum(),
-            transactions,
-        })
-    }
-}
-
-impl BlockTransaction {
-    fn new(signed: SignedTransaction, budget: &Budget) -> Self {
-        let footprint = signed.get_footprint();
-        Self {
-            id: signed.id.to_string(),
-            kind: signed.transaction.body.get_kind().to_owned(),
-            bytes: footprint.bytes,
-            items: footprint.items,
-            delegations: footprint.delegations,
-            write_count: budget.count_writes(footprint),
-            raw: Base64(signed.encoding),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Each type is also a schema of `/openapi.json`, so its doc comments are user documentation.
 //! A field without a value is `null`, never omitted.
 
+mod activity;
 mod base64_bytes;
 mod chain;
 mod delegation;
@@ -10,6 +11,7 @@ mod error;
 mod record;
 mod transaction;
 
+pub use activity::*;
 pub use base64_bytes::*;
 pub use chain::*;
 pub use delegation::*;

@@ -6,6 +6,7 @@
 
 mod connection;
 mod handle;
+mod http;
 mod metrics;
 mod node;
 mod operations;

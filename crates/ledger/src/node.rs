@@ -21,6 +21,7 @@ use tokio::sync::{oneshot, watch};
 use crate::NodeHandle;
 use crate::connection::{AnonymousLimits, accept_clients};
 use crate::handle::Shared;
+use crate::http::start_http_server;
 use crate::metrics::Metrics;
 use crate::sequencer_thread::{InputSender, SequencerThread};
 
@@ -78,6 +79,7 @@ pub fn run_ledger(
         .name("sequencer".to_owned())
         .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;
     client_runtime.spawn(accept_clients(node.clone(), listener, lease_runtime.handle().clone()));
+    let _http_runtime = start_http_server(node.clone())?;
 
     let result = client_runtime.block_on(wait_for_shutdown(&node, failure));
     node.0.replication.stop();

@@ -1,0 +1,51 @@
+//! Summaries of recent blocks.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::EndReason;
+
+/// What one node has seen since it started. Both lists are in ascending order of height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecentActivity {
+    pub blocks: Vec<BlockSummary>,
+    pub reverts: Vec<Revert>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockSummary {
+    pub height: u64,
+    pub sealed_unix_ms: u64,
+    pub write_count: u32,
+    /// `write_count` by scheduling class.
+    pub classes: Vec<ClassWrites>,
+    pub transaction_count: u32,
+    pub bytes: u32,
+    pub checkpoint_count: u32,
+    /// Null in a block without checkpoints.
+    pub checkpoint_gap: Option<CheckpointGap>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClassWrites {
+    pub name: String,
+    pub write_count: u32,
+}
+
+/// Percentiles, over a block's checkpoints, of the time since the delegation's previous one.
+/// For a delegation that changes continuously, this is the commit lag of its oldest transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CheckpointGap {
+    pub p50_ms: u64,
+    pub p99_ms: u64,
+}
+
+/// The delegations of one executor that one block reverted for one reason.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Revert {
+    pub height: u64,
+    pub sealed_unix_ms: u64,
+    pub executor: String,
+    pub reason: EndReason,
+    pub delegation_count: u32,
+}

@@ -1,0 +1,83 @@
+//! Summarizes each committed block for the dashboard and the metrics.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use leasehold_api::{BlockSummary, CheckpointGap, ClassWrites, RecentActivity, Revert};
+use leasehold_ledger_core::{BlockRecord, Class};
+use leasehold_protocol::limits::BLOCK_TIME;
+
+use super::server::Server;
+
+/// One minute.
+const MAX_BLOCKS: usize = 150;
+const MAX_REVERTS: usize = 100;
+
+#[derive(Default)]
+pub(super) struct Activity {
+    blocks: VecDeque<BlockSummary>,
+    reverts: VecDeque<Revert>,
+}
+
+pub(super) async fn record_activity(server: Arc<Server>) {
+    let mut height = 0;
+    loop {
+        server.node.wait_for_height(height + 1).await;
+        // A snapshot raises the height without blocks.
+        let latest_height = server.node.get_status().height;
+        let blocks = server.node.get_recent_blocks();
+        let new_heights = height + 1..=latest_height;
+        for block in blocks.iter().filter(|block| new_heights.contains(&block.height)) {
+            let gaps_ms = list_checkpoint_gaps_ms(block);
+            server.metrics.count_block(block, &gaps_ms);
+            let mut activity = server.activity.lock().expect("no holder of the lock panics");
+            activity.append_block(block, &gaps_ms);
+        }
+        height = latest_height;
+    }
+}
+
+/// Returns the time since each checkpoint's predecessor, in ascending order.
+fn list_checkpoint_gaps_ms(block: &BlockRecord) -> Vec<u64> {
+    let mut gaps_ms: Vec<_> = (block.effects.get_previous_committed_heights().iter())
+        .map(|previous| (block.height - previous) * BLOCK_TIME.as_millis() as u64)
+        .collect();
+    gaps_ms.sort_unstable();
+    gaps_ms
+}
+
+impl Activity {
+    pub fn summarize(&self) -> RecentActivity {
+        RecentActivity { blocks: self.blocks.clone().into(), reverts: self.reverts.clone().into() }
+    }
+
+    fn append_block(&mut self, block: &BlockRecord, gaps_ms: &[u64]) {
+        let &BlockRecord { height, sealed_unix_ms, write_count, .. } = block;
+        let classes = std::iter::zip(Class::ALL, block.class_writes)
+            .map(|(class, write_count)| ClassWrites { name: class.get_name().into(), write_count });
+        let get_percentile = |percent: usize| gaps_ms[(gaps_ms.len() * percent).div_ceil(100) - 1];
+        self.blocks.push_back(BlockSummary {
+            height,
+            sealed_unix_ms,
+            write_count,
+            classes: classes.collect(),
+            transaction_count: block.transactions.len() as u32,
+            bytes: block.transactions.iter().map(|transaction| transaction.footprint.bytes).sum(),
+            checkpoint_count: gaps_ms.len() as u32,
+            checkpoint_gap: (!gaps_ms.is_empty())
+                .then(|| CheckpointGap { p50_ms: get_percentile(50), p99_ms: get_percentile(99) }),
+        });
+        let reverts = block.effects.get_reverts().iter();
+        self.reverts.extend(reverts.filter(|revert| revert.delegation_count > 0).map(|revert| {
+            Revert {
+                height,
+                sealed_unix_ms,
+                executor: revert.executor.clone(),
+                reason: revert.reason.into(),
+                delegation_count: revert.delegation_count as u32,
+            }
+        }));
+        self.blocks.drain(..self.blocks.len().saturating_sub(MAX_BLOCKS));
+        self.reverts.drain(..self.reverts.len().saturating_sub(MAX_REVERTS));
+    }
+}

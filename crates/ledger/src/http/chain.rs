@@ -1,0 +1,115 @@
+//! Blocks, leases, principals, and the state of this node.
+
+use axum::extract::State;
+use leasehold_api::{self as api, LeasesResponse, PrincipalsResponse, RecentActivity};
+use leasehold_protocol::{self as protocol, Answer, Error, Height, PublicKey};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::error::{ApiResult, Path, Query};
+use super::server::{ReadParameters, Shared, read_answer};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PrincipalParameters {
+    /// Selects the principal with this public key.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
+    key: Option<PublicKey>,
+    /// Reads this node's own state, at this height or later. The default is a linearizable read.
+    min_height: Option<u64>,
+}
+
+/// Gets a recent block, with what each transaction was charged
+#[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain", params(("height" = u64, Path)),
+    responses((status = OK, description = "The block", body = api::Block)))]
+pub(super) async fn get_block(State(server): Shared, Path(height): Path<Height>) -> ApiResult {
+    if height > server.get_recovered_height()? {
+        // Another node may have reported this height already.
+        server.run_query(None, protocol::Query::Parameters).await?;
+    }
+    let record = server.node.get_block(height);
+    let record = record.ok_or_else(|| Error::NotFound(format!("a recent block {height}")))?;
+    let transactions = record.transactions.iter().map(|transaction| api::BlockTransaction {
+        id: transaction.id.to_string(),
+        kind: transaction.kind.to_owned(),
+        bytes: transaction.footprint.bytes,
+        items: transaction.footprint.items,
+        delegations: transaction.footprint.delegations,
+        write_count: transaction.write_count,
+        raw: api::Base64(transaction.encoding.clone()),
+    });
+    server.respond_with(&api::Block {
+        height,
+        sealed_unix_ms: record.sealed_unix_ms,
+        write_count: record.write_count,
+        transactions: transactions.collect(),
+    })
+}
+
+/// Summarizes the last minute of blocks, and the latest reverts
+#[utoipa::path(get, path = "/v1/blocks", tag = "chain",
+    responses((status = OK, description = "What this node has seen", body = RecentActivity)))]
+pub(super) async fn list_blocks(State(server): Shared) -> ApiResult {
+    let activity = server.activity.lock().expect("no holder of the lock panics").summarize();
+    server.respond_with(&activity)
+}
+
+/// Lists the executors' live leases
+#[utoipa::path(get, path = "/v1/leases", tag = "chain", params(ReadParameters),
+    responses((status = OK, description = "All live leases", body = LeasesResponse)))]
+pub(super) async fn list_leases(
+    State(server): Shared,
+    Query(ReadParameters { min_height }): Query<ReadParameters>,
+) -> ApiResult {
+    let query = protocol::Query::Leases(None);
+    read_answer!(let (height, Answer::Leases(leases)) = server, min_height, query);
+    server.respond_with(&LeasesResponse { height, leases: leases.iter().map(Into::into).collect() })
+}
+
+/// Lists the principals and their permissions
+#[utoipa::path(get, path = "/v1/principals", tag = "chain", params(PrincipalParameters),
+    responses((status = OK, description = "The principals", body = PrincipalsResponse)))]
+pub(super) async fn list_principals(
+    State(server): Shared,
+    Query(PrincipalParameters { key, min_height }): Query<PrincipalParameters>,
+) -> ApiResult {
+    let query = protocol::Query::Principals(key);
+    read_answer!(let (height, Answer::Principals(principals)) = server, min_height, query);
+    let principals = principals.iter().map(Into::into).collect();
+    server.respond_with(&PrincipalsResponse { height, principals })
+}
+
+/// Gets the chain's ID and its fixed settings
+#[utoipa::path(get, path = "/v1/parameters", tag = "chain",
+    responses((status = OK, description = "The settings", body = api::Parameters)))]
+pub(super) async fn get_parameters(State(server): Shared) -> ApiResult {
+    let node = &server.node;
+    server.respond_with(&api::Parameters::new(node.get_chain_id(), &node.get_parameters()))
+}
+
+/// Gets this node's role, height and state hash
+#[utoipa::path(get, path = "/v1/status", tag = "node",
+    responses((status = OK, description = "The node's own view", body = api::Status)))]
+pub(super) async fn get_status(State(server): Shared) -> ApiResult {
+    server.respond_with(&api::Status::from(&server.node.get_status()))
+}
+
+/// Checks that the process is running
+#[utoipa::path(get, path = "/healthz", tag = "node",
+    responses((status = OK, description = "It is running", body = String)))]
+pub(super) async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Checks that this node can serve a linearizable read
+#[utoipa::path(get, path = "/readyz", tag = "node",
+    responses((status = OK, description = "It is ready", body = String)))]
+pub(super) async fn check_readiness(State(server): Shared) -> ApiResult<&'static str> {
+    server.get_recovered_height()?;
+    if server.node.get_status().leader.is_none() {
+        return Err(Error::Unavailable("this node knows no leader".to_owned()).into());
+    }
+    server.run_query(None, protocol::Query::Parameters).await?;
+    Ok("ready\n")
+}

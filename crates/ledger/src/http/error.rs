@@ -1,0 +1,79 @@
+//! Failures as JSON responses, and extractors that report theirs in that form.
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequest, FromRequestParts, rejection::JsonRejection};
+use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum_extra::extract::QueryRejection;
+use leasehold_api::{ErrorDetail, ErrorResponse};
+use leasehold_protocol::Error;
+
+#[derive(Debug)]
+pub(super) struct ApiError {
+    pub status: StatusCode,
+    pub detail: ErrorDetail,
+}
+
+pub(super) type ApiResult<T = Response> = Result<T, ApiError>;
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
+        Self { status, detail: ErrorDetail::new(code, message) }
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        let status = match error {
+            Error::Malformed(_) | Error::Invalid(_) => StatusCode::BAD_REQUEST,
+            Error::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+            Error::Unauthorized(_) => StatusCode::FORBIDDEN,
+            Error::NotFound(_) => StatusCode::NOT_FOUND,
+            Error::Gap { .. } => StatusCode::GONE,
+            Error::Overloaded { .. } => StatusCode::TOO_MANY_REQUESTS,
+            Error::Unavailable(_) | Error::NotLeader { .. } => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::CONFLICT,
+        };
+        Self { status, detail: (&error).into() }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let retry_after = self.detail.retry_after_ms.map(|ms| (RETRY_AFTER, ms.div_ceil(1000)));
+        (self.status, AppendHeaders(retry_after), Json(ErrorResponse { error: self.detail }))
+            .into_response()
+    }
+}
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(ApiError))]
+pub(super) struct Path<T>(pub T);
+
+/// Accepts a repeated parameter, such as `key`.
+#[derive(FromRequestParts)]
+#[from_request(via(axum_extra::extract::Query), rejection(ApiError))]
+pub(super) struct Query<T>(pub T);
+
+#[derive(FromRequest)]
+#[from_request(via(Json), rejection(ApiError))]
+pub(super) struct JsonBody<T>(pub T);
+
+macro_rules! convert_rejections {
+    ($($rejection:ty),*) => {$(
+        impl From<$rejection> for ApiError {
+            fn from(rejection: $rejection) -> Self {
+                Error::Malformed(rejection.body_text()).into()
+            }
+        }
+    )*};
+}
+
+convert_rejections!(
+    PathRejection,
+    QueryRejection,
+    JsonRejection,
+    axum::extract::ws::rejection::WebSocketUpgradeRejection
+);

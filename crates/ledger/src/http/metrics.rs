@@ -1,0 +1,168 @@
+//! The metrics that follow from blocks and state, and the endpoint for all of the node's metrics.
+
+use std::fmt;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use leasehold_ledger_core::{BlockRecord, Class};
+use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
+use leasehold_protocol::{EndReason, NodeRole};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+use super::server::Shared;
+use crate::NodeHandle;
+
+const PREFIX: &str = "leasehold_ledger";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Between multiples of the block time, so that rounding cannot move a gap to another bucket.
+const GAP_BUCKETS_S: [f64; 14] =
+    [0.5, 1.0, 1.5, 2.5, 3.5, 4.5, 6.5, 10.5, 15.0, 20.5, 30.5, 45.0, 60.5, 120.5];
+
+type CounterFamily<Value> = Family<[(&'static str, Value); 1], Counter>;
+
+pub(super) struct Metrics {
+    writes: CounterFamily<&'static str>,
+    reverts: CounterFamily<&'static str>,
+    responses: CounterFamily<u16>,
+    checkpoint_gaps: Histogram,
+}
+
+impl Metrics {
+    pub fn register(node: &NodeHandle) -> Self {
+        let metrics = Self {
+            writes: Family::default(),
+            reverts: Family::default(),
+            responses: Family::default(),
+            checkpoint_gaps: Histogram::new(GAP_BUCKETS_S),
+        };
+        // Prometheus sees no increase in a series that begins with the first revert.
+        metrics.count_reverts(EndReason::LeaseExpired, 0);
+        metrics.count_reverts(EndReason::Revoked, 0);
+        let mut registry = node.get_registry().lock().expect("no holder of the lock panics");
+        let registry = registry.sub_registry_with_prefix(PREFIX);
+        registry.register("writes", "Charged writes by class", metrics.writes.clone());
+        registry.register("reverts", "Reverted delegations by reason", metrics.reverts.clone());
+        registry.register("http_responses", "HTTP responses by status", metrics.responses.clone());
+        registry.register(
+            "checkpoint_gap_seconds",
+            "Time from a delegation's previous checkpoint to its next",
+            metrics.checkpoint_gaps.clone(),
+        );
+        metrics
+    }
+
+    pub fn count_block(&self, block: &BlockRecord, gaps_ms: &[u64]) {
+        for (class, write_count) in std::iter::zip(Class::ALL, block.class_writes) {
+            self.writes.get_or_create(&[("class", class.get_name())]).inc_by(write_count.into());
+        }
+        for revert in block.effects.get_reverts() {
+            self.count_reverts(revert.reason, revert.delegation_count);
+        }
+        gaps_ms.iter().for_each(|&gap_ms| self.checkpoint_gaps.observe(gap_ms as f64 / 1000.0));
+    }
+
+    fn count_reverts(&self, reason: EndReason, delegation_count: u64) {
+        let reason = if reason == EndReason::Revoked { "revoked" } else { "lease_expired" };
+        self.reverts.get_or_create(&[("reason", reason)]).inc_by(delegation_count);
+    }
+}
+
+pub(super) async fn count_response(State(server): Shared, response: Response) -> Response {
+    server.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+    response
+}
+
+/// Gets this node's Prometheus metrics
+#[utoipa::path(get, path = "/metrics", tag = "node", responses((status = OK,
+    description = "The metrics", content_type = "application/openmetrics-text", body = String)))]
+pub(super) async fn get_metrics(State(server): Shared) -> Response {
+    let mut gauges = Registry::with_prefix(PREFIX);
+    gauges.register_collector(Box::new(Gauges::measure(&server.node)));
+    let mut body = String::new();
+    let registry = server.node.get_registry().lock().expect("no holder of the lock panics");
+    (text::encode_registry(&mut body, &registry).and_then(|()| text::encode(&mut body, &gauges)))
+        .expect("writing to a string succeeds");
+    ([(CONTENT_TYPE, OPEN_METRICS)], body).into_response()
+}
+
+/// The node's state at one scrape. A gauge that this node cannot know is left out.
+#[derive(Debug)]
+struct Gauges {
+    role: NodeRole,
+    /// The name, the description and the value of each.
+    values: Vec<(&'static str, &'static str, Option<f64>)>,
+}
+
+impl Gauges {
+    fn measure(node: &NodeHandle) -> Self {
+        let (status, consensus) = (node.get_status(), node.get_consensus_status());
+        let state = node.get_state();
+        let state = state.as_ref();
+        let current_peers = (consensus.peers.iter())
+            .filter(|peer| peer.is_current && usize::from(peer.node) < VOTER_COUNT);
+        let margin_blocks = state.and_then(|state| {
+            let expiry_height =
+                state.iterate_leases().map(|lease| lease.info.expiry_height).min()?;
+            Some(expiry_height.saturating_sub(state.get_height()))
+        });
+        let values = vec![
+            ("height", "Height of the last committed block", Some(status.height as f64)),
+            ("term", "Consensus term", Some(status.term as f64)),
+            ("has_leader", "1 if the node knows a leader", Some(status.leader.is_some().into())),
+            (
+                "current_voters",
+                "Voters that are up to date, as the leader sees them",
+                (status.role == NodeRole::Leader).then(|| current_peers.count() as f64 + 1.0),
+            ),
+            ("log_bytes", "Size of the consensus log", Some(consensus.log_bytes as f64)),
+            (
+                "budget_writes_per_second",
+                "The chain's write budget",
+                Some(node.get_parameters().budget.writes_per_s.into()),
+            ),
+            ("keys", "Present or locked keys", state.map(|state| state.get_key_count() as f64)),
+            ("leases", "Live leases", state.map(|state| state.iterate_leases().count() as f64)),
+            (
+                "active_delegations",
+                "Active delegations",
+                state.map(|state| state.get_active_delegation_count() as f64),
+            ),
+            (
+                "min_lease_margin_seconds",
+                "Time until the next lease would expire without a renewal",
+                margin_blocks.map(|blocks| blocks as f64 * BLOCK_TIME.as_secs_f64()),
+            ),
+        ];
+        Self { role: status.role, values }
+    }
+}
+
+impl Collector for Gauges {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for &(name, help, value) in &self.values {
+            if let Some(value) = value {
+                encoder
+                    .encode_descriptor(name, help, None, MetricType::Gauge)?
+                    .encode_gauge(&value)?;
+            }
+        }
+        let mut roles =
+            encoder.encode_descriptor("role", "1 for the node's role", None, MetricType::Gauge)?;
+        for (name, role) in [
+            ("leader", NodeRole::Leader),
+            ("follower", NodeRole::Follower),
+            ("replica", NodeRole::Replica),
+            ("recovering", NodeRole::Recovering),
+        ] {
+            roles.encode_family(&[("role", name)])?.encode_gauge(&i64::from(role == self.role))?;
+        }
+        Ok(())
+    }
+}

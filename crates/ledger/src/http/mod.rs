@@ -1,0 +1,127 @@
+//! The HTTP API, its OpenAPI specification, the WebSocket endpoint and the dashboard.
+
+mod activity;
+mod chain;
+mod connection;
+mod dashboard;
+mod delegations;
+mod error;
+mod metrics;
+mod records;
+mod server;
+mod socket;
+mod specification;
+mod streams;
+mod transactions;
+
+use std::io;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::OriginalUri;
+use axum::http::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{Method, StatusCode};
+use axum::middleware::{from_fn, map_response, map_response_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use leasehold_protocol::Error;
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tower_http::cors::{Any, CorsLayer};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::error::ApiError;
+use self::server::Server;
+use crate::NodeHandle;
+
+const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+
+/// Serves HTTP until the returned runtime is shut down.
+///
+/// The API has its own threads, because encoding one large read as JSON takes tens of
+/// milliseconds, which anonymous readers must not add to the executors' renewals.
+pub(crate) fn start_http_server(node: NodeHandle) -> io::Result<Runtime> {
+    let core_count = std::thread::available_parallelism()?.get();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((core_count / 4).clamp(2, 8))
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    let _context = runtime.enter();
+    let mut listener = node.get_config().bind_http_listener()?;
+    let server = Server::new(node)?;
+    runtime.spawn(activity::record_activity(server.clone()));
+    let router = create_router(server);
+    let large_inputs = Arc::new(Semaphore::new(connection::MAX_LARGE_INPUTS));
+    runtime.spawn(async move {
+        loop {
+            let (stream, _) = listener.accept().await;
+            tokio::spawn(connection::serve_connection(
+                stream,
+                router.clone(),
+                large_inputs.clone(),
+            ));
+        }
+    });
+    Ok(runtime)
+}
+
+fn create_router(server: Arc<Server>) -> Router {
+    let (api, specification) = OpenApiRouter::with_openapi(specification::create_specification())
+        .routes(routes!(records::get_records))
+        .routes(routes!(records::read_records))
+        .routes(routes!(records::list_records))
+        .routes(routes!(streams::watch_records))
+        .routes(routes!(delegations::list_delegations))
+        .routes(routes!(delegations::find_delegation))
+        .routes(routes!(delegations::get_delegation))
+        .routes(routes!(delegations::get_checkpoint))
+        .routes(routes!(streams::watch_delegation))
+        .routes(routes!(delegations::list_outcomes))
+        .routes(routes!(streams::watch_outcomes))
+        .routes(routes!(transactions::submit_transaction))
+        .routes(routes!(transactions::get_receipt))
+        .routes(routes!(chain::list_blocks))
+        .routes(routes!(chain::get_block))
+        .routes(routes!(chain::list_leases))
+        .routes(routes!(chain::list_principals))
+        .routes(routes!(chain::get_parameters))
+        .routes(routes!(chain::get_status))
+        .routes(routes!(chain::check_health))
+        .routes(routes!(chain::check_readiness))
+        .routes(routes!(metrics::get_metrics))
+        .routes(routes!(socket::open_socket))
+        .split_for_parts();
+    let specification = Bytes::from(specification::encode_specification(specification));
+    // Reads are public and writes are signed, so no origin has any authority to protect.
+    let cors = CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([CONTENT_TYPE, LAST_EVENT_ID])
+        .expose_headers([RETRY_AFTER]);
+    api.merge(dashboard::create_router())
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))
+        .fallback(refuse_path)
+        .method_not_allowed_fallback(refuse_method)
+        .layer(from_fn(connection::receive_body))
+        .layer(cors)
+        .layer(map_response(forbid_sniffing))
+        .layer(map_response_with_state(server.clone(), metrics::count_response))
+        .with_state(server)
+}
+
+async fn refuse_path(OriginalUri(uri): OriginalUri) -> ApiError {
+    Error::NotFound(format!("path {:?}", uri.path())).into()
+}
+
+async fn refuse_method(method: Method) -> ApiError {
+    let message = format!("this path does not accept method {method}");
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid", message)
+}
+
+/// Keeps a browser from treating a response that quotes a key as HTML.
+async fn forbid_sniffing(response: Response) -> impl IntoResponse {
+    ([(X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
+}

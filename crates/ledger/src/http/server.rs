@@ -1,0 +1,148 @@
+//! The state that all handlers share, and the steps that they have in common.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use leasehold_net::Connector;
+use leasehold_protocol::{Answer, Consistency, Error, Height, NodeRole, Query};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use utoipa::IntoParams;
+
+use super::activity::Activity;
+use super::error::{ApiError, ApiResult};
+use super::metrics::Metrics;
+use crate::NodeHandle;
+
+/// A larger response or event counts against `MAX_UNSENT_BYTES` until it is sent.
+const SMALL_OUTPUT_BYTES: usize = 64 * 1024;
+/// Holds several reads of the maximum size, which take 86 MiB as JSON.
+const MAX_UNSENT_BYTES: usize = 512 * 1024 * 1024;
+/// Event streams and WebSockets together. The rest of the connections stay free for requests.
+const STREAM_SHARE_PERCENT: usize = 75;
+/// A read waits for a `min_height` that is at most this far above the node's height.
+const MAX_WAIT_BLOCKS: u64 = 5;
+const RETRY_AFTER_MS: u32 = 1000;
+const DEFAULT_PAGE_LENGTH: u32 = 100;
+const MAX_PAGE_LENGTH: u32 = 1000;
+
+pub(super) type Shared = axum::extract::State<Arc<Server>>;
+
+pub(super) struct Server {
+    pub node: NodeHandle,
+    /// Reaches the other voters, to forward a transaction to the leader.
+    pub connector: Connector,
+    pub activity: Mutex<Activity>,
+    pub metrics: Metrics,
+    unsent_bytes: Arc<Semaphore>,
+    streams: Arc<Semaphore>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadParameters {
+    /// Reads this node's own state, at this height or later. The default is a linearizable read.
+    pub min_height: Option<u64>,
+}
+
+/// Owns the memory of a response together with its share of `MAX_UNSENT_BYTES`.
+struct ChargedOutput {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ChargedOutput {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Runs a query, and destructures the one variant of `Answer` that the protocol gives for it.
+macro_rules! read_answer {
+    (let ($height:pat, $answer:pat) = $server:expr, $min_height:expr, $query:expr) => {
+        let ($height, $answer) = $server.run_query($min_height, $query).await? else {
+            unreachable!("each query has one kind of answer")
+        };
+    };
+}
+pub(super) use read_answer;
+
+impl Server {
+    pub fn new(node: NodeHandle) -> io::Result<Arc<Self>> {
+        let config = node.get_config();
+        let max_streams = config.limits.max_connections * STREAM_SHARE_PERCENT / 100;
+        Ok(Arc::new(Self {
+            connector: config.create_peer_connector()?,
+            activity: Mutex::default(),
+            metrics: Metrics::register(&node),
+            unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
+            streams: Arc::new(Semaphore::new(max_streams)),
+            node,
+        }))
+    }
+
+    pub async fn run_query(
+        &self,
+        min_height: Option<Height>,
+        query: Query,
+    ) -> ApiResult<(Height, Answer)> {
+        min_height.map(|height| self.check_reachable(height)).transpose()?;
+        let consistency = min_height.map_or(Consistency::Linearizable, Consistency::MinHeight);
+        Ok(self.node.query(consistency, query).await?)
+    }
+
+    /// Refuses at once a height that would only time out.
+    pub fn check_reachable(&self, height: Height) -> ApiResult<()> {
+        let own_height = self.get_recovered_height()?;
+        if height.saturating_sub(own_height) <= MAX_WAIT_BLOCKS {
+            return Ok(());
+        }
+        let message = format!("this node is at height {own_height}, far below {height}");
+        Err(ApiError::new(StatusCode::CONFLICT, "height_not_reached", message))
+    }
+
+    pub fn get_recovered_height(&self) -> Result<Height, Error> {
+        let status = self.node.get_status();
+        match status.role {
+            NodeRole::Recovering => Err(Error::Unavailable("this node is recovering".to_owned())),
+            _ => Ok(status.height),
+        }
+    }
+
+    pub fn respond_with(&self, body: &impl Serialize) -> ApiResult {
+        let bytes = serde_json::to_vec(body).expect("the API's types have string keys");
+        Ok(([(CONTENT_TYPE, "application/json")], self.charge_output(bytes)?).into_response())
+    }
+
+    pub fn charge_output(&self, bytes: Vec<u8>) -> Result<Bytes, Error> {
+        if bytes.len() <= SMALL_OUTPUT_BYTES {
+            return Ok(bytes.into());
+        }
+        let byte_count = bytes.len().min(MAX_UNSENT_BYTES) as u32;
+        match self.unsent_bytes.clone().try_acquire_many_owned(byte_count) {
+            Ok(permit) => Ok(Bytes::from_owner(ChargedOutput { bytes, _permit: permit })),
+            Err(_) => Err(report_overload("too many large responses are being sent")),
+        }
+    }
+
+    pub fn admit_stream(&self) -> Result<OwnedSemaphorePermit, Error> {
+        (self.streams.clone().try_acquire_owned())
+            .map_err(|_| report_overload("too many event streams and sockets are open"))
+    }
+}
+
+fn report_overload(reason: &str) -> Error {
+    Error::Overloaded { reason: reason.to_owned(), retry_after_ms: RETRY_AFTER_MS }
+}
+
+pub(super) fn check_page_length(limit: Option<u32>) -> Result<u32, Error> {
+    match limit.unwrap_or(DEFAULT_PAGE_LENGTH) {
+        limit @ 1..=MAX_PAGE_LENGTH => Ok(limit),
+        limit => Err(Error::Invalid(format!("limit is {limit}, outside 1..={MAX_PAGE_LENGTH}"))),
+    }
+}

@@ -1,0 +1,178 @@
+//! Watches and the outcome feed as server-sent events.
+//!
+//! A stream produces its next event only when the connection can take it, so a slow client holds
+//! no queue. One that falls behind the retained history gets a `gap` error.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use futures_util::stream::{self, Stream};
+use futures_util::{FutureExt, StreamExt};
+use leasehold_api::{ErrorResponse, WatchEvent};
+use leasehold_protocol::limits::MAX_KEY_BYTES;
+use leasehold_protocol::{self as protocol, DelegationNumber, Error, WatchFilter, check_limit};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use super::LAST_EVENT_ID;
+use super::delegations::{read_delegation, read_outcomes};
+use super::error::{ApiError, ApiResult, Path, Query};
+use super::server::{Server, Shared};
+
+const OUTCOMES_PER_READ: u32 = 256;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PrefixParameters {
+    /// The default matches every key.
+    prefix: Option<String>,
+    /// Starts after this height, such as that of a read. The default is the node's height.
+    after: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct HeightParameters {
+    /// Starts after this height, such as that of a read. The default is the node's height.
+    after: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FeedParameters {
+    /// The ID of a principal. The default is all owners.
+    owner: Option<u32>,
+    /// Starts after this cursor. The default, 0, starts at the oldest outcome that is retained.
+    after: Option<u64>,
+}
+
+/// Watches the records with a key prefix
+///
+/// Every block has one `block` event, whose ID is its height and whose data is a `WatchEvent`.
+/// An `error` event, whose data is an `ErrorResponse`, ends the stream.
+#[utoipa::path(get, path = "/v1/records/watch", tag = "records",
+    params(PrefixParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
+    responses((status = OK, description = "Events", content_type = "text/event-stream", body = String)))]
+pub(super) async fn watch_records(
+    State(server): Shared,
+    headers: HeaderMap,
+    Query(PrefixParameters { prefix, after }): Query<PrefixParameters>,
+) -> ApiResult {
+    let prefix = prefix.unwrap_or_default();
+    check_limit("the prefix's size in bytes", prefix.len(), MAX_KEY_BYTES)?;
+    serve_watch(server, WatchFilter::Prefix(prefix), parse_last_event_id(&headers)?.or(after))
+}
+
+/// Watches a delegation, its records and its successors
+///
+/// Every block has one `block` event, whose ID is its height and whose data is a `WatchEvent`.
+/// An `error` event, whose data is an `ErrorResponse`, ends the stream.
+#[utoipa::path(get, path = "/v1/delegations/{number}/watch", tag = "delegations",
+    params(("number" = u64, Path), HeightParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
+    responses((status = OK, description = "Events", content_type = "text/event-stream", body = String)))]
+pub(super) async fn watch_delegation(
+    State(server): Shared,
+    headers: HeaderMap,
+    Path(number): Path<DelegationNumber>,
+    Query(HeightParameters { after }): Query<HeightParameters>,
+) -> ApiResult {
+    let after = parse_last_event_id(&headers)?.or(after);
+    let query = protocol::Query::Delegations { numbers: vec![number], with_keys: false };
+    read_delegation(&server, None, query, format!("delegation {number}")).await?;
+    serve_watch(server, WatchFilter::Delegation(number), after)
+}
+
+fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64>) -> ApiResult {
+    let after = after.unwrap_or(server.get_recovered_height()?);
+    server.check_reachable(after)?;
+    let events = stream::unfold(server.node.watch(filter, Some(after)), async |mut watch| {
+        let event = watch.next_block().await.map_err(ApiError::from).map(|block| {
+            let mut event = Vec::new();
+            append_event(&mut event, "block", Some(block.height), &WatchEvent::from(&block));
+            event
+        });
+        Some((event, watch))
+    });
+    respond_with_events(server, after, events)
+}
+
+/// Follows the outcome feed
+///
+/// Every outcome has one `outcome` event, whose ID is its cursor and whose data is an
+/// `OutcomeEntry`. An `error` event, whose data is an `ErrorResponse`, ends the stream.
+#[utoipa::path(get, path = "/v1/outcomes/watch", tag = "outcomes",
+    params(FeedParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
+    responses((status = OK, description = "Events", content_type = "text/event-stream", body = String)))]
+pub(super) async fn watch_outcomes(
+    State(server): Shared,
+    headers: HeaderMap,
+    Query(FeedParameters { owner, after }): Query<FeedParameters>,
+) -> ApiResult {
+    let after = parse_last_event_id(&headers)?.or(after).unwrap_or(0);
+    // This linearizable read brings the node up to a cursor that came from another node.
+    read_outcomes(&server, None, owner, after, 1).await?;
+    let events = stream::try_unfold((server.clone(), after, 0), move |state| async move {
+        let (server, cursor, min_height) = state;
+        server.node.wait_for_height(min_height).await;
+        let page = read_outcomes(&server, Some(0), owner, cursor, OUTCOMES_PER_READ).await?;
+        let mut events = Vec::new();
+        for entry in &page.outcomes {
+            append_event(&mut events, "outcome", Some(entry.cursor), entry);
+        }
+        // An ID without data moves the client past other owners' outcomes, and is a heartbeat.
+        events.extend(format!("id: {}\n\n", page.next_cursor).bytes());
+        let min_height = page.height + u64::from(page.next_cursor == cursor);
+        Ok(Some((events, (server, page.next_cursor, min_height))))
+    });
+    respond_with_events(server, after, events)
+}
+
+/// `EventSource` sends this header with the original URL when it reconnects.
+fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Error> {
+    let Some(value) = headers.get(LAST_EVENT_ID) else { return Ok(None) };
+    let id = value.to_str().ok().and_then(|text| text.parse().ok());
+    id.map(Some).ok_or_else(|| Error::Invalid(format!("Last-Event-ID {value:?} is not a number")))
+}
+
+/// Compact JSON has no line break, so no key or name can end the `data` field.
+fn append_event(output: &mut Vec<u8>, name: &str, id: Option<u64>, data: &impl Serialize) {
+    let id_field = id.map(|id| format!("id: {id}\n")).unwrap_or_default();
+    output.extend(format!("event: {name}\n{id_field}data: ").bytes());
+    serde_json::to_writer(&mut *output, data).expect("the API's types have string keys");
+    output.extend(b"\n\n");
+}
+
+fn respond_with_events(
+    server: Arc<Server>,
+    start_id: u64,
+    events: impl Stream<Item = ApiResult<Vec<u8>>> + Send + 'static,
+) -> ApiResult {
+    let permit = server.admit_stream()?;
+    let mut events = events.map(move |event| Ok(server.charge_output(event?)?)).boxed();
+    // A gap at the start becomes the response's status, which stops an `EventSource` for good.
+    let first_event = events.next().now_or_never().flatten().transpose()?;
+    // With this ID, a client that is disconnected before its first event still skips nothing.
+    let start = [Some(format!("id: {start_id}\n\n").into()), first_event];
+    let rest = stream::unfold(Some((events, permit)), async |state| {
+        let (mut events, permit) = state?;
+        Some(match events.next().await? {
+            Ok(event) => (event, Some((events, permit))),
+            Err(ApiError { detail, .. }) => {
+                let mut event = Vec::new();
+                append_event(&mut event, "error", None, &ErrorResponse { error: detail });
+                (event.into(), None)
+            }
+        })
+    });
+    let chunks = stream::iter(start.into_iter().flatten()).chain(rest).map(Ok::<_, Infallible>);
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(chunks)).into_response())
+}

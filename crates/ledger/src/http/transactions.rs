@@ -1,0 +1,135 @@
+//! Submission of signed transactions, and their receipts.
+
+use std::io;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use leasehold_api::{self as api, Base64, ReceiptResponse};
+use leasehold_net::{FrameReader, write_frame};
+use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
+use leasehold_protocol::wire::{
+    Hello, LedgerRequest, LedgerResponse, decode_messages, encode_value,
+};
+use leasehold_protocol::{
+    self as protocol, Answer, Error, NodeIndex, Receipt, SignedTransaction, TransactionId,
+};
+use serde::Deserialize;
+use tokio::time::{Instant, sleep, timeout_at};
+use utoipa::ToSchema;
+
+use super::error::{ApiError, ApiResult, JsonBody, Path, Query};
+use super::server::{ReadParameters, Server, Shared, read_answer};
+use crate::SubmitError;
+
+/// Covers an election and the wait in a full queue.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SubmitRequest {
+    /// The signed transaction, in the encoding that a block holds.
+    raw: Base64,
+}
+
+/// Submits a signed transaction, and waits for its block to commit
+///
+/// Any node accepts it. Submitting the same bytes again is safe: they take effect once. After
+/// `outcome_unknown`, submit them again or query the receipt before signing anything new.
+#[utoipa::path(post, path = "/v1/transactions", tag = "transactions", request_body = SubmitRequest,
+    responses((status = OK, description = "The transaction took effect", body = api::Receipt)))]
+pub(super) async fn submit_transaction(
+    State(server): Shared,
+    JsonBody(SubmitRequest { raw }): JsonBody<SubmitRequest>,
+) -> ApiResult {
+    let signed = SignedTransaction::decode(raw.0)?;
+    signed.verify_signature()?;
+    let receipt = submit_to_leader(&server, &signed).await?;
+    receipt.result.clone()?;
+    server.respond_with(&api::Receipt::new(signed.id, &receipt))
+}
+
+async fn submit_to_leader(server: &Server, signed: &SignedTransaction) -> ApiResult<Receipt> {
+    let deadline = Instant::now() + SUBMIT_TIMEOUT;
+    // Once a copy is unanswered, a refusal of a later copy proves nothing about the transaction.
+    let mut is_undecided = false;
+    let error = loop {
+        let attempt = timeout_at(deadline, submit_once(server, signed.encoding.clone())).await;
+        match attempt.unwrap_or(Err(SubmitError::Undecided { leader: None })) {
+            Ok(receipt) => return Ok(receipt),
+            Err(SubmitError::Undecided { .. }) => is_undecided = true,
+            Err(SubmitError::Refused(Error::NotLeader { .. })) => {}
+            Err(SubmitError::Refused(error)) => break error,
+        }
+        if Instant::now() + RETRY_DELAY >= deadline {
+            break Error::Unavailable(format!("no leader answered within {SUBMIT_TIMEOUT:?}"));
+        }
+        sleep(RETRY_DELAY).await;
+    };
+    if !is_undecided {
+        return Err(error.into());
+    }
+    let message = format!("transaction {} may still take effect: {error}", signed.id);
+    Err(ApiError::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", message))
+}
+
+async fn submit_once(server: &Server, transaction: Bytes) -> Result<Receipt, SubmitError> {
+    let status = server.node.get_status();
+    let Some(leader) = status.leader.filter(|&leader| leader != status.index) else {
+        return server.node.submit(transaction).await;
+    };
+    let address = &server.node.get_config().voters[usize::from(leader)];
+    let Ok(stream) = server.connector.connect(address).await else {
+        return Err(SubmitError::Refused(Error::NotLeader { leader: None }));
+    };
+    let response = tokio::select! {
+        response = forward_transaction(server, stream, transaction) => response.ok(),
+        () = wait_for_other_leader(server, leader) => None,
+    };
+    match response {
+        Some(LedgerResponse::Receipt { receipt, .. }) => Ok(receipt),
+        Some(LedgerResponse::Refused { error, .. }) => Err(SubmitError::Refused(error)),
+        _ => Err(SubmitError::Undecided { leader: None }),
+    }
+}
+
+/// A paused leader leaves its connections open, so only an election reveals it.
+async fn wait_for_other_leader(server: &Server, leader: NodeIndex) {
+    while server.node.get_status().leader.is_none_or(|current| current == leader) {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn forward_transaction(
+    server: &Server,
+    mut stream: leasehold_net::Stream,
+    transaction: Bytes,
+) -> io::Result<LedgerResponse> {
+    let chain_id = server.node.get_chain_id();
+    // A client's nonce challenges nothing.
+    write_frame(&mut stream, &Hello { chain_id, nonce: [0; 16] }.encode()).await?;
+    write_frame(&mut stream, &encode_value(&LedgerRequest::Submit { id: 0, transaction })).await?;
+    let mut reader = FrameReader::new(stream, MAX_RESPONSE_FRAME_BYTES);
+    let hello = reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    Hello::decode(&hello, chain_id).map_err(io::Error::other)?;
+    let payload = reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    let response = decode_messages(&payload).next().ok_or(io::ErrorKind::InvalidData)?;
+    response.map_err(io::Error::other)
+}
+
+/// Gets the receipt of a transaction
+#[utoipa::path(get, path = "/v1/transactions/{id}", tag = "transactions",
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$"), ReadParameters),
+    responses((status = OK, description = "The receipt, or null", body = ReceiptResponse)))]
+pub(super) async fn get_receipt(
+    State(server): Shared,
+    Path(id): Path<TransactionId>,
+    Query(ReadParameters { min_height }): Query<ReadParameters>,
+) -> ApiResult {
+    let query = protocol::Query::Receipt(id);
+    read_answer!(let (height, Answer::Receipt(receipt)) = server, min_height, query);
+    let receipt = receipt.map(|receipt| api::Receipt::new(id, &receipt));
+    server.respond_with(&ReceiptResponse { height, receipt })
+}
