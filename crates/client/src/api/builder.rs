@@ -1,0 +1,288 @@
+//! The ways to obtain a handle: delegating, attaching as the owner, and joining with a token.
+
+use std::future::{Future, IntoFuture};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_protocol::limits::count_blocks;
+use leasehold_protocol::{
+    Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
+    SlotIndex, Token,
+};
+
+use crate::core::{Credential, Target};
+use crate::driver::{Driver, StreamId};
+use crate::{Client, Delegation, Error, EventStream, HandleOptions, Result, Transaction};
+
+/// Configures a handle. Awaiting it returns the open [`Delegation`].
+#[must_use = "a builder does nothing until it is awaited"]
+pub struct HandleBuilder<T> {
+    client: Client,
+    subject: T,
+    options: HandleOptions,
+    stream: Option<(Arc<Driver>, StreamId, u64)>,
+}
+
+/// The subject of [`Client::delegate`].
+pub struct NewDelegation {
+    name: String,
+    keys: Result<KeyList>,
+    transaction: Transaction,
+    placement: Placement,
+    duration: Duration,
+    checkpoint_interval: Duration,
+    weight: u8,
+}
+
+/// The subject of [`Client::attach`], [`Client::attach_by_number`] and [`Client::join`].
+pub enum ExistingDelegation {
+    Name(String),
+    Number(DelegationNumber),
+    Token(Bytes),
+}
+
+impl Client {
+    /// Locks records on the ledger and opens them on an executor. It is idempotent on `name`: if
+    /// this principal has used the name, nothing changes, and it acts as [`attach`](Self::attach).
+    pub fn delegate(&self, name: impl Into<String>) -> HandleBuilder<NewDelegation> {
+        self.create_builder(NewDelegation {
+            name: name.into(),
+            keys: Ok(KeyList::default()),
+            transaction: Transaction::new(),
+            placement: Placement::default(),
+            duration: Duration::from_secs(30 * 60),
+            checkpoint_interval: Duration::from_secs(1),
+            weight: 1,
+        })
+    }
+
+    /// Opens this principal's latest delegation with `name`, and fences the slot's previous holder.
+    /// A resumable delegation needs [`HandleBuilder::auto_resume`].
+    pub fn attach(&self, name: impl Into<String>) -> HandleBuilder<ExistingDelegation> {
+        self.create_builder(ExistingDelegation::Name(name.into()))
+    }
+
+    /// As [`attach`](Self::attach), but fails with `Error::Ended` if `number` has a successor.
+    pub fn attach_by_number(&self, number: DelegationNumber) -> HandleBuilder<ExistingDelegation> {
+        self.create_builder(ExistingDelegation::Number(number))
+    }
+
+    /// Opens the slot that a token names, or observes with an observer's token. It needs no key.
+    pub fn join(&self, token: impl Into<Bytes>) -> HandleBuilder<ExistingDelegation> {
+        self.create_builder(ExistingDelegation::Token(token.into()))
+    }
+
+    fn create_builder<T>(&self, subject: T) -> HandleBuilder<T> {
+        let options = HandleOptions { request: self.request, ..HandleOptions::default() };
+        HandleBuilder { client: self.clone(), subject, options, stream: None }
+    }
+}
+
+impl<T> HandleBuilder<T> {
+    /// Sends the handle's events to `stream`, each with `tag`.
+    pub fn events(mut self, stream: &EventStream, tag: u64) -> Self {
+        self.stream = Some((stream.driver.clone(), stream.id, tag));
+        self
+    }
+
+    /// Chooses the owner's writer slot. The default is 0.
+    pub fn slot(mut self, slot: SlotIndex) -> Self {
+        self.options.slot = Some(slot);
+        self
+    }
+
+    /// Opens no writer slot, and so fences nobody.
+    pub fn read_only(mut self) -> Self {
+        self.options.slot = None;
+        self
+    }
+
+    /// Requests an [`Event::Update`](crate::Event::Update) for every writer's transactions.
+    pub fn subscribe(mut self) -> Self {
+        self.options.is_subscribed = true;
+        self
+    }
+
+    /// Gives the handle an executor connection of its own. Ledger connections stay shared.
+    pub fn dedicated_connection(mut self) -> Self {
+        self.options.has_dedicated_connection = true;
+        self
+    }
+
+    /// Resumes the delegation whenever it becomes resumable, unless this handle revoked it.
+    pub fn auto_resume(mut self, is_enabled: bool) -> Self {
+        self.options.resumes_automatically = is_enabled;
+        self
+    }
+
+    /// Revokes the delegation if its executor renews its lease but is silent to this client for
+    /// 3 s. Enabled by default for the owner.
+    pub fn auto_revoke(mut self, is_enabled: bool) -> Self {
+        self.options.revokes_automatically = is_enabled;
+        self
+    }
+
+    /// After a revert, submits the lost transactions again instead of reporting a rollback. It is
+    /// for a delegation's only writer, and enables [`auto_resume`](Self::auto_resume).
+    pub fn replay(mut self, is_enabled: bool) -> Self {
+        self.options.replays = is_enabled;
+        self.options.resumes_automatically |= is_enabled;
+        self
+    }
+
+    /// Reports the rollback if no replay has begun this long after the revert. The default is 60 s.
+    pub fn replay_timeout(mut self, timeout: Duration) -> Self {
+        self.options.replay_timeout = timeout;
+        self
+    }
+
+    /// Limits the unacknowledged transactions, and with replay also the uncommitted ones. Beyond
+    /// it, new transactions fail with [`Error::BufferFull`]. The default is 4 MiB.
+    pub fn buffer_bytes(mut self, limit: usize) -> Self {
+        self.options.buffer_bytes = limit;
+        self
+    }
+
+    /// Chooses the executor of successors. The default is the least loaded.
+    pub fn resume_placement(mut self, placement: Placement) -> Self {
+        self.options.resume_placement = placement;
+        self
+    }
+
+    async fn open(self, target: Target, credential: Credential) -> Result<Delegation> {
+        let stream = match self.stream {
+            Some((driver, ..)) if !Arc::ptr_eq(&driver, &self.client.driver) => {
+                return Err(Error::invalid("the event stream belongs to another client"));
+            }
+            stream => stream.map(|(_, id, tag)| (id, tag)),
+        };
+        Delegation::open(self.client, target, credential, self.options, stream).await
+    }
+}
+
+impl HandleBuilder<NewDelegation> {
+    /// The keys to lock, absent ones too. Their order defines the record indexes.
+    pub fn keys(mut self, keys: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        self.subject.keys = KeyList::new(keys).map_err(Error::from);
+        self
+    }
+
+    /// Sets the transaction that runs on the ledger atomically with the lock.
+    pub fn transaction(mut self, transaction: Transaction) -> Self {
+        self.subject.transaction = transaction;
+        self
+    }
+
+    /// Appends a transfer, such as an entry fee, to that transaction.
+    pub fn transfer(
+        mut self,
+        source: impl AsRef<str>,
+        target: impl AsRef<str>,
+        amount: u64,
+    ) -> Self {
+        self.subject.transaction = self.subject.transaction.transfer(source, target, amount);
+        self
+    }
+
+    /// Prefers the executor with this name. Another is used if it is unavailable.
+    pub fn executor(self, name: impl Into<String>) -> Self {
+        self.placement(Placement { executor: Some(name.into()), ..Placement::default() })
+    }
+
+    pub fn placement(mut self, placement: Placement) -> Self {
+        self.subject.placement = placement;
+        self
+    }
+
+    /// The time after which the records are handed back. The default is 30 minutes.
+    pub fn duration(mut self, duration: Duration) -> Self {
+        self.subject.duration = duration;
+        self
+    }
+
+    /// The default is 1 s. An overloaded ledger stretches it.
+    pub fn checkpoint_interval(mut self, interval: Duration) -> Self {
+        self.subject.checkpoint_interval = interval;
+        self
+    }
+
+    /// 1 (the default) to 8: that many times the checkpoint rate under overload.
+    pub fn weight(mut self, weight: u8) -> Self {
+        self.subject.weight = weight;
+        self
+    }
+
+    /// Delegates without opening a handle. Returns the name's latest delegation.
+    pub async fn detached(self) -> Result<DelegationInfo> {
+        match self.client.submit(Body::Delegate(self.subject.to_body()?)).await?.effect {
+            Effect::Delegated { assignment, .. } => {
+                self.client.get_delegation(assignment.number).await
+            }
+            _ => Err(Error::unexpected_response()),
+        }
+    }
+}
+
+impl NewDelegation {
+    fn to_body(&self) -> Result<Delegate> {
+        let keys = self.keys.clone()?;
+        let interval_ms = self.checkpoint_interval.as_millis();
+        Ok(Delegate {
+            name: self.name.clone(),
+            operations: Bytes::copy_from_slice(self.transaction.resolve_keys(&keys)?.as_bytes()),
+            keys,
+            placement: self.placement.clone(),
+            duration_blocks: count_blocks(self.duration),
+            checkpoint_interval_ms: u32::try_from(interval_ms).unwrap_or(u32::MAX),
+            weight: self.weight,
+        })
+    }
+}
+
+type OpenFuture = Pin<Box<dyn Future<Output = Result<Delegation>> + Send>>;
+
+impl IntoFuture for HandleBuilder<NewDelegation> {
+    type Output = Result<Delegation>;
+    type IntoFuture = OpenFuture;
+
+    fn into_future(self) -> OpenFuture {
+        Box::pin(async move {
+            let target = Target::New(self.subject.to_body()?);
+            let credential = Credential::Owner(self.client.get_key()?);
+            self.open(target, credential).await
+        })
+    }
+}
+
+impl IntoFuture for HandleBuilder<ExistingDelegation> {
+    type Output = Result<Delegation>;
+    type IntoFuture = OpenFuture;
+
+    fn into_future(mut self) -> OpenFuture {
+        Box::pin(async move {
+            let (target, credential) = match &self.subject {
+                ExistingDelegation::Name(name) => {
+                    let number = self.client.get_delegation_by_name(name).await?.assignment.number;
+                    (Target::Latest(number), Credential::Owner(self.client.get_key()?))
+                }
+                ExistingDelegation::Number(number) => {
+                    (Target::Exact(*number), Credential::Owner(self.client.get_key()?))
+                }
+                ExistingDelegation::Token(token) => {
+                    let (origin, slot) = match Token::decode_unverified(token)?.access {
+                        Access::Writer { origin, slot, .. } => (origin, Some(slot)),
+                        Access::Observer { origin } => (origin, None),
+                        Access::Owner => {
+                            return Err(Error::invalid("the token names no delegation"));
+                        }
+                    };
+                    self.options.slot = self.options.slot.and(slot);
+                    (Target::Latest(origin), Credential::Token(token.clone()))
+                }
+            };
+            self.open(target, credential).await
+        })
+    }
+}

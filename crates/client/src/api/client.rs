@@ -1,0 +1,165 @@
+//! The client, and its ledger transactions.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_protocol::limits::{RECEIPT_RETENTION_BLOCKS, count_blocks};
+use leasehold_protocol::{
+    Answer, Assignment, Body, Consistency, DelegationNumber, Effect, Height, Placement,
+    PrincipalChange, PublicKey, Query, Receipt, SigningKey, TransactionId, Version,
+};
+
+use crate::core::Submitted;
+use crate::driver::Driver;
+use crate::{ClientOptions, Error, Profile, ReadOptions, RequestOptions, Result, Transaction};
+
+/// A set of connections to one deployment. Clones share them, and they close with the last clone,
+/// handle and stream.
+///
+/// One lock guards a client, so a process that needs several cores creates one per thread.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) driver: Arc<Driver>,
+    key: Option<Arc<SigningKey>>,
+    pub(crate) request: RequestOptions,
+}
+
+impl Client {
+    /// Creates a client on the current tokio runtime. It connects when it needs to, and signs with
+    /// the profile's key, if the profile has one.
+    pub fn new(profile: &Profile) -> Result<Self> {
+        Self::with_options(profile, ClientOptions::default())
+    }
+
+    /// As [`new`](Self::new), with the profile in the file at `path`.
+    pub fn from_file(path: impl AsRef<Path>) -> Result<Self> {
+        Self::new(&Profile::load(path.as_ref()).map_err(to_configuration_error)?)
+    }
+
+    pub fn with_options(profile: &Profile, options: ClientOptions) -> Result<Self> {
+        let key = profile.load_key().map_err(to_configuration_error)?.map(Arc::new);
+        Ok(Self { driver: Driver::start(profile, options)?, key, request: options.request })
+    }
+
+    /// Returns a client that shares these connections and signs with `key`.
+    pub fn with_key(&self, key: SigningKey) -> Self {
+        Self { key: Some(Arc::new(key)), ..self.clone() }
+    }
+
+    /// Returns a client that shares these connections and has this [`RequestOptions::timeout`].
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { request: RequestOptions { timeout, ..self.request }, ..self.clone() }
+    }
+
+    /// Returns a client that shares these connections and reports `Overloaded` instead of retrying.
+    pub fn without_overload_retry(&self) -> Self {
+        let request = RequestOptions { retries_overloaded: false, ..self.request };
+        Self { request, ..self.clone() }
+    }
+
+    pub fn get_public_key(&self) -> Option<PublicKey> {
+        self.key.as_ref().map(|key| key.get_public_key())
+    }
+
+    /// Applies `transaction` atomically on the ledger, and waits for finality. Returns the version
+    /// of the records that it changed, which is a `Version::Ledger`.
+    pub async fn write(&self, transaction: Transaction) -> Result<Version> {
+        let (keys, operations) = transaction.to_keys_and_operations()?;
+        let body = Body::Write { keys, operations: Bytes::copy_from_slice(operations) };
+        let Submitted { height, index, .. } = self.submit(body).await?;
+        Ok(Version::Ledger { height, index })
+    }
+
+    /// Signs and submits any ledger transaction. It takes effect at most once, however often it is
+    /// retried, and dropping the future does not cancel it.
+    pub async fn submit(&self, body: Body) -> Result<Submitted> {
+        self.driver.submit(self.get_key()?, body, self.request).await
+    }
+
+    /// Waits until the transaction of an [`Error::OutcomeUnknown`] has an outcome. `None` proves
+    /// that it never took effect.
+    pub async fn resolve_transaction(
+        &self,
+        transaction: TransactionId,
+        valid_until_height: Height,
+    ) -> Result<Option<Receipt>> {
+        let mut options = ReadOptions::default();
+        loop {
+            let (height, Answer::Receipt(receipt)) =
+                self.query(Query::Receipt(transaction), options).await?
+            else {
+                return Err(Error::unexpected_response());
+            };
+            if receipt.is_none() && height >= valid_until_height + RECEIPT_RETENTION_BLOCKS {
+                return Err(Error::OutcomeUnknown { transaction, valid_until_height });
+            }
+            if receipt.is_some() || height >= valid_until_height {
+                return Ok(receipt);
+            }
+            options.consistency = Consistency::MinHeight(height + 1);
+        }
+    }
+
+    /// Makes the delegation end `duration` from now. Returns its new `end_height`.
+    pub async fn extend(&self, number: DelegationNumber, duration: Duration) -> Result<Height> {
+        let end_height = self.get_height().await?.saturating_add(count_blocks(duration));
+        self.submit_for_one(Body::Extend(vec![(number, end_height)])).await?;
+        Ok(end_height)
+    }
+
+    /// Requests the records back. They are writable after the executor's final checkpoint, or
+    /// after the lease's TTL. The delegation is then resumable.
+    pub async fn revoke(&self, number: DelegationNumber) -> Result<()> {
+        self.submit_for_one(Body::Revoke(vec![number])).await
+    }
+
+    /// Abandons a resumable delegation.
+    pub async fn close(&self, number: DelegationNumber) -> Result<()> {
+        self.submit_for_one(Body::Close(vec![number])).await
+    }
+
+    /// Starts the successor of a resumable delegation, or returns the one that it has.
+    pub async fn resume(
+        &self,
+        number: DelegationNumber,
+        placement: Placement,
+    ) -> Result<Assignment> {
+        match self.submit(Body::Resume { delegations: vec![number], placement }).await?.effect {
+            Effect::Resumed(mut results) if results.len() == 1 => Ok(results.remove(0)?),
+            _ => Err(Error::unexpected_response()),
+        }
+    }
+
+    /// Changes a principal's keys and permissions. Requires the administrator's permission.
+    pub async fn administer(&self, principal: &str, changes: Vec<PrincipalChange>) -> Result<()> {
+        self.submit_for_one(Body::Administer { principal: principal.to_owned(), changes }).await
+    }
+
+    /// Stops or allows the placement of delegations on `executor`.
+    pub async fn cordon(&self, executor: &str, is_cordoned: bool) -> Result<()> {
+        self.submit_for_one(Body::Cordon { executor: executor.to_owned(), is_cordoned }).await
+    }
+
+    /// Submits a transaction with one subject, whose failure is that of the transaction.
+    pub(crate) async fn submit_for_one(&self, body: Body) -> Result<()> {
+        match self.submit(body).await?.effect {
+            Effect::Batch { mut failures } => {
+                failures.pop().map_or(Ok(()), |(_, error)| Err(error.into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn get_key(&self) -> Result<Arc<SigningKey>> {
+        self.key.clone().ok_or_else(|| {
+            let message = "this request must be signed, and the profile has no key".to_owned();
+            leasehold_protocol::Error::Unauthorized(message).into()
+        })
+    }
+}
+
+pub(crate) fn to_configuration_error(error: impl std::fmt::Display) -> Error {
+    Error::Configuration(format!("{error:#}"))
+}

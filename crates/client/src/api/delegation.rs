@@ -1,0 +1,325 @@
+//! The handle of a delegation and its successors.
+
+use std::future::Future;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
+use leasehold_protocol::{
+    self as protocol, Access, Body, DelegationNumber, KeyList, OperationKind, Placement,
+    RecordIndex, Scope, Sequence, SlotIndex, Token, check_limit,
+};
+use tokio::sync::oneshot;
+
+use crate::core::{Credential, HandleId, Target};
+use crate::driver::{Driver, StreamId, receive_result};
+use crate::state::find_key;
+use crate::{
+    Client, Committed, Error, HandleOptions, Result, Rollback, Started, State, Transaction,
+    TransactionBuffer, TransactionNumber,
+};
+
+/// One writer slot, or an observer, of a delegation. It reconnects and follows successors.
+///
+/// Clones share the handle. Dropping the last one closes the channel, and leaves the delegation
+/// active.
+#[derive(Clone)]
+pub struct Delegation {
+    registration: Arc<Registration>,
+    snapshot: Arc<State>,
+}
+
+struct Registration {
+    client: Client,
+    id: HandleId,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.client.driver.release_handle(self.id);
+    }
+}
+
+/// A transaction that the executor applied. A revert can still roll it back.
+pub struct Applied {
+    pub number: TransactionNumber,
+    pub delegation: DelegationNumber,
+    /// An upper bound if the acknowledgement was lost: see [`Event::Applied`](crate::Event).
+    pub sequence: Sequence,
+    outcome: oneshot::Receiver<Result<Committed>>,
+    _registration: Arc<Registration>,
+}
+
+impl Applied {
+    /// Waits until the ledger has the transaction, or fails with [`Error::RolledBack`].
+    pub async fn committed(self) -> Result<Committed> {
+        receive_result(self.outcome).await
+    }
+}
+
+/// What the holder of a writer token may do. The default allows all changes but no finish.
+#[derive(Clone, Debug)]
+pub struct TokenOptions {
+    /// The records that it may change. `None` allows all.
+    pub keys: Option<Vec<String>>,
+    /// `None` allows all.
+    pub operations: Option<Vec<OperationKind>>,
+    pub may_finish: bool,
+    pub validity: Duration,
+}
+
+impl Default for TokenOptions {
+    fn default() -> Self {
+        Self {
+            keys: None,
+            operations: None,
+            may_finish: false,
+            validity: Duration::from_secs(3600),
+        }
+    }
+}
+
+impl Delegation {
+    pub(crate) async fn open(
+        client: Client,
+        target: Target,
+        credential: Credential,
+        options: HandleOptions,
+        stream: Option<(StreamId, u64)>,
+    ) -> Result<Self> {
+        let (id, opened) = client.driver.open_handle(target, credential, options, stream);
+        let registration = Arc::new(Registration { client, id });
+        Ok(Self { snapshot: receive_result(opened).await?, registration })
+    }
+
+    /// Returns the state at the time that the handle opened.
+    pub fn get_snapshot(&self) -> &State {
+        &self.snapshot
+    }
+
+    pub fn get_keys(&self) -> &KeyList {
+        &self.snapshot.keys
+    }
+
+    /// Returns the index that a [`TransactionBuffer`] uses for `key`. Successors keep it.
+    pub fn get_record_index(&self, key: &str) -> Result<RecordIndex> {
+        find_key(self.get_keys(), key).ok_or_else(|| {
+            Error::invalid(format!("key {key:?} is not one of the delegation's keys"))
+        })
+    }
+
+    /// Returns the latest delegation that the handle has reported as started, and its executor.
+    pub fn get_placement(&self) -> Arc<Started> {
+        let started = self.get_driver().update_core(|core, _| core.get_started(self.get_id()));
+        started.expect("an opened handle has started")
+    }
+
+    pub fn get_number(&self) -> DelegationNumber {
+        self.get_placement().assignment.number
+    }
+
+    /// Submits `transaction` at once, so calls pipeline in order without being awaited.
+    ///
+    /// The future has no timeout: it completes when the outcome is known. `Error::Refused` and
+    /// `Error::RolledBack` both mean that the transaction has no effect.
+    pub fn apply(&self, transaction: Transaction) -> impl Future<Output = Result<Applied>> + use<> {
+        self.track_transaction(&transaction, None)
+    }
+
+    /// Submits a transaction without allocating. Its outcome arrives in the event stream. All
+    /// transactions that a task submits before it yields share one write per connection.
+    #[inline]
+    pub fn submit(&self, transaction: &TransactionBuffer) -> Result<TransactionNumber> {
+        self.get_driver().submit_transaction(self.get_id(), transaction, None)
+    }
+
+    /// Applies a last transaction and hands the records back, atomically. Completes when they are
+    /// writable on the ledger.
+    pub fn finish(
+        &self,
+        transaction: Transaction,
+    ) -> impl Future<Output = Result<Committed>> + use<> {
+        self.finish_with_result(transaction, &[])
+    }
+
+    /// As [`finish`](Self::finish), and stores a `result` of up to 256 bytes in the outcome.
+    pub fn finish_with_result(
+        &self,
+        transaction: Transaction,
+        result: &[u8],
+    ) -> impl Future<Output = Result<Committed>> + use<> {
+        let applied = self.track_transaction(&transaction, Some(result));
+        async move { applied.await?.committed().await }
+    }
+
+    /// As [`submit`](Self::submit), for the last transaction.
+    pub fn submit_finish(
+        &self,
+        transaction: &TransactionBuffer,
+        result: &[u8],
+    ) -> Result<TransactionNumber> {
+        self.get_driver().submit_transaction(self.get_id(), transaction, Some(result))
+    }
+
+    /// Requests a checkpoint of the submitted transactions ahead of the interval.
+    pub fn request_checkpoint(&self) {
+        self.get_driver().update_core(|core, _| core.request_checkpoint(self.get_id()));
+    }
+
+    /// Reads the applied state, which includes every transaction that was acknowledged before.
+    pub async fn read(&self) -> Result<Arc<State>> {
+        self.wait_with_timeout("a snapshot", self.get_driver().read_state(self.get_id())).await
+    }
+
+    /// Returns the rollback that makes the handle refuse transactions, and accepts them again.
+    ///
+    /// The refusal keeps transactions that were computed from lost state off the successor, so
+    /// call this when the application replaces its state with the rollback's.
+    pub fn acknowledge_rollback(&self) -> Option<Arc<Rollback>> {
+        self.get_driver().update_core(|core, _| core.acknowledge_rollback(self.get_id()))
+    }
+
+    /// Resumes the delegation if it is resumable, and returns the applied state once it is open.
+    /// Fails with [`Error::Conflict`] if its records changed on the ledger.
+    pub async fn resume(&self) -> Result<Arc<State>> {
+        self.get_client().get_key()?;
+        self.get_driver().update_core(|core, now| core.request_resume(now, self.get_id()));
+        self.read().await
+    }
+
+    pub fn set_auto_resume(&self, is_enabled: bool) {
+        self.get_driver()
+            .update_core(|core, now| core.set_auto_resume(now, self.get_id(), is_enabled));
+    }
+
+    /// Chooses the executor of later successors.
+    pub fn set_resume_placement(&self, placement: Placement) {
+        self.get_driver()
+            .update_core(|core, _| core.set_resume_placement(self.get_id(), placement));
+    }
+
+    /// Makes the delegation end `duration` from now.
+    pub async fn extend(&self, duration: Duration) -> Result<()> {
+        self.get_client().extend(self.get_number(), duration).await.map(drop)
+    }
+
+    /// Takes the records back, and waits until they are writable. The delegation is then
+    /// resumable, and this handle does not resume it automatically.
+    pub async fn revoke(&self) -> Result<()> {
+        self.get_client().get_key()?;
+        self.wait_with_timeout("the revoke", self.get_driver().revoke_handle(self.get_id())).await
+    }
+
+    /// Revokes the delegation if it is active, and abandons it.
+    pub async fn close(&self) -> Result<()> {
+        self.revoke().await?;
+        self.get_client().close(self.get_number()).await
+    }
+
+    /// Waits for the handle's last event, and returns its reason.
+    pub async fn wait_until_closed(&self) -> Error {
+        let Err(reason) = receive_result(self.get_driver().watch_closure(self.get_id())).await;
+        reason
+    }
+
+    /// Signs a token with which [`Client::join`] opens `slot`, on this delegation and its successors.
+    pub fn issue_token(&self, slot: SlotIndex, options: &TokenOptions) -> Result<Bytes> {
+        check_limit("the slot index", slot.into(), MAX_SLOTS - 1)?;
+        if self.get_driver().update_core(|core, _| core.is_replay_enabled(self.get_id())) {
+            return Err(Error::invalid("a handle with replay must be the only writer"));
+        }
+        let resolve = |keys: &Vec<String>| -> Result<Vec<_>> {
+            keys.iter().map(|key| self.get_record_index(key)).collect()
+        };
+        let records = options.keys.as_ref().map(resolve).transpose()?;
+        let scope =
+            Scope::new(records.as_deref(), options.operations.as_deref(), options.may_finish);
+        let origin = self.get_placement().assignment.origin;
+        self.sign_token(Access::Writer { origin, slot, scope }, options.validity)
+    }
+
+    /// Signs a token with which [`Client::join`] reads and subscribes to the applied state.
+    pub fn issue_observer_token(&self, validity: Duration) -> Result<Bytes> {
+        self.sign_token(
+            Access::Observer { origin: self.get_placement().assignment.origin },
+            validity,
+        )
+    }
+
+    /// Invalidates every token for `slots`, and disconnects their holders.
+    pub async fn close_slots(&self, slots: impl IntoIterator<Item = SlotIndex>) -> Result<()> {
+        let slots = slots.into_iter().try_fold(0, |bits, slot| {
+            check_limit("the slot index", slot.into(), MAX_SLOTS - 1)?;
+            Ok::<u64, protocol::Error>(bits | 1 << slot)
+        })?;
+        let body = Body::CloseSlots { delegation: self.get_number(), slots };
+        self.get_client().submit_for_one(body).await
+    }
+
+    fn sign_token(&self, access: Access, validity: Duration) -> Result<Bytes> {
+        let key = self.get_client().get_key()?;
+        let (chain_id, height) =
+            self.get_driver().update_core(|core, _| (core.get_chain_id(), core.get_height()));
+        let valid_until_height = height.saturating_add(count_blocks(validity));
+        Ok(Token { chain_id, signer: key.get_public_key(), valid_until_height, access }.sign(&key))
+    }
+
+    fn track_transaction(
+        &self,
+        transaction: &Transaction,
+        result: Option<&[u8]>,
+    ) -> impl Future<Output = Result<Applied>> + use<> {
+        let ticket = transaction
+            .resolve_keys(self.get_keys())
+            .and_then(|buffer| self.get_driver().track_transaction(self.get_id(), &buffer, result));
+        let registration = self.registration.clone();
+        async move {
+            let ticket = ticket?;
+            let (delegation, sequence) = receive_result(ticket.applied).await?;
+            let (number, outcome) = (ticket.number, ticket.outcome);
+            Ok(Applied { number, delegation, sequence, outcome, _registration: registration })
+        }
+    }
+
+    async fn wait_with_timeout<T>(
+        &self,
+        subject: &str,
+        receiver: oneshot::Receiver<Result<T>>,
+    ) -> Result<T> {
+        let timeout = self.get_client().request.timeout;
+        tokio::time::timeout(timeout, receive_result(receiver)).await.unwrap_or_else(|_| {
+            let number = self.get_number();
+            Err(Error::Timeout(format!("waited {timeout:?} for {subject} of delegation {number}")))
+        })
+    }
+
+    fn get_client(&self) -> &Client {
+        &self.registration.client
+    }
+
+    fn get_driver(&self) -> &Driver {
+        &self.registration.client.driver
+    }
+
+    fn get_id(&self) -> HandleId {
+        self.registration.id
+    }
+}
+
+impl std::fmt::Debug for Delegation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Delegation").field(&self.get_placement()).finish()
+    }
+}
+
+impl std::fmt::Debug for Applied {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Applied")
+            .field("number", &self.number)
+            .field("delegation", &self.delegation)
+            .field("sequence", &self.sequence)
+            .finish()
+    }
+}

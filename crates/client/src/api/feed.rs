@@ -1,0 +1,96 @@
+//! Watches and the outcome feed.
+
+use std::collections::VecDeque;
+
+use leasehold_protocol::{
+    Answer, Consistency, Height, OutcomeEntry, PrincipalId, Query, WatchBlock, WatchFilter,
+};
+
+use crate::driver::WatchReceiver;
+use crate::{Client, Error, ReadOptions, Result};
+
+const OUTCOME_PAGE_LENGTH: u32 = 1024;
+
+impl Client {
+    /// Watches the blocks after `after_height`, or after the latest committed block.
+    pub async fn watch(&self, filter: WatchFilter, after_height: Option<Height>) -> Result<Watch> {
+        let height = match after_height {
+            Some(height) => height,
+            None => self.get_height().await?,
+        };
+        let receiver = self.driver.start_watch(filter.clone(), height);
+        Ok(Watch { client: self.clone(), filter, height, receiver })
+    }
+
+    /// Follows the terminal outcomes of `owner`, or of all owners, after `after_cursor`. Cursor 0
+    /// starts at the oldest that is retained.
+    pub fn follow_outcomes(&self, owner: Option<PrincipalId>, after_cursor: u64) -> OutcomeFeed {
+        OutcomeFeed {
+            client: self.clone(),
+            owner,
+            after_cursor,
+            entries: VecDeque::new(),
+            options: ReadOptions::default(),
+        }
+    }
+}
+
+/// Delivers every block once and in order, across node failures.
+pub struct Watch {
+    client: Client,
+    filter: WatchFilter,
+    height: Height,
+    receiver: WatchReceiver,
+}
+
+impl Watch {
+    /// Returns the next block, also if nothing in it matches the filter. Fails with `Gap` if the
+    /// caller fell behind the nodes' retention. Cancel safe.
+    pub async fn next_block(&mut self) -> Result<WatchBlock> {
+        loop {
+            match self.receiver.recv().await {
+                Some(block) => return block.inspect(|block| self.height = block.height),
+                // The driver stops a watch whose queue is full.
+                None => {
+                    self.receiver = self.client.driver.start_watch(self.filter.clone(), self.height)
+                }
+            }
+        }
+    }
+
+    /// Returns the height of the last delivered block, after which a new watch can continue.
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+}
+
+/// Delivers each name's one terminal outcome, in cursor order.
+pub struct OutcomeFeed {
+    client: Client,
+    owner: Option<PrincipalId>,
+    after_cursor: u64,
+    entries: VecDeque<OutcomeEntry>,
+    options: ReadOptions,
+}
+
+impl OutcomeFeed {
+    /// Waits for the next outcome. The feed stays usable after an error. Cancel safe.
+    pub async fn next_outcome(&mut self) -> Result<OutcomeEntry> {
+        loop {
+            if let Some(entry) = self.entries.pop_front() {
+                return Ok(entry);
+            }
+            let (owner, after_cursor) = (self.owner, self.after_cursor);
+            let query = Query::Outcomes { owner, after_cursor, limit: OUTCOME_PAGE_LENGTH };
+            let (height, Answer::Outcomes { entries, next_cursor }) =
+                self.client.query(query, self.options).await?
+            else {
+                return Err(Error::unexpected_response());
+            };
+            let is_at_end = next_cursor <= after_cursor;
+            self.options.consistency = Consistency::MinHeight(height + u64::from(is_at_end));
+            self.after_cursor = after_cursor.max(next_cursor);
+            self.entries = entries.into();
+        }
+    }
+}

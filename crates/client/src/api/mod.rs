@@ -1,0 +1,15 @@
+//! The async API, on top of the driver.
+
+mod builder;
+mod client;
+mod delegation;
+mod feed;
+mod read;
+mod stream;
+
+pub use builder::*;
+pub use client::*;
+pub use delegation::*;
+pub use feed::*;
+pub use read::*;
+pub use stream::*;

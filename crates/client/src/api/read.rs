@@ -1,0 +1,156 @@
+//! The client's ledger reads.
+
+use leasehold_protocol::{
+    Answer, Consistency, DelegationInfo, DelegationNumber, Height, KeyList, LeaseInfo, NodeIndex,
+    NodeStatus, Parameters, PrincipalInfo, PublicKey, Query,
+};
+
+use crate::core::to_committed_state;
+use crate::{Client, Error, ReadOptions, Records, Result, State};
+
+const PAGE_LENGTH: u32 = 1024;
+
+/// Evaluates to the fields of the expected `Answer` variant of a linearizable query.
+macro_rules! query {
+    ($client:expr, $query:expr, $pattern:pat => $result:expr) => {
+        match $client.query($query, ReadOptions::default()).await? {
+            $pattern => $result,
+            _ => return Err(Error::unexpected_response()),
+        }
+    };
+}
+
+/// Records with a prefix, in key order.
+#[derive(Clone, Debug)]
+pub struct RecordPage {
+    pub records: Records,
+    /// The `after` of the next page, if there is one.
+    pub next_after: Option<String>,
+}
+
+impl Client {
+    /// Reads `keys` atomically and linearizably.
+    pub async fn read(&self, keys: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Records> {
+        self.read_with_options(KeyList::new(keys)?, ReadOptions::default()).await
+    }
+
+    pub async fn read_with_options(&self, keys: KeyList, options: ReadOptions) -> Result<Records> {
+        match self.query(Query::Records(keys.clone()), options).await? {
+            (height, Answer::Records(records)) => Ok(Records { height, keys, records }),
+            _ => Err(Error::unexpected_response()),
+        }
+    }
+
+    /// Sends any query. Returns the answer and the height that it reflects.
+    pub async fn query(&self, query: Query, options: ReadOptions) -> Result<(Height, Answer)> {
+        self.driver.query(query, options, self.request).await
+    }
+
+    /// Returns at most `limit` present records whose keys start with `prefix` and follow `after`.
+    pub async fn list_records(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: u32,
+    ) -> Result<RecordPage> {
+        let request = Query::ListRecords {
+            prefix: prefix.to_owned(),
+            after: after.map(str::to_owned),
+            limit,
+        };
+        query!(self, request, (height, Answer::Listing { keys, records, has_more }) => {
+            let next_after = keys.iter().last().filter(|_| has_more).map(str::to_owned);
+            Ok(RecordPage { records: Records { height, keys, records }, next_after })
+        })
+    }
+
+    /// Waits, without a timeout, until no delegation locks any of `keys`. Returns their records.
+    pub async fn wait_until_writable(
+        &self,
+        keys: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<Records> {
+        let keys = KeyList::new(keys)?;
+        let mut options = ReadOptions::default();
+        loop {
+            let records = self.read_with_options(keys.clone(), options).await?;
+            if records.iter().all(|record| record.delegation.is_none()) {
+                return Ok(records);
+            }
+            options.consistency = Consistency::MinHeight(records.height + 1);
+        }
+    }
+
+    /// Returns the delegation with its keys, or `NotFound`.
+    pub async fn get_delegation(&self, number: DelegationNumber) -> Result<DelegationInfo> {
+        let request = Query::Delegations { numbers: vec![number], with_keys: true };
+        query!(self, request, (_, Answer::Delegations(mut found)) => found.pop().flatten())
+            .ok_or_else(|| Error::not_found(format!("delegation {number}")))
+    }
+
+    /// Returns the latest delegation that this client's principal gave `name`, or `NotFound`.
+    pub async fn get_delegation_by_name(&self, name: &str) -> Result<DelegationInfo> {
+        let owner = self.get_own_principal().await?.id;
+        let request = Query::DelegationByName { owner, name: name.to_owned() };
+        query!(self, request, (_, Answer::Delegations(mut found)) => found.pop().flatten())
+            .ok_or_else(|| Error::not_found(format!("a delegation named {name:?}")))
+    }
+
+    /// Returns the active and resumable delegations of this client's principal, without their keys.
+    pub async fn list_delegations(&self) -> Result<Vec<DelegationInfo>> {
+        let owner = self.get_own_principal().await?.id;
+        let mut all: Vec<DelegationInfo> = Vec::new();
+        loop {
+            let after = all.last().map(|info| info.assignment.number);
+            let request = Query::ListDelegations { owner, after, limit: PAGE_LENGTH };
+            query!(self, request, (_, Answer::DelegationPage { delegations, has_more }) => {
+                all.extend(delegations);
+                if !has_more {
+                    return Ok(all);
+                }
+            });
+        }
+    }
+
+    /// Returns the last committed checkpoint of an active or recently reverted delegation.
+    pub async fn get_checkpoint(&self, number: DelegationNumber) -> Result<State> {
+        query!(self, Query::Checkpoint(number), (_, Answer::Checkpoint(state)) => state)
+            .map(|state| to_committed_state(number, state))
+            .ok_or_else(|| Error::not_found(format!("a checkpoint of delegation {number}")))
+    }
+
+    pub async fn list_leases(&self) -> Result<Vec<LeaseInfo>> {
+        query!(self, Query::Leases(None), (_, Answer::Leases(leases)) => Ok(leases))
+    }
+
+    pub async fn list_principals(&self) -> Result<Vec<PrincipalInfo>> {
+        query!(self, Query::Principals(None), (_, Answer::Principals(all)) => Ok(all))
+    }
+
+    pub async fn get_principal(&self, key: PublicKey) -> Result<PrincipalInfo> {
+        query!(self, Query::Principals(Some(key)), (_, Answer::Principals(mut found)) => found.pop())
+            .ok_or_else(|| Error::not_found(format!("a principal with key {key}")))
+    }
+
+    pub async fn get_own_principal(&self) -> Result<PrincipalInfo> {
+        self.get_principal(self.get_key()?.get_public_key()).await
+    }
+
+    pub async fn get_parameters(&self) -> Result<Parameters> {
+        query!(self, Query::Parameters, (_, Answer::Parameters(parameters)) => Ok(parameters))
+    }
+
+    /// Returns the height of the latest committed block.
+    pub async fn get_height(&self) -> Result<Height> {
+        Ok(self.query(Query::Parameters, ReadOptions::default()).await?.0)
+    }
+
+    /// Returns the number of ledger nodes in the profile, read replicas included.
+    pub fn get_node_count(&self) -> usize {
+        self.driver.get_node_count()
+    }
+
+    /// Asks one node, which answers also without a quorum.
+    pub async fn get_status(&self, node: NodeIndex) -> Result<NodeStatus> {
+        self.driver.get_status(node, self.request).await
+    }
+}

@@ -1,0 +1,293 @@
+//! A handle's conversation with its executor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_protocol::wire::{
+    CloseReason, ExecutorRequest, Open, Opened, SlotClaim, Snapshot, Watermark,
+};
+use leasehold_protocol::{Assignment, Error, KeyList, Sequence};
+
+use super::{Channel, Credential, Doubt, Handle, Phase, Recovery};
+use crate::core::Context;
+use crate::{Committed, Event, State, Update};
+
+const PAUSE_TIME: Duration = Duration::from_millis(100);
+/// The delay after an `Open` that failed. The first after a lost channel has none.
+const REOPEN_DELAY: Duration = Duration::from_millis(300);
+
+impl Handle {
+    pub(super) fn open_channel(&mut self, context: &mut Context, assignment: Assignment) {
+        let (now, network) = (context.ledger.now, &mut context.ledger.network);
+        let is_dedicated = self.options.has_dedicated_connection;
+        let Some((connection, id)) =
+            context.executors.bind_channel(now, network, assignment.lease, self.id, is_dedicated)
+        else {
+            return;
+        };
+        self.channel = Some(Channel { connection, id, is_open: false, stale_rejection_count: 0 });
+        self.attempt += 1;
+        // A displaced handle opens once more, as an observer, to bound its doubt.
+        let slot = self.options.slot.filter(|_| self.close_reason.is_none());
+        let (holder_id, attempt, rank) = (self.holder_id, self.attempt, self.rank);
+        let open = Open {
+            channel: id,
+            assignment,
+            token: match &self.credential {
+                Credential::Owner(key) => context.get_owner_token(key),
+                Credential::Token(token) => token.clone(),
+            },
+            writer: slot.map(|slot| SlotClaim { slot, holder_id, attempt, rank }),
+            is_subscribed: self.options.is_subscribed,
+        };
+        context.ledger.network.send(connection, &ExecutorRequest::Open(Box::new(open)));
+    }
+
+    /// Leaves the channel. In-flight transactions stay in flight until a slot count decides them.
+    pub fn detach(&mut self, context: &mut Context) {
+        let Some(channel) = self.channel.take() else { return };
+        let now = context.ledger.now;
+        let address = (channel.connection, channel.id);
+        context.executors.unbind_channel(&mut context.ledger.network, address, channel.is_open);
+        self.is_paused = false;
+        self.poll_at = now;
+        self.retry_at = if channel.is_open { now } else { now + REOPEN_DELAY };
+        context.ready.push(self.id);
+    }
+
+    #[inline]
+    pub(super) fn send_transactions(&mut self, context: &mut Context) {
+        let Some(Channel { connection, id: channel, is_open: true, .. }) = self.channel else {
+            return;
+        };
+        if self.is_paused {
+            return;
+        }
+        let network = &mut context.ledger.network;
+        while let Some((number, entry)) = self.pipeline.take_unsent() {
+            let operations = entry.operations;
+            let request = match entry.result {
+                None => ExecutorRequest::Apply { channel, number, operations },
+                Some(result) => ExecutorRequest::Finish { channel, number, operations, result },
+            };
+            network.send(connection, &request);
+            context.executors.links[connection].unanswered_ticks.get_or_insert(0);
+        }
+        if self.is_checkpoint_requested && !self.pipeline.has_unsent() {
+            self.is_checkpoint_requested = false;
+            network.send(connection, &ExecutorRequest::Checkpoint { channel });
+        }
+    }
+
+    pub(super) fn send_reads(&mut self, context: &mut Context, read_count: u32) {
+        if let Some(Channel { connection, id: channel, is_open: true, .. }) = self.channel {
+            for _ in 0..read_count {
+                context.ledger.network.send(connection, &ExecutorRequest::Read { channel });
+                context.executors.links[connection].unanswered_ticks.get_or_insert(0);
+            }
+        }
+    }
+
+    pub fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
+        let Opened { keys, snapshot, watermark, writer } = opened;
+        let Some(channel) = &mut self.channel else { return };
+        channel.is_open = true;
+        context.ready.push(self.id);
+        if self.close_reason.is_some() {
+            self.doubt = Doubt::Until(snapshot.sequence);
+            return self.detach(context);
+        }
+        match (writer, self.epoch) {
+            (None, _) => {}
+            (Some(grant), None) => {
+                (self.epoch, self.rank) = (Some(grant.epoch), Some(grant.rank));
+                self.pipeline.start_epoch(grant.count);
+            }
+            (Some(grant), Some(epoch)) if grant.epoch == epoch => {
+                self.infer_applied(context, grant.count, grant.last_sequence);
+                self.pipeline.rewind();
+            }
+            (Some(_), Some(_)) => {
+                self.close_reason = Some(Error::Displaced.into());
+                return self.detach(context);
+            }
+        }
+        if self.keys.is_none() {
+            self.committed_sequence = watermark.sequence;
+        }
+        self.keys = Some(keys.clone());
+        self.handle_watermark(context, watermark);
+        let state = self.to_state(keys, snapshot);
+        self.complete_recovery(context, &state);
+        self.seen_sequence = state.sequence;
+        self.emit(context, Event::Opened(Arc::new(state)));
+        self.send_transactions(context);
+        self.send_reads(context, self.pending_read_count);
+    }
+
+    #[inline]
+    pub fn handle_applied(&mut self, context: &mut Context, slot_count: u64, sequence: Sequence) {
+        self.report_applied(context, slot_count, sequence, true);
+        if self.pipeline.has_unsent() {
+            self.send_transactions(context);
+        }
+    }
+
+    /// Reports the in-flight transactions up to `slot_count`, whose acknowledgements were lost.
+    /// None has a sequence above `max_sequence`.
+    pub(super) fn infer_applied(
+        &mut self,
+        context: &mut Context,
+        slot_count: u64,
+        max_sequence: Sequence,
+    ) {
+        let count = slot_count.saturating_sub(self.pipeline.get_slot_count());
+        let is_exact = self.seen_sequence + count == max_sequence;
+        self.report_applied(context, slot_count, max_sequence, is_exact);
+    }
+
+    #[inline]
+    fn report_applied(
+        &mut self,
+        context: &mut Context,
+        slot_count: u64,
+        sequence: Sequence,
+        is_sequence_exact: bool,
+    ) {
+        let count = slot_count.saturating_sub(self.pipeline.get_slot_count());
+        let mut remaining = count.min(self.pipeline.get_in_flight_count().into()) as u32;
+        while remaining > 0 {
+            let numbers = self.pipeline.mark_applied(remaining);
+            let count = (numbers.end - numbers.start) as u32;
+            remaining -= count;
+            self.seen_sequence = self.seen_sequence.max(sequence);
+            let (first, delegation) = (numbers.start, self.number);
+            let last_sequence = sequence.saturating_sub(remaining.into());
+            self.emit(
+                context,
+                Event::Applied { first, count, delegation, last_sequence, is_sequence_exact },
+            );
+        }
+    }
+
+    pub fn handle_watermark(&mut self, context: &mut Context, watermark: Watermark) {
+        let Watermark { sequence, height, count } = watermark;
+        context.ledger.height = context.ledger.height.max(height);
+        if self.pipeline.mark_committed(count) || sequence > self.committed_sequence {
+            self.committed_sequence = self.committed_sequence.max(sequence);
+            let checkpoint = Committed { delegation: self.number, sequence, height };
+            let through = self.pipeline.get_last_committed();
+            self.emit(context, Event::Committed { through, checkpoint });
+        }
+    }
+
+    pub fn handle_rejected(&mut self, context: &mut Context, slot_number: u64, error: Error) {
+        let Some(channel) = &mut self.channel else { return };
+        if channel.stale_rejection_count > 0 {
+            channel.stale_rejection_count -= 1;
+            return;
+        }
+        let in_flight_count = self.pipeline.get_in_flight_count();
+        if in_flight_count == 0
+            || slot_number != self.pipeline.get_slot_count() + 1
+            || matches!(error, Error::OutOfOrder { .. })
+        {
+            // The numbering is out of step. Opening again gives the slot's count.
+            return self.detach(context);
+        }
+        // The executor expects this slot number again, so it rejects the rest of the pipeline.
+        channel.stale_rejection_count = in_flight_count - 1;
+        self.pipeline.shrink_window();
+        self.pipeline.rewind();
+        let is_replay = self.pipeline.get_replay_range().is_some();
+        match error {
+            Error::Overloaded { retry_after_ms, .. }
+                if is_replay || self.options.request.retries_overloaded =>
+            {
+                self.pause(context, Duration::from_millis(retry_after_ms.into()));
+            }
+            Error::Suspended
+            | Error::Ending(_)
+            | Error::StaleDelegation(_)
+            | Error::LeaseEnded(_)
+            | Error::Unavailable(_) => self.pause(context, PAUSE_TIME),
+            _ if is_replay => {
+                self.recovery = Recovery::RollbackToSnapshot;
+                self.detach(context);
+            }
+            error => {
+                self.reject_first(context, error.into());
+                self.send_transactions(context);
+            }
+        }
+    }
+
+    /// Rejects the first unapplied transaction. Returns false if there is none.
+    pub(super) fn reject_first(&mut self, context: &mut Context, error: crate::Error) -> bool {
+        let Some(entry) = self.pipeline.remove_first_unapplied() else { return false };
+        let number = entry.number;
+        self.is_finishing &= entry.result.is_none();
+        self.emit(context, Event::Rejected { number, error: Box::new(error) });
+        true
+    }
+
+    fn pause(&mut self, context: &mut Context, duration: Duration) {
+        (self.is_paused, self.retry_at) = (true, context.ledger.now + duration);
+        context.ready.push(self.id);
+    }
+
+    pub fn handle_update(&mut self, context: &mut Context, sequence: Sequence, operations: &[u8]) {
+        self.seen_sequence = self.seen_sequence.max(sequence);
+        let operations = Bytes::copy_from_slice(operations);
+        self.emit(context, Event::Update(Update { sequence, operations }));
+    }
+
+    pub fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {
+        let Some(keys) = self.keys.clone().filter(|_| self.pending_read_count > 0) else { return };
+        self.pending_read_count -= 1;
+        self.is_resume_requested &= self.pending_read_count > 0;
+        self.seen_sequence = self.seen_sequence.max(snapshot.sequence);
+        self.emit(context, Event::Snapshot(Arc::new(self.to_state(keys, snapshot))));
+    }
+
+    pub fn handle_closed(&mut self, context: &mut Context, reason: CloseReason) {
+        let Some(channel) = &mut self.channel else { return };
+        let was_open = std::mem::take(&mut channel.is_open);
+        self.detach(context);
+        let error = match reason {
+            CloseReason::Requested => return,
+            CloseReason::Ended(end) => {
+                self.poll_height = self.poll_height.max(Some(end.height));
+                self.retry_at = leasehold_protocol::Time::MAX;
+                return;
+            }
+            CloseReason::Error(error) => error,
+        };
+        let is_permanent = matches!(
+            error,
+            Error::Displaced
+                | Error::Unauthorized(_)
+                | Error::Malformed(_)
+                | Error::Invalid(_)
+                | Error::TooLarge { .. }
+                | Error::Expired { .. }
+        );
+        if is_permanent && matches!(self.phase, Phase::Active(_)) {
+            if was_open {
+                // Answers are in order, so the executor ignored whatever it did not answer.
+                self.pipeline.rewind();
+            }
+            let can_observe = error == Error::Displaced && self.close_reason.is_none();
+            self.retry_at =
+                if can_observe { context.ledger.now } else { leasehold_protocol::Time::MAX };
+            self.close_reason.get_or_insert(error.into());
+        }
+    }
+
+    fn to_state(&self, keys: KeyList, snapshot: Snapshot) -> State {
+        let Snapshot { sequence, records, versions } = snapshot;
+        let is_committed = sequence <= self.committed_sequence;
+        State { delegation: self.number, sequence, is_committed, keys, values: records, versions }
+    }
+}

@@ -1,0 +1,286 @@
+//! One handle's transactions that have no outcome yet.
+//!
+//! A transaction has two numbers. Its `TransactionNumber` is the application's and never changes.
+//! Its slot number is its position in the writer slot, and is assigned on each transmission.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::TransactionNumber;
+
+/// The transaction number, the length of the operations, and the length of the result.
+const HEADER_BYTES: usize = 16;
+/// The result length of a transaction that is not a finish.
+const NO_RESULT: u32 = u32::MAX;
+const RETAINED_CAPACITY: usize = 256 * 1024;
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry<'a> {
+    pub number: TransactionNumber,
+    pub operations: &'a [u8],
+    /// Present in a finish.
+    pub result: Option<&'a [u8]>,
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    fn decode(log: &'a [u8]) -> Self {
+        let (header, body) = log.split_first_chunk::<HEADER_BYTES>().expect("an entry starts here");
+        let header = u128::from_le_bytes(*header);
+        let (operations, rest) = body.split_at((header >> 64) as u32 as usize);
+        let result_length = (header >> 96) as u32;
+        let result = (result_length != NO_RESULT).then(|| &rest[..result_length as usize]);
+        Self { number: header as u64, operations, result }
+    }
+
+    #[inline]
+    fn encode(&self, log: &mut Vec<u8>) {
+        let result_length = self.result.map_or(NO_RESULT, |result| result.len() as u32);
+        let header = u128::from(self.number)
+            | (self.operations.len() as u128) << 64
+            | u128::from(result_length) << 96;
+        log.reserve(self.get_length());
+        log.extend_from_slice(&header.to_le_bytes());
+        log.extend_from_slice(self.operations);
+        if let Some(result) = self.result {
+            log.extend_from_slice(result);
+        }
+    }
+
+    #[inline]
+    fn get_length(&self) -> usize {
+        HEADER_BYTES + self.operations.len() + self.result.map_or(0, <[u8]>::len)
+    }
+}
+
+/// `log` holds, in order: garbage up to `head`; the applied transactions, if they are retained for
+/// replay, up to `unapplied`; those in flight up to `unsent`; and those that wait.
+pub(super) struct Pipeline {
+    log: Vec<u8>,
+    head: usize,
+    unapplied: usize,
+    unsent: usize,
+    retains_applied: bool,
+    in_flight_count: u32,
+    /// Limits `in_flight_count`. A rejection resends the rest, so it halves the window, which keeps
+    /// the work linear when every transaction is rejected.
+    window: u32,
+    /// The slot number of the last applied transaction.
+    slot_count: u64,
+    /// The applied transactions that are not committed. Rejections split the ranges.
+    applied: VecDeque<Range<TransactionNumber>>,
+    applied_count: u64,
+    last_number: TransactionNumber,
+    /// The last transaction that was reported as applied, on any delegation.
+    last_applied: TransactionNumber,
+    last_committed: TransactionNumber,
+}
+
+impl Pipeline {
+    pub fn new(retains_applied: bool) -> Self {
+        Self {
+            log: Vec::new(),
+            head: 0,
+            unapplied: 0,
+            unsent: 0,
+            retains_applied,
+            in_flight_count: 0,
+            window: u32::MAX,
+            slot_count: 0,
+            applied: VecDeque::new(),
+            applied_count: 0,
+            last_number: 0,
+            last_applied: 0,
+            last_committed: 0,
+        }
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.log.len() - self.head
+    }
+
+    pub fn get_slot_count(&self) -> u64 {
+        self.slot_count
+    }
+
+    pub fn get_in_flight_count(&self) -> u32 {
+        self.in_flight_count
+    }
+
+    pub fn get_uncommitted_count(&self) -> u64 {
+        self.applied_count
+    }
+
+    pub fn get_last_committed(&self) -> TransactionNumber {
+        self.last_committed
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.unsent < self.log.len()
+    }
+
+    /// Returns the transactions that were reported as applied and await their replay.
+    pub fn get_replay_range(&self) -> Option<(TransactionNumber, TransactionNumber)> {
+        let first = self.get_first_unapplied().filter(|&first| first <= self.last_applied)?;
+        Some((first, self.last_applied))
+    }
+
+    fn get_first_unapplied(&self) -> Option<TransactionNumber> {
+        (self.unapplied < self.log.len()).then(|| Entry::decode(&self.log[self.unapplied..]).number)
+    }
+
+    #[inline]
+    pub fn push(&mut self, operations: &[u8], result: Option<&[u8]>) -> TransactionNumber {
+        self.last_number += 1;
+        Entry { number: self.last_number, operations, result }.encode(&mut self.log);
+        self.last_number
+    }
+
+    /// Returns the next transaction to send and its slot number, if the window allows one.
+    #[inline]
+    pub fn take_unsent(&mut self) -> Option<(u64, Entry<'_>)> {
+        if !self.has_unsent() || self.in_flight_count >= self.window {
+            return None;
+        }
+        let entry = Entry::decode(&self.log[self.unsent..]);
+        self.unsent += entry.get_length();
+        self.in_flight_count += 1;
+        Some((self.slot_count + u64::from(self.in_flight_count), entry))
+    }
+
+    /// Marks up to `max_count` in-flight transactions as applied, as long as their numbers are
+    /// consecutive, and returns those numbers.
+    #[inline]
+    pub fn mark_applied(&mut self, max_count: u32) -> Range<TransactionNumber> {
+        let first = Entry::decode(&self.log[self.unapplied..]).number;
+        let mut count = 0;
+        while count < max_count {
+            let entry = Entry::decode(&self.log[self.unapplied..]);
+            if entry.number != first + u64::from(count) {
+                break;
+            }
+            self.unapplied += entry.get_length();
+            count += 1;
+        }
+        let numbers = first..first + u64::from(count);
+        match self.applied.back_mut() {
+            Some(last) if last.end == first => last.end = numbers.end,
+            _ => self.applied.push_back(numbers.clone()),
+        }
+        self.in_flight_count -= count;
+        self.window = self.window.saturating_add(count);
+        self.slot_count += u64::from(count);
+        self.applied_count += u64::from(count);
+        self.last_applied = self.last_applied.max(numbers.end - 1);
+        if !self.retains_applied {
+            self.release_log(self.unapplied);
+        }
+        numbers
+    }
+
+    /// Marks the applied transactions up to slot number `slot_count` as committed. Returns whether
+    /// there were any.
+    pub fn mark_committed(&mut self, slot_count: u64) -> bool {
+        let count = self.applied_count.saturating_sub(self.slot_count.saturating_sub(slot_count));
+        self.applied_count -= count;
+        let mut remaining = count;
+        while remaining > 0 {
+            let range = self.applied.front_mut().expect("applied_count is the sum of the ranges");
+            let length = remaining.min(range.end - range.start);
+            range.start += length;
+            remaining -= length;
+            self.last_committed = range.start - 1;
+            if range.is_empty() {
+                self.applied.pop_front();
+            }
+        }
+        if self.retains_applied {
+            let skip_entry = |offset, _| offset + Entry::decode(&self.log[offset..]).get_length();
+            self.release_log((0..count).fold(self.head, skip_entry));
+        }
+        count > 0
+    }
+
+    /// Makes the in-flight transactions unsent again. None of them may have been applied.
+    pub fn rewind(&mut self) {
+        (self.unsent, self.in_flight_count) = (self.unapplied, 0);
+    }
+
+    pub fn shrink_window(&mut self) {
+        self.window = (self.in_flight_count / 2).max(1);
+    }
+
+    /// Starts a slot epoch after `slot_count`.
+    pub fn start_epoch(&mut self, slot_count: u64) {
+        assert_eq!(self.applied_count, 0, "the previous epoch was classified");
+        self.rewind();
+        (self.slot_count, self.window) = (slot_count, u32::MAX);
+    }
+
+    /// Removes the first unapplied transaction, and rewinds the rest.
+    pub fn remove_first_unapplied(&mut self) -> Option<Entry<'_>> {
+        let length = self
+            .get_first_unapplied()
+            .map(|_| Entry::decode(&self.log[self.unapplied..]).get_length())?;
+        // The entry swaps positions with the retained ones, so the cost does not grow with the queue.
+        self.log[self.head..self.unapplied + length].rotate_right(length);
+        self.head += length;
+        self.unapplied += length;
+        self.rewind();
+        Some(Entry::decode(&self.log[self.head - length..]))
+    }
+
+    /// Makes the applied transactions unsent again, for a replay.
+    pub fn rewind_applied(&mut self) {
+        assert!(self.retains_applied, "a replay needs the applied transactions");
+        self.unapplied = self.head;
+        self.applied.clear();
+        self.applied_count = 0;
+        self.rewind();
+    }
+
+    /// Drops the unapplied transactions, and the applied ones too if `includes_applied`. Returns
+    /// the first and the last of their numbers.
+    pub fn roll_back(&mut self, includes_applied: bool) -> (TransactionNumber, TransactionNumber) {
+        let first_applied =
+            self.applied.front().filter(|_| includes_applied).map(|range| range.start);
+        let first = first_applied.or(self.get_first_unapplied()).unwrap_or(self.last_number + 1);
+        self.log.truncate(self.unapplied);
+        self.rewind();
+        if includes_applied {
+            self.applied.clear();
+            self.applied_count = 0;
+            self.release_log(self.unapplied);
+        }
+        (first, self.last_number)
+    }
+
+    /// Replaces the operations of each transaction that awaits its replay. Nothing is in flight.
+    pub fn rewrite_replayed(&mut self, mut rewrite: impl FnMut(&[u8]) -> Vec<u8>) {
+        let unapplied = self.log.split_off(self.unapplied);
+        let mut rest = &unapplied[..];
+        while !rest.is_empty() {
+            let entry = Entry::decode(rest);
+            rest = &rest[entry.get_length()..];
+            if entry.number <= self.last_applied {
+                Entry { operations: &rewrite(entry.operations), ..entry }.encode(&mut self.log);
+            } else {
+                entry.encode(&mut self.log);
+            }
+        }
+    }
+
+    /// Frees the log up to `head`. It moves the rest only when that is the smaller part.
+    #[inline]
+    fn release_log(&mut self, head: usize) {
+        self.head = head;
+        if head < self.log.len() - head {
+            return;
+        }
+        self.log.drain(..head);
+        (self.head, self.unapplied, self.unsent) = (0, self.unapplied - head, self.unsent - head);
+        if self.log.capacity() > RETAINED_CAPACITY.max(8 * self.log.len()) {
+            self.log.shrink_to(RETAINED_CAPACITY);
+        }
+    }
+}

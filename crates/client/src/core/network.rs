@@ -1,0 +1,160 @@
+//! The connections' handshake, framing and output buffers.
+
+use std::collections::VecDeque;
+
+use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
+use leasehold_protocol::wire::{FRAME_HEADER_BYTES, Hello, append_frame, append_value, take_frame};
+use leasehold_protocol::{ChainId, Error, LeaseId, NodeIndex};
+use serde::Serialize;
+use slotmap::SlotMap;
+
+/// Messages share a frame up to this size, so that a server can start on a burst early.
+const FRAME_TARGET_BYTES: usize = 16 * 1024;
+/// A buffer that a burst enlarged beyond this size is freed.
+const RETAINED_BUFFER_BYTES: usize = 1024 * 1024;
+
+slotmap::new_key_type! {
+    /// Identifies one byte stream. It is never reused.
+    pub struct ConnectionId;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Peer {
+    Ledger(NodeIndex),
+    Executor { lease: LeaseId, address: String },
+}
+
+/// What the core needs from its driver.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Open a stream. The driver reports a failure with `Core::handle_disconnect`.
+    Connect(ConnectionId, Peer),
+    /// The connection's output became non-empty. The driver calls `Core::take_output` when it can
+    /// write, and may delay that to coalesce messages.
+    Transmit(ConnectionId),
+    Disconnect(ConnectionId),
+}
+
+struct Connection {
+    /// `None` for an executor.
+    node: Option<NodeIndex>,
+    has_hello: bool,
+    output: Vec<u8>,
+    /// The offset of the frame in `output` that can take more messages.
+    open_frame: Option<usize>,
+    /// An incomplete frame.
+    input: Vec<u8>,
+}
+
+pub(super) struct Network {
+    pub chain_id: ChainId,
+    connections: SlotMap<ConnectionId, Connection>,
+    pub actions: VecDeque<Action>,
+}
+
+impl Network {
+    pub fn new(chain_id: ChainId) -> Self {
+        Self { chain_id, connections: SlotMap::default(), actions: VecDeque::new() }
+    }
+
+    pub fn connect(&mut self, peer: Peer) -> ConnectionId {
+        // Only a server's nonce is a challenge, so a client's needs no randomness.
+        let hello = Hello { chain_id: self.chain_id, nonce: [0; 16] };
+        let mut output = Vec::new();
+        append_frame(&mut output, |payload| payload.extend(hello.encode()));
+        let node = match peer {
+            Peer::Ledger(node) => Some(node),
+            Peer::Executor { .. } => None,
+        };
+        let connection =
+            Connection { node, has_hello: false, output, open_frame: None, input: Vec::new() };
+        let id = self.connections.insert(connection);
+        self.actions.extend([Action::Connect(id, peer), Action::Transmit(id)]);
+        id
+    }
+
+    pub fn disconnect(&mut self, id: ConnectionId) {
+        if self.connections.remove(id).is_some() {
+            self.actions.push_back(Action::Disconnect(id));
+        }
+    }
+
+    pub fn get_node(&self, id: ConnectionId) -> Option<NodeIndex> {
+        self.connections.get(id)?.node
+    }
+
+    pub fn is_established(&self, id: ConnectionId) -> bool {
+        self.connections.get(id).is_some_and(|connection| connection.has_hello)
+    }
+
+    #[inline]
+    pub fn send(&mut self, id: ConnectionId, message: &impl Serialize) {
+        let Some(Connection { output, open_frame, .. }) = self.connections.get_mut(id) else {
+            return;
+        };
+        if output.is_empty() {
+            self.actions.push_back(Action::Transmit(id));
+        }
+        let frame_start = open_frame.unwrap_or_else(|| {
+            output.extend([0; FRAME_HEADER_BYTES]);
+            output.len() - FRAME_HEADER_BYTES
+        });
+        let message_start = output.len();
+        append_value(output, message);
+        let payload_start = frame_start + FRAME_HEADER_BYTES;
+        if message_start > payload_start && output.len() - message_start > FRAME_TARGET_BYTES {
+            // A message of the maximum size fits the frame limit only by itself.
+            let length = (output.len() - message_start) as u32;
+            output.splice(message_start..message_start, length.to_le_bytes());
+            *open_frame = None;
+            return;
+        }
+        let length = output.len() - payload_start;
+        output[frame_start..payload_start].copy_from_slice(&(length as u32).to_le_bytes());
+        *open_frame = (length < FRAME_TARGET_BYTES).then_some(frame_start);
+    }
+
+    pub fn take_output(&mut self, id: ConnectionId, buffer: &mut Vec<u8>) {
+        clear_buffer(buffer);
+        if let Some(connection) = self.connections.get_mut(id) {
+            std::mem::swap(buffer, &mut connection.output);
+            connection.open_frame = None;
+        }
+    }
+
+    /// Removes the connection's incomplete frame, so that the caller can borrow messages from it.
+    pub fn take_input(&mut self, id: ConnectionId) -> Option<Vec<u8>> {
+        self.connections.get_mut(id).map(|connection| std::mem::take(&mut connection.input))
+    }
+
+    pub fn restore_input(&mut self, id: ConnectionId, input: Vec<u8>) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.input = input;
+        }
+    }
+
+    /// Removes the next complete frame from `input`. The `Hello` yields an empty payload.
+    pub fn take_payload<'a>(
+        &mut self,
+        id: ConnectionId,
+        input: &mut &'a [u8],
+    ) -> Result<Option<&'a [u8]>, Error> {
+        let Some(connection) = self.connections.get_mut(id) else { return Ok(None) };
+        let max_bytes = if connection.has_hello { MAX_RESPONSE_FRAME_BYTES } else { 1024 };
+        match take_frame(input, max_bytes)? {
+            Some(payload) if !connection.has_hello => {
+                Hello::decode(payload, self.chain_id)?;
+                connection.has_hello = true;
+                Ok(Some(&[]))
+            }
+            payload => Ok(payload),
+        }
+    }
+}
+
+pub(super) fn clear_buffer(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if buffer.capacity() > RETAINED_BUFFER_BYTES {
+        *buffer = Vec::new();
+    }
+}

@@ -1,0 +1,96 @@
+//! Copies bytes between one socket and the core.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Weak;
+use std::task::{Context, Poll, ready};
+
+use leasehold_net::{Connector, Stream};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::Driver;
+use crate::core::ConnectionId;
+
+const READ_BUFFER_BYTES: usize = 64 * 1024;
+
+thread_local! {
+    /// Shared by all connections of a thread, so that an idle one holds no buffer.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+}
+
+struct Connection {
+    id: ConnectionId,
+    stream: Stream,
+    output: Vec<u8>,
+    written_bytes: usize,
+}
+
+pub(super) async fn run_connection(
+    driver: Weak<Driver>,
+    connector: Connector,
+    id: ConnectionId,
+    address: String,
+) {
+    let error = match connector.connect(&address).await {
+        Ok(stream) => {
+            let mut connection = Connection { id, stream, output: Vec::new(), written_bytes: 0 };
+            poll_fn(|context| match driver.upgrade() {
+                Some(driver) => connection.poll_until_error(&driver, context),
+                None => Poll::Ready(io::ErrorKind::Interrupted.into()),
+            })
+            .await
+        }
+        Err(error) => error,
+    };
+    if let Some(driver) = driver.upgrade() {
+        driver.update_core(|core, now| core.handle_disconnect(now, id, error.to_string()));
+    }
+}
+
+impl Connection {
+    fn poll_until_error(&mut self, driver: &Driver, context: &mut Context<'_>) -> Poll<io::Error> {
+        // Writing comes first, so that a long input cannot delay it. Output that the input causes
+        // wakes this task again.
+        if let Poll::Ready(Err(error)) = self.poll_write(driver, context) {
+            return Poll::Ready(error);
+        }
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            loop {
+                let mut input = ReadBuf::new(buffer);
+                if let Err(error) =
+                    ready!(Pin::new(&mut self.stream).poll_read(context, &mut input))
+                {
+                    return Poll::Ready(error);
+                }
+                if input.filled().is_empty() {
+                    return Poll::Ready(io::Error::other("the peer closed the connection"));
+                }
+                driver.update_core(|core, now| core.handle_input(now, self.id, input.filled()));
+            }
+        })
+    }
+
+    fn poll_write(&mut self, driver: &Driver, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            while self.written_bytes < self.output.len() {
+                let unwritten = &self.output[self.written_bytes..];
+                match ready!(Pin::new(&mut self.stream).poll_write(context, unwritten))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    length => self.written_bytes += length,
+                }
+            }
+            let mut shared = driver.lock();
+            shared.core.take_output(self.id, &mut self.output);
+            self.written_bytes = 0;
+            if self.output.is_empty() {
+                if let Some(task) = shared.connections.get_mut(self.id) {
+                    task.waker.get_or_insert_with(|| context.waker().clone());
+                }
+                drop(shared);
+                return Pin::new(&mut self.stream).poll_flush(context);
+            }
+        }
+    }
+}

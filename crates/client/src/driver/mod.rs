@@ -1,0 +1,371 @@
+//! Runs the core on tokio: one task per connection, one for the timer, and one lock.
+
+mod connection;
+mod waiters;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Context, Poll, Waker};
+
+use leasehold_net::Connector;
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{
+    self as protocol, Answer, Body, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
+    WatchBlock, WatchFilter,
+};
+use rustc_hash::FxHashMap;
+use slotmap::{SecondaryMap, SlotMap};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
+use waiters::{Stream, Waiters};
+pub(crate) use waiters::{StreamId, Ticket};
+
+use crate::api::to_configuration_error;
+use crate::core::{
+    Action, ConnectionId, Core, CoreConfig, Credential, HandleId, Peer, Reply, Submitted, Target,
+};
+use crate::{
+    ClientOptions, Error, HandleOptions, Profile, ReadOptions, RequestOptions, Result, TaggedEvent,
+    TransactionBuffer, TransactionNumber,
+};
+
+const WATCH_QUEUE_BLOCKS: usize = 64;
+
+pub(crate) struct Driver {
+    shared: Mutex<Shared>,
+    /// Tasks hold weak references, so that they end with the last user of the client.
+    this: Weak<Self>,
+    runtime: tokio::runtime::Handle,
+    connector: Connector,
+    ledger_addresses: Vec<String>,
+}
+
+struct Shared {
+    core: Core,
+    connections: SecondaryMap<ConnectionId, ConnectionTask>,
+    requests: FxHashMap<RequestId, oneshot::Sender<Result<Reply>>>,
+    watches: FxHashMap<RequestId, mpsc::Sender<Result<WatchBlock>>>,
+    waiters: SecondaryMap<HandleId, Waiters>,
+    streams: SlotMap<StreamId, Stream>,
+    /// The streams that are above their capacity. It is almost always 0, which saves a lookup.
+    full_stream_count: usize,
+}
+
+struct ConnectionTask {
+    task: AbortHandle,
+    /// Present while the task waits for output.
+    waker: Option<Waker>,
+}
+
+impl Drop for ConnectionTask {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Awaits a result that the driver sends.
+pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
+    receiver.await.unwrap_or_else(|_| Err(Error::Timeout("the client was dropped".to_owned())))
+}
+
+impl Driver {
+    pub fn start(profile: &Profile, options: ClientOptions) -> Result<Arc<Self>> {
+        let runtime = tokio::runtime::Handle::try_current().map_err(to_configuration_error)?;
+        let connector = profile.create_connector().map_err(to_configuration_error)?;
+        let ledger_addresses = profile.list_ledger_addresses();
+        if ledger_addresses.is_empty() {
+            return Err(to_configuration_error("the profile lists no ledger node"));
+        }
+        let config = CoreConfig {
+            chain_id: profile.chain_id,
+            node_count: ledger_addresses.len(),
+            connections_per_executor: options.connections_per_executor,
+            seed: rand::random(),
+        };
+        let shared = Mutex::new(Shared {
+            core: Core::new(config, Time::read_clock()),
+            connections: SecondaryMap::new(),
+            requests: FxHashMap::default(),
+            watches: FxHashMap::default(),
+            waiters: SecondaryMap::new(),
+            streams: SlotMap::default(),
+            full_stream_count: 0,
+        });
+        let driver = Arc::new_cyclic(|this| Self {
+            shared,
+            this: this.clone(),
+            runtime,
+            connector,
+            ledger_addresses,
+        });
+        driver.runtime.spawn(run_timer(driver.this.clone()));
+        Ok(driver)
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.ledger_addresses.len()
+    }
+
+    #[inline]
+    fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().expect("the core does not panic")
+    }
+
+    /// Runs `update`, and delivers the core's outputs. The clock is read under the lock, so that
+    /// time never decreases.
+    fn update<T>(&self, update: impl FnOnce(&mut Shared, Time) -> T) -> T {
+        let mut shared = self.lock();
+        let output = update(&mut shared, Time::read_clock());
+        shared.deliver_outputs();
+        self.perform_actions(&mut shared);
+        output
+    }
+
+    pub fn update_core<T>(&self, update: impl FnOnce(&mut Core, Time) -> T) -> T {
+        self.update(|shared, now| update(&mut shared.core, now))
+    }
+
+    #[inline]
+    fn perform_actions(&self, shared: &mut Shared) {
+        while let Some(action) = shared.core.poll_action() {
+            match action {
+                Action::Transmit(id) => {
+                    if let Some(waker) =
+                        shared.connections.get_mut(id).and_then(|task| task.waker.take())
+                    {
+                        waker.wake();
+                    }
+                }
+                Action::Connect(id, peer) => {
+                    let address = match peer {
+                        Peer::Ledger(node) => self.ledger_addresses[usize::from(node)].clone(),
+                        Peer::Executor { address, .. } => address,
+                    };
+                    let run = connection::run_connection(
+                        self.this.clone(),
+                        self.connector.clone(),
+                        id,
+                        address,
+                    );
+                    let task = self.runtime.spawn(run).abort_handle();
+                    shared.connections.insert(id, ConnectionTask { task, waker: None });
+                }
+                Action::Disconnect(id) => drop(shared.connections.remove(id)),
+            }
+        }
+    }
+
+    async fn request(&self, start: impl FnOnce(&mut Core, Time) -> RequestId) -> Result<Reply> {
+        let (sender, receiver) = oneshot::channel();
+        self.update(|shared, now| shared.requests.insert(start(&mut shared.core, now), sender));
+        receive_result(receiver).await
+    }
+
+    pub async fn query(
+        &self,
+        query: Query,
+        read: ReadOptions,
+        options: RequestOptions,
+    ) -> Result<(Height, Answer)> {
+        match self.request(|core, now| core.start_query(now, query, read, options)).await? {
+            Reply::Answer(height, answer) => Ok((height, answer)),
+            _ => Err(Error::unexpected_response()),
+        }
+    }
+
+    pub async fn get_status(&self, node: NodeIndex, options: RequestOptions) -> Result<NodeStatus> {
+        match self.request(|core, now| core.start_status(now, node, options)).await? {
+            Reply::Status(status) => Ok(status),
+            _ => Err(Error::unexpected_response()),
+        }
+    }
+
+    pub async fn submit(
+        &self,
+        key: Arc<SigningKey>,
+        body: Body,
+        options: RequestOptions,
+    ) -> Result<Submitted> {
+        match self.request(|core, now| core.start_submission(now, key, body, options)).await? {
+            Reply::Submitted(submitted) => Ok(submitted),
+            _ => Err(Error::unexpected_response()),
+        }
+    }
+
+    pub fn start_watch(&self, filter: WatchFilter, after_height: Height) -> WatchReceiver {
+        let (sender, receiver) = mpsc::channel(WATCH_QUEUE_BLOCKS);
+        self.update(|shared, now| {
+            shared.watches.insert(shared.core.start_watch(now, filter, after_height), sender);
+        });
+        receiver
+    }
+
+    pub fn create_stream(&self) -> StreamId {
+        self.lock().streams.insert(Stream::default())
+    }
+
+    pub fn remove_stream(&self, id: StreamId) {
+        let mut shared = self.lock();
+        if shared.streams.remove(id).is_some_and(|stream| stream.is_full) {
+            shared.full_stream_count -= 1;
+        }
+    }
+
+    /// Calls `take` with the unread events, and is pending if it returns `None`.
+    pub fn poll_stream<T>(
+        &self,
+        id: StreamId,
+        context: &mut Context<'_>,
+        take: impl FnOnce(&mut VecDeque<TaggedEvent>) -> Option<T>,
+    ) -> Poll<T> {
+        let Shared { streams, full_stream_count, .. } = &mut *self.lock();
+        streams[id].poll_events(context, full_stream_count, take)
+    }
+
+    pub fn open_handle(
+        &self,
+        target: Target,
+        credential: Credential,
+        options: HandleOptions,
+        stream: Option<(StreamId, u64)>,
+    ) -> (HandleId, oneshot::Receiver<Result<Arc<crate::State>>>) {
+        let (sender, receiver) = oneshot::channel();
+        self.update(|shared, now| {
+            let id = shared.core.open_handle(now, target, credential, options);
+            shared.waiters.insert(id, Waiters::new(stream, sender));
+            (id, receiver)
+        })
+    }
+
+    pub fn release_handle(&self, id: HandleId) {
+        // A poisoned lock must not turn one panic into an abort while handles are dropped.
+        if let Ok(mut shared) = self.shared.lock() {
+            shared.core.release_handle(id);
+            shared.waiters.remove(id);
+            self.perform_actions(&mut shared);
+        }
+    }
+
+    #[inline]
+    pub fn submit_transaction(
+        &self,
+        id: HandleId,
+        transaction: &TransactionBuffer,
+        result: Option<&[u8]>,
+    ) -> Result<TransactionNumber> {
+        self.submit_locked(&mut self.lock(), id, transaction, result)
+    }
+
+    pub fn track_transaction(
+        &self,
+        id: HandleId,
+        transaction: &TransactionBuffer,
+        result: Option<&[u8]>,
+    ) -> Result<Ticket> {
+        let mut shared = self.lock();
+        let number = self.submit_locked(&mut shared, id, transaction, result)?;
+        Ok(shared.waiters[id].create_ticket(number))
+    }
+
+    #[inline]
+    fn submit_locked(
+        &self,
+        shared: &mut Shared,
+        id: HandleId,
+        transaction: &TransactionBuffer,
+        result: Option<&[u8]>,
+    ) -> Result<TransactionNumber> {
+        if shared.full_stream_count > 0 && shared.waiters[id].has_full_stream(&shared.streams) {
+            let reason = "the handle's event stream is full of unread events".to_owned();
+            return Err(protocol::Error::Overloaded { reason, retry_after_ms: 0 }.into());
+        }
+        let number = shared.core.submit_transaction(id, transaction, result)?;
+        self.perform_actions(shared);
+        Ok(number)
+    }
+
+    pub fn read_state(&self, id: HandleId) -> oneshot::Receiver<Result<Arc<crate::State>>> {
+        let (sender, receiver) = oneshot::channel();
+        self.update(|shared, _| match shared.core.request_read(id) {
+            Ok(()) => shared.waiters[id].get_futures().reads.push_back(sender),
+            Err(error) => drop(sender.send(Err(error))),
+        });
+        receiver
+    }
+
+    pub fn revoke_handle(&self, id: HandleId) -> oneshot::Receiver<Result<()>> {
+        let (sender, receiver) = oneshot::channel();
+        self.update(|shared, now| {
+            shared.waiters[id].get_futures().revokes.push(sender);
+            shared.core.request_revoke(now, id);
+        });
+        receiver
+    }
+
+    pub fn watch_closure(&self, id: HandleId) -> oneshot::Receiver<Result<Infallible>> {
+        let (sender, receiver) = oneshot::channel();
+        let Shared { core, waiters, .. } = &mut *self.lock();
+        match core.get_close_reason(id) {
+            Some(reason) => drop(sender.send(Err(reason.clone()))),
+            None => {
+                let closures = &mut waiters[id].get_futures().closures;
+                closures.retain(|sender| !sender.is_closed());
+                closures.push(sender);
+            }
+        }
+        receiver
+    }
+}
+
+/// Closes when the driver stops the watch because its queue is full.
+pub(crate) type WatchReceiver = mpsc::Receiver<Result<WatchBlock>>;
+
+impl Shared {
+    fn deliver_outputs(&mut self) {
+        for (id, event) in self.core.drain_events() {
+            if let Some(waiters) = self.waiters.get_mut(id) {
+                waiters.deliver_event(event, &mut self.streams, &mut self.full_stream_count);
+            }
+        }
+        while let Some((id, result)) = self.core.poll_revoke_result() {
+            if let Some(waiters) = self.waiters.get_mut(id) {
+                waiters
+                    .get_futures()
+                    .revokes
+                    .drain(..)
+                    .for_each(|sender| drop(sender.send(result.clone())));
+            }
+        }
+        while let Some((id, reply)) = self.core.poll_reply() {
+            match self.requests.remove(&id) {
+                Some(sender) => drop(sender.send(reply)),
+                None => self.deliver_block(id, reply),
+            }
+        }
+    }
+
+    fn deliver_block(&mut self, id: RequestId, reply: Result<Reply>) {
+        let Some(sender) = self.watches.get(&id) else { return };
+        let block = reply.and_then(|reply| match reply {
+            Reply::Block(block) => Ok(block),
+            _ => Err(Error::unexpected_response()),
+        });
+        let is_last = block.is_err();
+        if sender.try_send(block).is_err() || is_last {
+            self.watches.remove(&id);
+            self.core.stop_watch(id);
+        }
+    }
+}
+
+async fn run_timer(driver: Weak<Driver>) {
+    while let Some(delay) = driver.upgrade().map(|driver| {
+        driver.update_core(|core, now| {
+            core.handle_timeout(now);
+            core.get_deadline() - now
+        })
+    }) {
+        tokio::time::sleep(delay).await;
+    }
+}

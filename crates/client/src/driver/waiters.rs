@@ -1,0 +1,206 @@
+//! Delivers a handle's events to its futures and to its event stream.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use leasehold_protocol::{DelegationNumber, Sequence};
+use slotmap::SlotMap;
+use tokio::sync::oneshot::{self, Receiver, Sender};
+
+use crate::{Committed, Error, Event, Result, State, TaggedEvent, TransactionNumber};
+
+/// Beyond this many unread events, a stream's handles refuse transactions and drop updates.
+const STREAM_CAPACITY: usize = 1 << 20;
+/// Updates are also dropped beyond this many unread bytes of them.
+const MAX_UPDATE_BYTES: usize = 64 * 1024 * 1024;
+
+slotmap::new_key_type! {
+    pub(crate) struct StreamId;
+}
+
+#[derive(Default)]
+pub(super) struct Stream {
+    events: VecDeque<TaggedEvent>,
+    waker: Option<Waker>,
+    update_bytes: usize,
+    pub is_full: bool,
+}
+
+impl Stream {
+    pub fn poll_events<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        full_stream_count: &mut usize,
+        take: impl FnOnce(&mut VecDeque<TaggedEvent>) -> Option<T>,
+    ) -> Poll<T> {
+        let first_bytes = self.events.front().map_or(0, |(_, event)| get_update_bytes(event));
+        let Some(output) = take(&mut self.events) else {
+            self.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        // `take` removes the first event or all of them.
+        self.update_bytes =
+            if self.events.is_empty() { 0 } else { self.update_bytes - first_bytes };
+        if self.is_full && self.events.len() < STREAM_CAPACITY {
+            self.is_full = false;
+            *full_stream_count -= 1;
+        }
+        Poll::Ready(output)
+    }
+}
+
+fn get_update_bytes(event: &Event) -> usize {
+    match event {
+        Event::Update(update) => update.operations.len(),
+        _ => 0,
+    }
+}
+
+/// The receivers for one transaction's acknowledgement and outcome.
+pub(crate) struct Ticket {
+    pub number: TransactionNumber,
+    pub applied: Receiver<Result<(DelegationNumber, Sequence)>>,
+    pub outcome: Receiver<Result<Committed>>,
+}
+
+struct TicketSenders {
+    applied: Option<Sender<Result<(DelegationNumber, Sequence)>>>,
+    outcome: Sender<Result<Committed>>,
+}
+
+#[derive(Default)]
+pub(super) struct Futures {
+    open: Option<Sender<Result<Arc<State>>>>,
+    tickets: BTreeMap<TransactionNumber, TicketSenders>,
+    pub reads: VecDeque<Sender<Result<Arc<State>>>>,
+    pub revokes: Vec<Sender<Result<()>>>,
+    pub closures: Vec<Sender<Result<Infallible>>>,
+}
+
+/// Small, because every event looks it up. A handle that uses only its stream has no `futures`.
+pub(super) struct Waiters {
+    stream: Option<(StreamId, u64)>,
+    futures: Option<Box<Futures>>,
+    is_dropping_updates: bool,
+}
+
+impl Waiters {
+    pub fn new(stream: Option<(StreamId, u64)>, open: Sender<Result<Arc<State>>>) -> Self {
+        let futures = Futures { open: Some(open), ..Futures::default() };
+        Self { stream, futures: Some(Box::new(futures)), is_dropping_updates: false }
+    }
+
+    pub fn get_futures(&mut self) -> &mut Futures {
+        self.futures.get_or_insert_default()
+    }
+
+    pub fn has_full_stream(&self, streams: &SlotMap<StreamId, Stream>) -> bool {
+        self.stream.and_then(|(id, _)| streams.get(id)).is_some_and(|stream| stream.is_full)
+    }
+
+    pub fn create_ticket(&mut self, number: TransactionNumber) -> Ticket {
+        let ((applied_sender, applied), (outcome_sender, outcome)) =
+            (oneshot::channel(), oneshot::channel());
+        let senders = TicketSenders { applied: Some(applied_sender), outcome: outcome_sender };
+        self.get_futures().tickets.insert(number, senders);
+        Ticket { number, applied, outcome }
+    }
+
+    #[inline]
+    pub fn deliver_event(
+        &mut self,
+        mut event: Event,
+        streams: &mut SlotMap<StreamId, Stream>,
+        full_stream_count: &mut usize,
+    ) {
+        if let Some(futures) = &mut self.futures {
+            if futures.open.is_some() && matches!(event, Event::Opened(_)) {
+                // No other future can exist before the handle has opened.
+                futures.resolve(&event);
+                self.futures = None;
+            } else {
+                futures.resolve(&event);
+            }
+        }
+        let Some((stream, tag)) =
+            self.stream.and_then(|(id, tag)| Some((streams.get_mut(id)?, tag)))
+        else {
+            return;
+        };
+        if let Event::Update(update) = &event {
+            let is_dropping = stream.is_full || stream.update_bytes > MAX_UPDATE_BYTES;
+            match (std::mem::replace(&mut self.is_dropping_updates, is_dropping), is_dropping) {
+                (true, true) => return,
+                (false, true) => event = Event::UpdatesDropped,
+                (_, false) => stream.update_bytes += update.operations.len(),
+            }
+        }
+        stream.events.push_back((tag, event));
+        if stream.events.len() == STREAM_CAPACITY && !std::mem::replace(&mut stream.is_full, true) {
+            *full_stream_count += 1;
+        }
+        if let Some(waker) = stream.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+impl Futures {
+    fn resolve(&mut self, event: &Event) {
+        match event {
+            &Event::Applied { first, count, delegation, last_sequence, is_sequence_exact } => {
+                let last = first + u64::from(count) - 1;
+                for (number, senders) in self.tickets.range_mut(first..=last) {
+                    let sequence =
+                        last_sequence - if is_sequence_exact { last - number } else { 0 };
+                    send_result(senders.applied.take(), Ok((delegation, sequence)));
+                }
+            }
+            &Event::Committed { through, checkpoint } => {
+                self.resolve_tickets(0..=through, Ok(checkpoint))
+            }
+            Event::Rejected { number, error } => {
+                self.resolve_tickets(*number..=*number, Err(*error.clone()))
+            }
+            Event::RolledBack { first, last, rollback } if first <= last => {
+                self.resolve_tickets(*first..=*last, Err(Error::RolledBack(rollback.clone())));
+            }
+            Event::Opened(state) => send_result(self.open.take(), Ok(state.clone())),
+            Event::Snapshot(state) => send_result(self.reads.pop_front(), Ok(state.clone())),
+            Event::Closed(reason) => {
+                let reason = &**reason;
+                self.resolve_tickets(0..=u64::MAX, Err(reason.clone()));
+                for sender in self.reads.drain(..).chain(self.open.take()) {
+                    send_result(Some(sender), Err(reason.clone()));
+                }
+                self.closures
+                    .drain(..)
+                    .for_each(|sender| send_result(Some(sender), Err(reason.clone())));
+            }
+            _ => {}
+        }
+    }
+
+    fn resolve_tickets(
+        &mut self,
+        numbers: RangeInclusive<TransactionNumber>,
+        outcome: Result<Committed>,
+    ) {
+        for (_, senders) in self.tickets.extract_if(numbers, |_, _| true) {
+            if let Err(error) = &outcome {
+                send_result(senders.applied, Err(error.clone()));
+            }
+            send_result(Some(senders.outcome), outcome.clone());
+        }
+    }
+}
+
+/// A receiver that was dropped is no error: its caller lost interest.
+fn send_result<T>(sender: Option<Sender<T>>, result: T) {
+    if let Some(sender) = sender {
+        drop(sender.send(result));
+    }
+}

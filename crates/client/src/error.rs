@@ -1,0 +1,64 @@
+//! The SDK's errors.
+
+use std::sync::Arc;
+
+use leasehold_protocol::{self as protocol, DelegationInfo, Height, TransactionId};
+
+use crate::{Conflict, Rollback};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Only `OutcomeUnknown` and `Timeout` leave open whether the request took effect.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The ledger, an executor or the SDK's own validation refused the request.
+    #[error(transparent)]
+    Refused(#[from] protocol::Error),
+    /// [`Client::resolve_transaction`](crate::Client::resolve_transaction) determines the outcome.
+    #[error(
+        "transaction {transaction} got no answer before the timeout, and may take effect until \
+         height {valid_until_height}"
+    )]
+    OutcomeUnknown { transaction: TransactionId, valid_until_height: Height },
+    #[error("timed out: {0}")]
+    Timeout(String),
+    #[error("delegation {} was rolled back to sequence {}", .0.delegation, .0.state.sequence)]
+    RolledBack(Arc<Rollback>),
+    /// The delegation ended, and the handle has no successor to continue on.
+    #[error("delegation {} is no longer active", .0.assignment.number)]
+    Ended(Arc<DelegationInfo>),
+    #[error("delegation {} cannot be resumed, because these keys changed: {:?}", .0.delegation, .0.changed_keys)]
+    Conflict(Arc<Conflict>),
+    /// The handle accepts transactions again once earlier ones leave its buffer.
+    #[error("the handle's buffer holds {buffered_bytes} bytes, and buffer_bytes is {limit}")]
+    BufferFull { buffered_bytes: usize, limit: usize },
+    #[error("{0}")]
+    Configuration(String),
+}
+
+impl Error {
+    /// Returns the stable name that the command line and the HTTP API report.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Refused(error) => error.get_code(),
+            Self::OutcomeUnknown { .. } | Self::Timeout(_) => "outcome_unknown",
+            Self::RolledBack(_) => "rolled_back",
+            Self::Ended(_) => "stale_delegation",
+            Self::Conflict(_) => "resume_conflict",
+            Self::BufferFull { .. } => "overloaded",
+            Self::Configuration(_) => "invalid",
+        }
+    }
+
+    pub(crate) fn invalid(message: impl Into<String>) -> Self {
+        protocol::Error::Invalid(message.into()).into()
+    }
+
+    pub(crate) fn not_found(subject: impl Into<String>) -> Self {
+        protocol::Error::NotFound(subject.into()).into()
+    }
+
+    pub(crate) fn unexpected_response() -> Self {
+        protocol::Error::Malformed("the response does not match the request".to_owned()).into()
+    }
+}

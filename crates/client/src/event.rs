@@ -1,0 +1,92 @@
+//! What a handle reports.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_protocol::{Assignment, DelegationInfo, DelegationNumber, Height, Sequence};
+
+use crate::{Error, State};
+
+/// Counts the transactions that one handle accepted, from 1. A replay keeps the number.
+pub type TransactionNumber = u64;
+
+/// One handle's events arrive in order. Each accepted transaction gets exactly one of `Committed`,
+/// `RolledBack` and `Rejected`.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The handle follows this delegation: its first, or a successor.
+    Started(Arc<Started>),
+    /// The executor granted a channel, for the first time or after a lost connection.
+    Opened(Arc<State>),
+    /// The `count` transactions from `first` on were applied; a replayed one is reported again.
+    Applied {
+        first: TransactionNumber,
+        count: u32,
+        delegation: DelegationNumber,
+        /// The sequence of the last of them. Theirs are consecutive.
+        last_sequence: Sequence,
+        /// False if their acknowledgements were lost and other writers' transactions may lie
+        /// between them. `last_sequence` is then only an upper bound for each.
+        is_sequence_exact: bool,
+    },
+    /// The ledger has a checkpoint with every applied transaction up to `through` (0 if there is
+    /// none), except those that were rolled back earlier.
+    Committed { through: TransactionNumber, checkpoint: Committed },
+    /// The transaction had no effect. Later ones proceed.
+    Rejected { number: TransactionNumber, error: Box<Error> },
+    /// Every transaction from `first` to `last` that had no outcome yet is lost, whether it was
+    /// acknowledged or not. There is none if `first > last`. The handle refuses transactions until
+    /// [`Delegation::acknowledge_rollback`](crate::Delegation::acknowledge_rollback).
+    RolledBack { first: TransactionNumber, last: TransactionNumber, rollback: Arc<Rollback> },
+    /// The applied transactions from `first` to `last` were submitted again, to `delegation`.
+    Replayed { first: TransactionNumber, last: TransactionNumber, delegation: DelegationNumber },
+    /// A transaction of any writer, for a subscribed handle. See [`State::apply_update`].
+    Update(Update),
+    /// Updates were dropped because the event stream was full. A read gives the current state.
+    UpdatesDropped,
+    /// The answer to a read of the applied state.
+    Snapshot(Arc<State>),
+    /// The delegation of the last `Started` ended. Its `end` is present.
+    Ended(Arc<DelegationInfo>),
+    /// The last event. After a finish or a timeout of the delegation the reason is `Error::Ended`.
+    Closed(Box<Error>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Started {
+    pub assignment: Assignment,
+    pub executor: String,
+}
+
+/// A committed checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Committed {
+    pub delegation: DelegationNumber,
+    pub sequence: Sequence,
+    pub height: Height,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Update {
+    pub sequence: Sequence,
+    /// Encoded as [`leasehold_protocol::decode_operations`] expects.
+    pub operations: Bytes,
+}
+
+#[derive(Debug)]
+pub struct Rollback {
+    /// The delegation that reverted.
+    pub delegation: DelegationNumber,
+    /// The state that the application continues from: the last committed checkpoint, unless a replay
+    /// failed on a successor that had already advanced.
+    pub state: State,
+}
+
+/// The ledger changed a resumable delegation's records, so it cannot continue.
+#[derive(Debug)]
+pub struct Conflict {
+    pub delegation: DelegationNumber,
+    pub changed_keys: Vec<String>,
+    /// All of the delegation's records, as the ledger has them after the change.
+    pub records: crate::Records,
+}

@@ -1,0 +1,127 @@
+//! Record values, as the ledger and executors return them.
+
+use leasehold_protocol::{
+    self as protocol, Constraints, DelegationNumber, Height, KeyList, RecordIndex, RecordSet,
+    Sequence, Transition, Version,
+};
+
+use crate::{Error, Result, Update};
+
+/// Ledger records at one height.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Records {
+    pub height: Height,
+    pub keys: KeyList,
+    /// In the order of `keys`.
+    pub records: protocol::Records,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub key: &'a str,
+    /// `value` and `version` are `None` if the record is absent.
+    pub value: Option<&'a [u8]>,
+    pub version: Option<Version>,
+    /// The active delegation that locks the key, and the sequence of its last checkpoint.
+    pub delegation: Option<(DelegationNumber, Sequence)>,
+}
+
+impl Records {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Record<'_>> {
+        let values = self.records.values.iter().zip(&self.records.metadata);
+        self.keys.iter().zip(values).map(|(key, (value, metadata))| Record {
+            key,
+            value,
+            version: metadata.version,
+            delegation: metadata.delegation,
+        })
+    }
+
+    /// Returns `None` if `key` was not read.
+    pub fn get_record(&self, key: &str) -> Option<Record<'_>> {
+        self.iter().find(|record| record.key == key)
+    }
+
+    pub fn get_value(&self, key: &str) -> Option<&[u8]> {
+        self.get_record(key)?.value
+    }
+
+    /// Returns the integer at offset 0, which is 0 for an absent record. Returns `None` if `key`
+    /// was not read or its value is shorter than 8 bytes.
+    pub fn get_integer(&self, key: &str) -> Option<u64> {
+        decode_integer(self.get_record(key)?.value)
+    }
+}
+
+/// All records of a delegation at one sequence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct State {
+    pub delegation: DelegationNumber,
+    pub sequence: Sequence,
+    /// False for applied state that a revert can still roll back.
+    pub is_committed: bool,
+    pub keys: KeyList,
+    /// In the order of `keys`.
+    pub values: RecordSet,
+    /// In the order of `keys` for state from an executor, and empty for a ledger checkpoint.
+    pub versions: Vec<Version>,
+}
+
+impl State {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, Option<&[u8]>)> {
+        self.keys.iter().zip(self.values.iter())
+    }
+
+    pub fn get_value(&self, key: &str) -> Option<&[u8]> {
+        self.values.get_value(find_key(&self.keys, key)?)
+    }
+
+    /// As [`Records::get_integer`].
+    pub fn get_integer(&self, key: &str) -> Option<u64> {
+        decode_integer(self.values.get_value(find_key(&self.keys, key)?))
+    }
+
+    /// Returns `None` for an absent record, and for a ledger checkpoint.
+    pub fn get_version(&self, key: &str) -> Option<Version> {
+        let index = find_key(&self.keys, key)?;
+        self.values.get_value(index).and(self.versions.get(usize::from(index)).copied())
+    }
+
+    /// Advances the state of [`Event::Opened`](crate::Event::Opened) or of a read by one update.
+    /// Ignores an update that the state includes, and fails if one in between is missing.
+    pub fn apply_update(&mut self, update: &Update) -> Result<()> {
+        if update.sequence <= self.sequence {
+            return Ok(());
+        }
+        if update.sequence != self.sequence + 1 {
+            return Err(Error::Refused(protocol::Error::Gap { oldest: update.sequence }));
+        }
+        // The executor has checked the guards and limits.
+        let constraints = Constraints {
+            keys: &self.keys,
+            scope: None,
+            max_value_bytes: usize::MAX,
+            has_version: |_, _| true,
+        };
+        let mut transition = Transition::default();
+        let version = Version::Executor { delegation: self.delegation, sequence: update.sequence };
+        for &index in
+            transition.apply_operations(&mut self.values, &update.operations, &constraints)?
+        {
+            if let Some(entry) = self.versions.get_mut(usize::from(index)) {
+                *entry = version;
+            }
+        }
+        self.sequence = update.sequence;
+        self.is_committed = false;
+        Ok(())
+    }
+}
+
+pub(crate) fn find_key(keys: &KeyList, key: &str) -> Option<RecordIndex> {
+    keys.iter().position(|candidate| candidate == key).map(|index| index as RecordIndex)
+}
+
+fn decode_integer(value: Option<&[u8]>) -> Option<u64> {
+    value.map_or(Some(0), |bytes| bytes.first_chunk().copied().map(u64::from_le_bytes))
+}

@@ -1,0 +1,210 @@
+//! Builders of atomic transactions.
+//!
+//! An integer is unsigned, 64 bits wide and little-endian. An absent record counts as 0.
+
+use std::collections::BTreeMap;
+
+use leasehold_protocol::{KeyList, Operation, RecordIndex, Version, decode_operations};
+
+use crate::{Error, Records, Result};
+
+/// Operations and guards on records that are named by key, for the ledger or an executor.
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct Transaction {
+    /// The index that `operations` use for each key.
+    indexes: BTreeMap<String, usize>,
+    operations: TransactionBuffer,
+}
+
+impl Transaction {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn put(mut self, key: impl AsRef<str>, value: impl AsRef<[u8]>) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.push(Operation::Put { record, value: value.as_ref() })
+    }
+
+    /// Overwrites bytes inside an existing record.
+    pub fn patch(mut self, key: impl AsRef<str>, offset: u32, bytes: impl AsRef<[u8]>) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.push(Operation::Patch { record, offset, bytes: bytes.as_ref() })
+    }
+
+    pub fn delete(mut self, key: impl AsRef<str>) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.push(Operation::Delete { record })
+    }
+
+    /// Adds to the integer at offset 0. Fails if the result is negative or overflows.
+    pub fn add(self, key: impl AsRef<str>, delta: i64) -> Self {
+        self.add_at(key, 0, delta)
+    }
+
+    pub fn add_at(mut self, key: impl AsRef<str>, offset: u32, delta: i64) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.push(Operation::Add { record, offset, delta })
+    }
+
+    /// Moves `amount` between the integers at offset 0. Fails if `source` holds less.
+    pub fn transfer(self, source: impl AsRef<str>, target: impl AsRef<str>, amount: u64) -> Self {
+        self.transfer_at((source, 0), (target, 0), amount)
+    }
+
+    /// `source` and `target` are each a key and an offset.
+    pub fn transfer_at(
+        mut self,
+        source: (impl AsRef<str>, u32),
+        target: (impl AsRef<str>, u32),
+        amount: u64,
+    ) -> Self {
+        let operation = Operation::Transfer {
+            record: self.intern_key(source.0.as_ref()),
+            offset: source.1,
+            target: self.intern_key(target.0.as_ref()),
+            target_offset: target.1,
+            amount,
+        };
+        self.push(operation)
+    }
+
+    pub fn expect_value(mut self, key: impl AsRef<str>, value: impl AsRef<[u8]>) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.push(Operation::ExpectValue { record, value: value.as_ref() })
+    }
+
+    pub fn expect_version(mut self, key: impl AsRef<str>, version: Version) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.push(Operation::ExpectVersion { record, version })
+    }
+
+    pub fn expect_absent(mut self, key: impl AsRef<str>) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.push(Operation::ExpectAbsent { record })
+    }
+
+    /// Guards every record of a read by its version or its absence. Call it before the changes.
+    pub fn expect_unchanged(self, records: &Records) -> Self {
+        records.iter().fold(self, |transaction, record| match record.version {
+            Some(version) => transaction.expect_version(record.key, version),
+            None => transaction.expect_absent(record.key),
+        })
+    }
+
+    /// Returns the keys that the operations name, and the operations as indexes into them.
+    pub fn to_keys_and_operations(&self) -> Result<(KeyList, &[u8])> {
+        let mut keys = vec![""; self.indexes.len()];
+        self.indexes.iter().for_each(|(key, &index)| keys[index] = key);
+        Ok((KeyList::new(keys)?, self.operations.as_bytes()))
+    }
+
+    /// Returns the operations as indexes into `keys`, which must have every key that they name.
+    pub fn resolve_keys(&self, keys: &KeyList) -> Result<TransactionBuffer> {
+        let mut targets = vec![None; self.indexes.len()];
+        for (target, key) in keys.iter().enumerate() {
+            if let Some(&index) = self.indexes.get(key) {
+                targets[index] = Some(target as RecordIndex);
+            }
+        }
+        if let Some((key, _)) = self.indexes.iter().find(|&(_, &index)| targets[index].is_none()) {
+            return Err(Error::invalid(format!("key {key:?} is not one of the delegation's keys")));
+        }
+        let resolve = |index: &mut RecordIndex| {
+            *index = targets[usize::from(*index)].expect("every key was found");
+        };
+        let mut buffer = TransactionBuffer::new();
+        for mut operation in decode_operations(self.operations.as_bytes()).flatten() {
+            match &mut operation {
+                Operation::Transfer { record, target, .. } => {
+                    resolve(record);
+                    resolve(target);
+                }
+                Operation::Patch { record, .. }
+                | Operation::Put { record, .. }
+                | Operation::Delete { record }
+                | Operation::Add { record, .. }
+                | Operation::ExpectValue { record, .. }
+                | Operation::ExpectVersion { record, .. }
+                | Operation::ExpectAbsent { record } => resolve(record),
+            }
+            buffer.push(operation);
+        }
+        Ok(buffer)
+    }
+
+    /// An index beyond `RecordIndex` is never used: no `KeyList` has that many keys.
+    fn intern_key(&mut self, key: &str) -> RecordIndex {
+        let next_index = self.indexes.len();
+        *self.indexes.entry(key.to_owned()).or_insert(next_index) as RecordIndex
+    }
+
+    fn push(mut self, operation: Operation<'_>) -> Self {
+        self.operations.push(operation);
+        self
+    }
+}
+
+/// A reusable transaction for [`Delegation::submit`](crate::Delegation::submit). A record is named
+/// by its index in the delegation's keys, which
+/// [`Delegation::get_record_index`](crate::Delegation::get_record_index) looks up once.
+#[derive(Clone, Debug, Default)]
+pub struct TransactionBuffer {
+    encoding: Vec<u8>,
+    has_version_guard: bool,
+}
+
+impl TransactionBuffer {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Removes the operations and keeps the allocation.
+    #[inline]
+    pub fn clear(&mut self) -> &mut Self {
+        self.encoding.clear();
+        self.has_version_guard = false;
+        self
+    }
+
+    #[inline]
+    pub fn push(&mut self, operation: Operation<'_>) -> &mut Self {
+        self.has_version_guard |= matches!(operation, Operation::ExpectVersion { .. });
+        operation.encode(&mut self.encoding);
+        self
+    }
+
+    #[inline]
+    pub fn put(&mut self, record: RecordIndex, value: &[u8]) -> &mut Self {
+        self.push(Operation::Put { record, value })
+    }
+
+    #[inline]
+    pub fn patch(&mut self, record: RecordIndex, offset: u32, bytes: &[u8]) -> &mut Self {
+        self.push(Operation::Patch { record, offset, bytes })
+    }
+
+    pub fn add(&mut self, record: RecordIndex, delta: i64) -> &mut Self {
+        self.push(Operation::Add { record, offset: 0, delta })
+    }
+
+    pub fn transfer(&mut self, source: RecordIndex, target: RecordIndex, amount: u64) -> &mut Self {
+        self.push(Operation::Transfer {
+            record: source,
+            offset: 0,
+            target,
+            target_offset: 0,
+            amount,
+        })
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.encoding
+    }
+
+    pub(crate) fn has_version_guard(&self) -> bool {
+        self.has_version_guard
+    }
+}
