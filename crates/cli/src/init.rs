@@ -52,7 +52,8 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
         println!("  leasehold principal grant {name} {} --key {key}", permissions.join(" "));
     }
     for name in deployment.unlisted_nodes {
-        println!("{name} is no longer in the host list; stop it, and delete nodes/{name}");
+        let script = directory.join("manage");
+        println!("{name} is no longer in the host list; run `{} remove {name}`", script.display());
     }
     Ok(())
 }

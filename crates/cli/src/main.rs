@@ -4,6 +4,7 @@ mod dev;
 mod init;
 mod logging;
 mod node;
+mod operator;
 mod signals;
 mod supervisor;
 
@@ -32,6 +33,8 @@ enum Command {
     Ledger(node::LedgerArguments),
     /// Run an executor, or one per core.
     Executor(node::ExecutorArguments),
+    #[command(flatten)]
+    Operator(operator::OperatorCommand),
 }
 
 fn main() -> ExitCode {
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
         Command::Init(arguments) => init::run_init(arguments),
         Command::Ledger(arguments) => node::run_ledger(arguments),
         Command::Executor(arguments) => node::run_executor(arguments),
+        Command::Operator(command) => operator::run_operator_command(command),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

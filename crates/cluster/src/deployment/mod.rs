@@ -62,6 +62,7 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
     hosts.executors.iter().try_for_each(|executor| generator.write_executor(executor))?;
     generator.write_profiles()?;
     generator.write_monitoring()?;
+    write_file(&directory.join("manage"), templates::MANAGE_SCRIPT.as_bytes(), 0o755)?;
     Ok(Deployment {
         chain_id: generator.genesis.chain_id,
         is_new_chain,
@@ -182,6 +183,7 @@ impl Generator<'_> {
                     .or_else(|_| fs::copy(&file.path, link).map(drop))?;
             }
         }
+        write_endpoints(&directory, ledger.host, network.http_port, 1)?;
         write_unit(&directory, name, "ledger")
     }
 
@@ -203,6 +205,7 @@ impl Generator<'_> {
             limits: EXECUTOR_LIMITS,
         };
         save_toml(&directory.join("node.toml"), &config)?;
+        write_endpoints(&directory, host, network.executor_http_port, cores.get())?;
         write_unit(&directory, name, &format!("executor --per-core {cores}"))
     }
 
@@ -258,6 +261,13 @@ impl Generator<'_> {
     fn list_voters(&self, port: u16) -> Vec<String> {
         self.hosts.voters.iter().map(|host| join_address(host, port)).collect()
     }
+}
+
+/// Writes what `manage` needs to know about a node.
+fn write_endpoints(directory: &Path, host: &str, http_port: u16, process_count: u16) -> Result<()> {
+    let format_url = |index| format!("https://{}\n", join_address(host, http_port + index));
+    write_text(&directory.join("urls"), &(0..process_count).map(format_url).collect::<String>())?;
+    write_text(&directory.join("host"), &format!("{host}\n"))
 }
 
 fn write_unit(directory: &Path, name: &str, subcommand: &str) -> Result<()> {

@@ -5,6 +5,7 @@
 use super::host_list::{HostList, join_address};
 
 pub const ALERT_RULES: &str = include_str!("../../monitoring/alerts.yml");
+pub const MANAGE_SCRIPT: &str = include_str!("manage.sh");
 pub const STATE_DIRECTORY: &str = "/var/lib/leasehold";
 
 /// `subcommand` includes its options, except `--config`.

@@ -1,6 +1,5 @@
 //! Metrics, health and readiness. Each request asks the event loop, so a stuck one fails them.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::Router;
@@ -8,7 +7,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use leasehold_net::{Listener, Stream};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use leasehold_net::{FRAME_TIMEOUT, Listener};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -19,33 +20,26 @@ use super::{Event, EventSender};
 use crate::engine::EngineStatus;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_REQUEST_BYTES: usize = 16 * 1024;
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Failure = (StatusCode, &'static str);
 
-struct HttpListener(Listener);
-
-impl axum::serve::Listener for HttpListener {
-    type Io = Stream;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Stream, SocketAddr) {
-        self.0.accept().await
-    }
-
-    fn local_addr(&self) -> std::io::Result<SocketAddr> {
-        self.0.get_local_address()
-    }
-}
-
-pub(super) async fn serve_http(listener: Listener, sender: EventSender) {
+/// Serves one request per connection, so that one timeout bounds everything that a client can do.
+pub(super) async fn serve_http(mut listener: Listener, sender: EventSender) {
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(check_health))
         .route("/readyz", get(check_readiness))
         .with_state(sender);
-    if let Err(error) = axum::serve(HttpListener(listener), router).await {
-        tracing::error!(%error, "the HTTP server failed");
+    loop {
+        let (stream, _) = listener.accept().await;
+        let service = TowerToHyperService::new(router.clone());
+        let connection = hyper::server::conn::http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::spawn(tokio::time::timeout(FRAME_TIMEOUT, connection));
     }
 }
 

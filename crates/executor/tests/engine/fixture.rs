@@ -262,7 +262,9 @@ impl Fixture {
             LedgerRequest::Cancel { id } => {
                 return self.feed = self.feed.filter(|feed| feed.1 != id);
             }
-            LedgerRequest::Watch { .. } => panic!("an executor watches nothing"),
+            LedgerRequest::Watch { .. } | LedgerRequest::Operate { .. } => {
+                panic!("an executor does not send this request")
+            }
         };
         self.respond(node, response);
     }

@@ -136,7 +136,10 @@ impl Ledger {
             LedgerResponse::Undecided { id, leader } => self.handle_undecided(node, id, leader),
             LedgerResponse::WatchBlock { id, block } => self.handle_watch_block(id, block),
             LedgerResponse::Disconnect(error) => self.drop_connection(node, error.to_string()),
-            LedgerResponse::FeedBlock { .. } | LedgerResponse::Credit(_) => {}
+            LedgerResponse::FeedBlock { .. }
+            | LedgerResponse::Credit(_)
+            | LedgerResponse::BackupChunk { .. }
+            | LedgerResponse::Operated { .. } => {}
         }
     }
 

@@ -1,0 +1,112 @@
+//! `leasehold backup` and `leasehold restore`.
+
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use leasehold_cluster::deployment::{
+    HostList, generate_deployment, list_principals, restore_genesis,
+};
+use leasehold_cluster::limit_duration;
+use leasehold_config::{Profile, load_signing_key};
+use leasehold_ledger_state::State;
+use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
+use leasehold_protocol::{NodeRole, StateHash};
+
+use super::ProfileArguments;
+use super::nodes::{ConnectedNode, connect_to_nodes, take_named_node};
+use crate::init::DeploymentArguments;
+
+/// For each chunk.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+pub struct BackupArguments {
+    /// Must not exist.
+    file: PathBuf,
+    /// The ledger node that writes the backup [default: a replica, else a follower].
+    #[arg(long = "from", value_name = "NAME")]
+    source: Option<String>,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// The backup.
+    file: PathBuf,
+    #[command(flatten)]
+    deployment: DeploymentArguments,
+}
+
+pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
+    let path = std::path::absolute(&arguments.file)?;
+    ensure!(!path.try_exists()?, "{} exists already", path.display());
+    let directory = path.parent().context("the path names no file")?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let profile = arguments.profile.load_profile()?;
+    let mut nodes = connect_to_nodes(&profile).await?;
+    let preference =
+        [NodeRole::Replica, NodeRole::Follower, NodeRole::Leader, NodeRole::Recovering];
+    nodes.sort_by_key(|node| preference.iter().position(|&role| role == node.status.role));
+    let source_name = arguments.source.unwrap_or_else(|| nodes[0].status.name.clone());
+    let source = take_named_node(&mut nodes, &source_name)?;
+
+    let expected_hash = download_state(source, &profile, &mut file).await?;
+    file.as_file().sync_all()?;
+    let state = load_backup(file.path())?;
+    let hash = state.get_hash();
+    ensure!(hash == expected_hash, "the backup has state hash {hash}, not {expected_hash}");
+    file.persist_noclobber(&path)?;
+    File::open(directory)?.sync_all()?;
+    println!("saved height {} with state hash {hash} from {source_name}", state.get_height());
+    Ok(())
+}
+
+async fn download_state(
+    mut source: ConnectedNode,
+    profile: &Profile,
+    output: &mut impl Write,
+) -> Result<StateHash> {
+    let request = source.start_operation(profile, NodeOperation::Backup);
+    let mut response = limit_duration(RESPONSE_TIMEOUT, request).await?;
+    loop {
+        match response {
+            LedgerResponse::BackupChunk { bytes, .. } => output.write_all(&bytes)?,
+            LedgerResponse::Operated { state_hash, .. } => return Ok(state_hash),
+            response => bail!("expected a part of a backup, received {response:?}"),
+        }
+        response = limit_duration(RESPONSE_TIMEOUT, source.connection.receive_response()).await?;
+    }
+}
+
+pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
+    let DeploymentArguments { hosts_path, directory } = &arguments.deployment;
+    let hosts = HostList::load(hosts_path)?;
+    let state = load_backup(&arguments.file)?;
+    ensure!(
+        *state.get_parameters() == hosts.parameters,
+        "[parameters] in {} differs from the backup's {:?}",
+        hosts_path.display(),
+        state.get_parameters()
+    );
+    restore_genesis(directory, &arguments.file, hosts.parameters)?;
+    let chain_id = generate_deployment(&hosts, directory)?.chain_id;
+    let (height, hash) = (state.get_height(), state.get_hash());
+    println!("restored height {height} with state hash {hash} as chain {chain_id}");
+    for (_, path) in list_principals(&hosts, directory) {
+        if state.find_principal(&load_signing_key(&path)?.get_public_key()).is_none() {
+            println!("warning: the backup does not know the key in {}", path.display());
+        }
+    }
+    println!("install all nodes and profiles");
+    Ok(())
+}
+
+fn load_backup(path: &Path) -> Result<State> {
+    let state = File::open(path).and_then(|file| State::read_snapshot(BufReader::new(file)));
+    state.with_context(|| format!("cannot read the backup {}", path.display()))
+}

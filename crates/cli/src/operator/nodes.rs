@@ -1,0 +1,123 @@
+//! Commands that address particular nodes.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use futures_util::future::{join_all, try_join_all};
+use leasehold_client::ReadOptions;
+use leasehold_cluster::{NodeConnection, limit_duration};
+use leasehold_config::Profile;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
+use leasehold_protocol::{Answer, NodeRole, NodeStatus, Query, SignaturePurpose};
+
+use super::{CordonArguments, ProfileArguments};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Args)]
+pub struct TransferArguments {
+    /// The next leader [default: the most current voter].
+    #[arg(long = "to", value_name = "NAME")]
+    target: Option<String>,
+    #[command(flatten)]
+    profile: ProfileArguments,
+}
+
+/// A ledger node that answers.
+pub struct ConnectedNode {
+    pub status: NodeStatus,
+    pub connection: NodeConnection,
+}
+
+impl ConnectedNode {
+    /// Returns the first response.
+    pub async fn start_operation(
+        &mut self,
+        profile: &Profile,
+        operation: NodeOperation,
+    ) -> Result<LedgerResponse> {
+        let key = profile.load_key()?.context("the profile has no key")?;
+        let digest = SignaturePurpose::Connection.compute_digest(&self.connection.nonce);
+        let (key, proof) = (key.get_public_key(), key.sign_digest(&digest).to_vec().into());
+        self.connection.send_request(&LedgerRequest::Operate { id: 0, key, proof, operation }).await
+    }
+}
+
+/// Returns the nodes that answer, or the first node's error if none does.
+pub async fn connect_to_nodes(profile: &Profile) -> Result<Vec<ConnectedNode>> {
+    let (connector, addresses) = (&profile.create_connector()?, profile.list_ledger_addresses());
+    let attempts = addresses.iter().map(|address| {
+        limit_duration(STATUS_TIMEOUT, async move {
+            let mut connection = NodeConnection::open(connector, address, profile.chain_id).await?;
+            Ok(ConnectedNode { status: connection.get_status().await?, connection })
+        })
+    });
+    let mut results = join_all(attempts).await;
+    if results.iter().any(Result::is_ok) {
+        results.retain(Result::is_ok);
+    }
+    results.into_iter().collect::<Result<_>>().context("no ledger node answers")
+}
+
+pub fn take_named_node(nodes: &mut Vec<ConnectedNode>, name: &str) -> Result<ConnectedNode> {
+    let Some(index) = nodes.iter().position(|node| node.status.name == name) else {
+        let names: Vec<_> = nodes.iter().map(|node| &node.status.name).collect();
+        bail!("{name:?} is not among the ledger nodes that answer: {names:?}");
+    };
+    Ok(nodes.swap_remove(index))
+}
+
+fn find_leader(nodes: &[ConnectedNode]) -> Option<NodeStatus> {
+    let leaders = nodes.iter().filter(|node| node.status.role == NodeRole::Leader);
+    leaders.max_by_key(|node| node.status.term).map(|node| node.status.clone())
+}
+
+pub async fn transfer_leadership(arguments: TransferArguments) -> Result<()> {
+    let profile = arguments.profile.load_profile()?;
+    let mut nodes = connect_to_nodes(&profile).await?;
+    let old_leader = find_leader(&nodes).context("no voter leads")?;
+    if arguments.target.as_ref() == Some(&old_leader.name) {
+        println!("{} leads already", old_leader.name);
+        return Ok(());
+    }
+    let target = arguments.target.as_deref().map(|name| take_named_node(&mut nodes, name));
+    let target = target.transpose()?.map(|node| node.status.index);
+    let mut leader_node = take_named_node(&mut nodes, &old_leader.name)?;
+    let new_leader = limit_duration(TRANSFER_TIMEOUT, async {
+        leader_node.start_operation(&profile, NodeOperation::TransferLeadership(target)).await?;
+        loop {
+            match find_leader(&connect_to_nodes(&profile).await?) {
+                Some(leader) if leader.term > old_leader.term => return Ok(leader),
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    });
+    let new_leader = new_leader.await?;
+    ensure!(
+        new_leader.index != old_leader.index
+            && target.is_none_or(|index| index == new_leader.index),
+        "the transfer failed, and {} won the election that followed",
+        new_leader.name
+    );
+    println!("{} leads in term {}", new_leader.name, new_leader.term);
+    Ok(())
+}
+
+pub async fn set_cordon(arguments: CordonArguments, is_cordoned: bool) -> Result<()> {
+    let (client, names) = (arguments.profile.create_client()?, &arguments.executors);
+    // Otherwise a mistyped name would succeed. An executor that is down can be uncordoned.
+    if is_cordoned {
+        let (_, answer) = client.query(Query::Leases(None), ReadOptions::default()).await?;
+        let Answer::Leases(leases) = answer else { bail!("expected leases, received {answer:?}") };
+        for name in names {
+            let has_lease = leases.iter().any(|lease| lease.executor == *name);
+            ensure!(has_lease, "no executor named {name:?} holds a lease");
+        }
+    }
+    try_join_all(names.iter().map(|name| client.cordon(name, is_cordoned))).await?;
+    println!("{} {}", if is_cordoned { "cordoned" } else { "uncordoned" }, names.join(", "));
+    Ok(())
+}
