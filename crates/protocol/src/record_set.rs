@@ -66,6 +66,12 @@ impl RecordSet {
         self.data.get(self.spans[usize::from(index)].to_range())
     }
 
+    /// Like `get_value`, but an index that is out of range counts as absent.
+    #[inline]
+    pub fn find_value(&self, index: RecordIndex) -> Option<&[u8]> {
+        self.data.get(self.spans.get(usize::from(index))?.to_range())
+    }
+
     #[inline]
     pub fn get_value_mut(&mut self, index: RecordIndex) -> Option<&mut [u8]> {
         self.data.get_mut(self.spans[usize::from(index)].to_range())
@@ -73,6 +79,17 @@ impl RecordSet {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> + Clone {
         self.spans.iter().map(|span| self.data.get(span.to_range()))
+    }
+
+    /// Starts loading the set into the cache, without its values if they exceed `max_value_bytes`.
+    #[inline]
+    pub fn prefetch_records(&self, max_value_bytes: usize) {
+        if size_of_val(self.spans.as_slice()) <= max_value_bytes {
+            crate::prefetch_memory(self.spans.as_slice());
+        }
+        if self.data.len() <= max_value_bytes {
+            crate::prefetch_memory(self.data.as_slice());
+        }
     }
 
     /// Appends a record.

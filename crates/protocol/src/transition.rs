@@ -4,7 +4,7 @@ use crate::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
 use crate::record_set::Span;
 use crate::{
     Error, KeyList, Operation, OperationFailure, OperationKind, RecordIndex, RecordSet, Scope,
-    Version, check_limit, decode_operations,
+    Version, apply_overwrites, check_limit, decode_operations,
 };
 
 /// What a transaction is checked against, besides the values of its records.
@@ -53,9 +53,15 @@ impl Transition {
         constraints: &Constraints<'_, impl Fn(RecordIndex, Version) -> bool>,
     ) -> Result<&[RecordIndex], Error> {
         check_limit("the operations' size in bytes", operations.len(), MAX_OPERATION_BYTES)?;
+        self.changed.clear();
+        let report_write = |record| self.changed.push(record);
+        if records.get_value_bytes() <= constraints.max_value_bytes
+            && apply_overwrites(records, operations, constraints.scope, report_write).is_some()
+        {
+            return Ok(&self.changed);
+        }
         self.undo_log.clear();
         self.undo_bytes.clear();
-        self.changed.clear();
         let result = self.apply_each(records, operations, constraints);
         if result.is_err() {
             self.roll_back(records);

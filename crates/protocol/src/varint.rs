@@ -36,22 +36,19 @@ impl From<DecodeError> for Error {
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn read_varint<T: TryFrom<u64>>(&mut self) -> Result<T, DecodeError> {
-        let value = match self.0.split_first() {
-            Some((&byte, rest)) if byte < 0x80 => {
-                self.0 = rest;
-                u64::from(byte)
+        let get_bits = |byte: u8, position: u32| u64::from(byte & 0x7f) << (7 * position);
+        let value;
+        (value, self.0) = match *self.0 {
+            [a @ 0..0x80, ref rest @ ..] => (a.into(), rest),
+            [a, b @ 0..0x80, ref rest @ ..] => (get_bits(a, 0) | get_bits(b, 1), rest),
+            [a, b, c @ 0..0x80, ref rest @ ..] => {
+                (get_bits(a, 0) | get_bits(b, 1) | get_bits(c, 2), rest)
             }
-            _ => self.read_long_varint()?,
+            _ => read_long_varint(self.0)?,
         };
         T::try_from(value).map_err(|_| DecodeError)
-    }
-
-    fn read_long_varint(&mut self) -> Result<u64, DecodeError> {
-        let (value, rest) = postcard::take_from_bytes(self.0).map_err(|_| DecodeError)?;
-        self.0 = rest;
-        Ok(value)
     }
 
     #[inline]
@@ -64,4 +61,9 @@ impl<'a> Reader<'a> {
         let length = self.read_varint()?;
         self.read_slice(length)
     }
+}
+
+#[inline(never)]
+fn read_long_varint(input: &[u8]) -> Result<(u64, &[u8]), DecodeError> {
+    postcard::take_from_bytes(input).map_err(|_| DecodeError)
 }

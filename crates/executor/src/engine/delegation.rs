@@ -7,7 +7,8 @@ use leasehold_protocol::wire::{ChannelId, SlotClaim, SlotGrant, Snapshot, Waterm
 use leasehold_protocol::{
     Assignment, Checkpoint, Constraints, DelegationNumber, DeltaEncoder, Ending, Error, Grant,
     Height, HolderRank, KeyList, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex,
-    SlotUpdate, Terms, Transition, Version, check_limit, truncate_checksum,
+    SlotUpdate, Terms, Transition, Version, apply_overwrites, check_limit, prefetch_memory,
+    truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -20,6 +21,9 @@ pub(super) type DelegationIndex = usize;
 const UNCHANGED: Sequence = 0;
 /// In `write_sequences`: the record has no version.
 const ABSENT: Sequence = Sequence::MAX;
+/// A short patch takes about 16 bytes of a request and touches one cache line, so a buffer of up to
+/// this many bytes per request byte has about half of its lines touched.
+const PREFETCH_RATIO: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ChannelAddress {
@@ -129,12 +133,43 @@ impl Delegation {
         self.records.get_value_bytes()
     }
 
+    /// Prefetches each buffer that `request_bytes` of transactions are likely to touch much of.
+    pub fn prefetch_buffers(&self, request_bytes: usize) {
+        let max_bytes = request_bytes * PREFETCH_RATIO;
+        self.records.prefetch_records(max_bytes);
+        if size_of_val(&*self.write_sequences) <= max_bytes {
+            prefetch_memory(&*self.write_sequences);
+        }
+    }
+
     /// Applies the slot's next transaction, and returns the number of its record updates.
-    #[inline]
+    #[inline(always)]
     pub fn apply_transaction(
         &mut self,
         transition: &mut Transition,
         slot_index: u8,
+        operations: &[u8],
+        scope: Option<&Scope>,
+        max_value_bytes: usize,
+    ) -> Result<usize, Error> {
+        let (sequence, write_sequences) = (self.sequence + 1, &mut *self.write_sequences);
+        let report_write = |record| write_sequences[usize::from(record)] = sequence;
+        let update_count =
+            match apply_overwrites(&mut self.records, operations, scope, report_write) {
+                Some(update_count) => update_count,
+                None => self.apply_operations(transition, operations, scope, max_value_bytes)?,
+            };
+        self.sequence = sequence;
+        let slot = &mut self.slots[usize::from(slot_index)];
+        slot.count += 1;
+        slot.last_sequence = sequence;
+        Ok(update_count)
+    }
+
+    #[inline(never)]
+    fn apply_operations(
+        &mut self,
+        transition: &mut Transition,
         operations: &[u8],
         scope: Option<&Scope>,
         max_value_bytes: usize,
@@ -146,15 +181,11 @@ impl Delegation {
         };
         let constraints = Constraints { keys: &self.keys, scope, max_value_bytes, has_version };
         let changed = transition.apply_operations(&mut self.records, operations, &constraints)?;
-        self.sequence += 1;
         for &record in changed {
             let is_present = self.records.get_value(record).is_some();
             self.write_sequences[usize::from(record)] =
-                if is_present { self.sequence } else { ABSENT };
+                if is_present { self.sequence + 1 } else { ABSENT };
         }
-        let slot = &mut self.slots[usize::from(slot_index)];
-        slot.count += 1;
-        slot.last_sequence = self.sequence;
         Ok(changed.len())
     }
 

@@ -6,6 +6,7 @@ mod connection;
 mod delegation;
 mod feed;
 mod lease;
+mod lookahead;
 mod packer;
 mod requests;
 mod schedule;

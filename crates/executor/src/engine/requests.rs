@@ -9,6 +9,7 @@ use leasehold_protocol::{Access, Ending, Error, Sequence, Time, check_limit};
 
 use super::connection::PAUSE_OUTPUT_BYTES;
 use super::delegation::{ChannelAddress, DelegationIndex};
+use super::lookahead::Lookahead;
 use super::schedule::Urgency;
 use super::{ConnectionId, Engine};
 
@@ -98,11 +99,13 @@ impl Engine {
             run: None,
         };
         let mut work_bytes = 0;
+        let mut lookahead = Lookahead::new(requests);
         while !requests.is_empty() && work_bytes < TURN_BYTES {
             let connection = &self.connections[id];
             if connection.is_disconnecting || connection.get_output_bytes() >= PAUSE_OUTPUT_BYTES {
                 break;
             }
+            lookahead.prefetch_ahead(self, id, requests.len());
             match ExecutorRequest::decode(requests) {
                 Ok((request, rest)) => {
                     work_bytes += requests.len() - rest.len();

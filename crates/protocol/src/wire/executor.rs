@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::varint::Reader;
 use crate::{
     Assignment, End, Error, Height, HolderRank, KeyList, LeaseId, RecordSet, Sequence, SlotIndex,
     Version,
@@ -47,7 +48,19 @@ impl<'a> ExecutorRequest<'a> {
     /// Decodes the first request of `input`, and returns it with the remaining input.
     #[inline(always)]
     pub fn decode(input: &'a [u8]) -> Result<(Self, &'a [u8]), Error> {
-        postcard::take_from_bytes(input).map_err(|error| Error::Malformed(error.to_string()))
+        match Self::decode_apply(input) {
+            Some(decoded) => Ok(decoded),
+            None => postcard::take_from_bytes(input)
+                .map_err(|error| Error::Malformed(error.to_string())),
+        }
+    }
+
+    /// Decodes an `Apply` as postcard does, but inline, which is several times faster.
+    #[inline(always)]
+    pub fn decode_apply(input: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let mut reader = Reader(input.strip_prefix(&[0])?);
+        let (channel, number) = (reader.read_varint().ok()?, reader.read_varint().ok()?);
+        Some((Self::Apply { channel, number, operations: reader.read_bytes().ok()? }, reader.0))
     }
 }
 
