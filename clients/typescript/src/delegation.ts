@@ -1,0 +1,195 @@
+/** The application's view of a delegation. */
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { createInvalidError, RefusedError } from "./errors.js";
+import type { Handle, HandleEvent } from "./handle.js";
+import { checkLimit, countBlocks, MAX_RESULT_BYTES, MAX_SLOTS } from "./limits.js";
+import type { Applied, Committed } from "./pipeline.js";
+import type { State } from "./records.js";
+import { toBytes, Transaction, type Value } from "./transaction.js";
+import type { Body } from "./wire/ledger.js";
+import { OPERATION_TYPES, type Operation } from "./wire/types.js";
+
+const DEFAULT_TOKEN_VALIDITY_MS = 3600 * 1000;
+
+export interface TokenOptions {
+  /** The records that the holder may change. All by default. */
+  keys?: readonly string[];
+  /** The operations that the holder may use besides guards. All by default. */
+  operations?: readonly Operation["type"][];
+  mayFinish?: boolean;
+  /** One hour by default. */
+  validityMs?: number;
+}
+
+/** One writer slot, or an observer, of a delegation. It reconnects and follows successors. */
+export class Delegation {
+  readonly #handle: Handle;
+  readonly #snapshot: State;
+
+  constructor(handle: Handle, snapshot: State) {
+    this.#handle = handle;
+    this.#snapshot = snapshot;
+  }
+
+  /** The number of the delegation that the handle is on. A successor changes it. */
+  get number(): number {
+    return this.#handle.session.assignment.number;
+  }
+
+  /** The state at the last open or rollback. A subscribed handle keeps it current. */
+  get state(): State {
+    return this.#handle.state ?? this.#snapshot;
+  }
+
+  /** Resolves to the reason once the handle has closed and every transaction has its outcome. */
+  get closed(): Promise<Error> {
+    return this.#handle.closed.promise;
+  }
+
+  /** Returns a function that removes the listener. */
+  addListener(listener: (event: HandleEvent) => void): () => void {
+    this.#handle.listeners.add(listener);
+    return () => this.#handle.listeners.delete(listener);
+  }
+
+  /**
+   * Submits `transaction` at once, so calls pipeline in order without being awaited. The promise
+   * has no timeout: it settles when the outcome is known.
+   */
+  async apply(transaction: Transaction): Promise<Applied> {
+    return this.#handle.submit(this.#encodeOperations(transaction));
+  }
+
+  /** Applies a last transaction, stores `result` in the outcome and hands the records back. */
+  async finish(transaction = new Transaction(), result: Value = ""): Promise<Committed> {
+    const resultBytes = new Uint8Array(toBytes(result));
+    checkLimit("the result's size in bytes", resultBytes.length, MAX_RESULT_BYTES);
+    return (await this.#handle.submit(this.#encodeOperations(transaction), resultBytes)).committed;
+  }
+
+  /** Requests a checkpoint of the submitted transactions ahead of the interval. */
+  requestCheckpoint(): void {
+    this.#handle.session.sendRequest("checkpoint");
+  }
+
+  /** Reads the applied state, which includes every transaction that was acknowledged before. */
+  read(): Promise<State> {
+    return this.#handle.readState();
+  }
+
+  /**
+   * Returns the state of the rollback that makes the handle refuse transactions, and accepts them
+   * again. The refusal keeps transactions that were computed from lost state off the successor.
+   */
+  acknowledgeRollback(): State | undefined {
+    const state = this.#handle.rollback?.state;
+    this.#handle.rollback = undefined;
+    return state;
+  }
+
+  /** Resumes the delegation if it has ended. Fails with `ConflictError` if its records changed. */
+  async resume(): Promise<State> {
+    this.#handle.supervisor.getSigner();
+    this.#handle.isResumeRequested = true;
+    try {
+      return await this.read();
+    } finally {
+      this.#handle.isResumeRequested = false;
+    }
+  }
+
+  /** Makes the delegation end `durationMs` from now. */
+  async extend(durationMs: number): Promise<void> {
+    const endHeight =
+      (await this.#handle.supervisor.ledger.getRecentHeight()) + countBlocks(durationMs);
+    await this.#submitForOne({ type: "extend", value: [{ delegation: this.number, endHeight }] });
+  }
+
+  /** Takes the records back and waits until they are writable. `resume` can then continue. */
+  async revoke(): Promise<void> {
+    const { supervisor } = this.#handle;
+    for (let { number } = this, afterHeight = 0; ;) {
+      this.#handle.isResumeSuppressed = true;
+      const { height, info } = await supervisor.fetchDelegation({ number, afterHeight });
+      const continuation = info?.end?.continuation;
+      afterHeight = height;
+      if (continuation?.type === "successor") number = continuation.value.number;
+      else if (!info || continuation) return;
+      else if (info.revokeHeight === null) {
+        const refusal = await supervisor.revokeDelegation(number);
+        if (refusal && refusal.type !== "stale_delegation") throw new RefusedError(refusal);
+      }
+    }
+  }
+
+  /** Revokes the delegation if it is active, and gives its name the outcome `abandoned`. */
+  async abandon(): Promise<void> {
+    await this.revoke();
+    await this.#submitForOne({ type: "close", value: [this.number] });
+  }
+
+  /** Closes the handle, and leaves the delegation active. */
+  close(): void {
+    this.#handle.close();
+  }
+
+  /** Signs a token with which `Client.join` opens `slot`, on this delegation and its successors. */
+  issueToken(
+    slot: number,
+    {
+      keys,
+      operations,
+      mayFinish = false,
+      validityMs = DEFAULT_TOKEN_VALIDITY_MS,
+    }: TokenOptions = {},
+  ): string {
+    checkLimit("the slot index", slot, MAX_SLOTS - 1);
+    if (this.#handle.options.replay)
+      throw createInvalidError("a handle with replay must be the only writer");
+    const records = keys ? createBitmap(keys.map((key) => this.#snapshot.getIndex(key))) : null;
+    const [operationBits = 0] = createBitmap(
+      (operations ?? OPERATION_TYPES).map((kind) => OPERATION_TYPES.indexOf(kind)),
+    );
+    const value = {
+      origin: this.#handle.session.assignment.origin,
+      slot,
+      records,
+      operations: operationBits,
+      mayFinish,
+    };
+    return bytesToHex(this.#handle.supervisor.signToken({ type: "writer", value }, validityMs));
+  }
+
+  /** Signs a token with which `Client.join` reads and subscribes to the applied state. */
+  issueObserverToken(validityMs = DEFAULT_TOKEN_VALIDITY_MS): string {
+    const { origin } = this.#handle.session.assignment;
+    return bytesToHex(
+      this.#handle.supervisor.signToken({ type: "observer", value: { origin } }, validityMs),
+    );
+  }
+
+  /** Invalidates every token for `slots`, and disconnects their holders. */
+  async closeSlots(slots: readonly number[]): Promise<void> {
+    const bits = slots.reduce((union, slot) => union | (1n << BigInt(slot)), 0n);
+    await this.#submitForOne({
+      type: "closeSlots",
+      value: { delegation: this.number, slots: bits },
+    });
+  }
+
+  #encodeOperations(transaction: Transaction): Uint8Array {
+    return transaction.encodeOperations((key) => this.#snapshot.getIndex(key));
+  }
+
+  async #submitForOne(body: Body): Promise<void> {
+    const { effect } = await this.#handle.supervisor.submit(body);
+    if (effect.type === "batch" && effect.value[0]) throw new RefusedError(effect.value[0].error);
+  }
+}
+
+function createBitmap(indexes: readonly number[]): Uint8Array {
+  const bitmap = new Uint8Array((Math.max(-1, ...indexes) >> 3) + 1);
+  for (const index of indexes) bitmap[index >> 3] = (bitmap[index >> 3] ?? 0) | (1 << (index & 7));
+  return bitmap;
+}

@@ -1,0 +1,116 @@
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Transaction } from "../dist/index.js";
+import { loadProfile } from "../dist/node.js";
+import { findLeader, startFixture, waitForEvent } from "./fixture.js";
+
+/** So long that only an explicit request commits. */
+const checkpointIntervalMs = 100_000;
+const increment = (key) => new Transaction().add(key, 1);
+
+describe("under faults", { concurrency: 2, timeout: 300_000 }, () => {
+  test("rolls back, or replays, what a killed executor had not committed", async (context) => {
+    const { cluster, client, createClient, stop } = await startFixture();
+    context.after(stop);
+    const start = async (name, options) => {
+      const game = await client.delegate(name, {
+        keys: [name],
+        executor: "executor-1",
+        checkpointIntervalMs,
+        ...options,
+      });
+      const kept = await game.apply(increment(name));
+      game.requestCheckpoint();
+      await kept.committed;
+      return { game, lost: await game.apply(increment(name)) };
+    };
+    const [plain, replayed, guarded] = await Promise.all([
+      start("plain", { autoResume: true }),
+      start("replayed", { replay: true }),
+      start("guarded", { replay: true }),
+    ]);
+    const guard = await guarded.game.apply(
+      increment("guarded").expectUnchanged(await guarded.game.read()),
+    );
+    const player = await (await createClient({ key: undefined })).join(plain.game.issueToken(1));
+    const [replay, reopened] = [
+      waitForEvent(replayed.game, "replayed"),
+      waitForEvent(player, "opened"),
+    ];
+    cluster.signalNode("executor-1", "SIGKILL");
+    const unacknowledged = replayed.game.apply(increment("replayed"));
+
+    const rollback = await plain.lost.committed.catch((error) => error);
+    assert.deepEqual(
+      [rollback.code, rollback.state.sequence, rollback.state.getInteger("plain")],
+      ["rolled_back", 1, 1n],
+    );
+    await assert.rejects(plain.game.apply(increment("plain")), { code: "rolled_back" });
+    assert.equal(plain.game.acknowledgeRollback().sequence, 1);
+    assert.equal((await plain.game.apply(increment("plain"))).sequence, 2);
+    await reopened;
+    assert.equal(player.acknowledgeRollback().sequence, 1);
+    assert.equal((await player.apply(increment("plain"))).sequence, 3);
+
+    assert.equal((await replay).count, 1);
+    assert.equal((await unacknowledged).sequence, 3);
+    await replayed.game.finish();
+    await replayed.lost.committed;
+    assert.equal((await client.read(["replayed"])).getInteger("replayed"), 3n);
+
+    // A version of the reverted delegation does not exist on the successor.
+    assert.equal((await guard.committed.catch((error) => error)).state.getInteger("guarded"), 2n);
+  });
+
+  test("loses nothing and repeats nothing across a drain and a leader's death", async (context) => {
+    const { cluster, client, stop } = await startFixture();
+    context.after(stop);
+    const game = await client.delegate("move", { keys: ["move"], executor: "executor-1" });
+    const { number } = game;
+    const [ticks, writes] = [[], []];
+    for (let index = 0; index < 300; index++) {
+      if (index === 50) cluster.signalNode("executor-1", "SIGTERM");
+      if (index === 150) cluster.signalNode(await findLeader(cluster), "SIGKILL");
+      ticks.push(game.apply(increment("move")).then(({ committed }) => committed));
+      if (index % 5 === 0) writes.push(client.write(increment("direct")));
+      await sleep(10);
+    }
+    await Promise.all([...ticks, ...writes]);
+    const records = await client.read(["move", "direct"]);
+    assert.deepEqual([records.getInteger("move"), records.getInteger("direct")], [300n, 60n]);
+    assert.notEqual(game.number, number);
+  });
+
+  test("reconnects without repeating a transaction, and revokes when it stays cut off", async (context) => {
+    const { cluster, createClient, stop } = await startFixture();
+    context.after(stop);
+    const { createSocket } = await loadProfile(cluster.profilePath);
+    let [executorSocket, blockedUrl] = [];
+    const client = await createClient({
+      createSocket(url) {
+        const socket = createSocket(url);
+        if (url === blockedUrl) socket.once("upgrade", () => socket.terminate());
+        else if (!url.endsWith("/v1/socket")) executorSocket = socket;
+        return socket;
+      },
+    });
+    const game = await client.delegate("cut", { keys: ["cut"], autoResume: true });
+    const ticks = [];
+    for (let index = 0; index < 100; index++) {
+      ticks.push(game.apply(increment("cut")));
+      await Promise.resolve();
+      if (index % 25 === 24) executorSocket.terminate();
+      await sleep(10);
+    }
+    assert.deepEqual(
+      (await Promise.all(ticks)).map(({ sequence }) => sequence),
+      ticks.map((_, index) => index + 1),
+    );
+    const ended = waitForEvent(game, "ended");
+    blockedUrl = executorSocket.url;
+    executorSocket.terminate();
+    assert.equal((await game.apply(increment("cut"))).sequence, 101);
+    assert.equal((await ended).delegation.end.reason, "revoked");
+  });
+});
