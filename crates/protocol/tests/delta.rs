@@ -29,6 +29,24 @@ fn generate_change() -> impl Strategy<Value = (Value, Value)> {
     prop_oneof![3 => patched, 1 => (proptest::option::of(bytes()), proptest::option::of(bytes()))]
 }
 
+/// Generates records of a few lengths that mostly change by small steps, so that tables are used.
+fn generate_steps() -> impl Strategy<Value = Vec<(Value, Value)>> {
+    let steps = vec((0..5usize, prop_oneof![9 => -9..9i8, 1 => any::<i8>()]), 0..6);
+    let length = prop::sample::select(&[1, 13, 16][..]);
+    let stepped = (any::<u128>(), length, steps).prop_map(|(old, length, steps)| {
+        let new = steps.into_iter().fold(old, |value, (field, step)| {
+            value.wrapping_add_signed(i128::from(step) << (24 * field))
+        });
+        let to_value = |value: u128| Some(value.to_le_bytes()[..length].to_vec());
+        (to_value(old), to_value(new))
+    });
+    vec(prop_oneof![20 => stepped, 1 => generate_change()], 0..300)
+}
+
+fn generate_changes() -> impl Strategy<Value = Vec<(Value, Value)>> {
+    prop_oneof![vec(generate_change(), 0..150), generate_steps()]
+}
+
 /// Returns the bytes beyond the payload for 50 random records of 64 bytes, in which `get_range`
 /// gives the bytes of each that are randomized.
 fn measure_overhead(get_range: impl Fn(usize) -> std::ops::Range<usize>) -> f64 {
@@ -51,7 +69,7 @@ fn measure_overhead(get_range: impl Fn(usize) -> std::ops::Range<usize>) -> f64 
 
 proptest! {
     #[test]
-    fn restores_the_current_records(changes in vec(generate_change(), 0..150)) {
+    fn restores_the_current_records(changes in generate_changes()) {
         let base: RecordSet = changes.iter().map(|(old, _)| old.as_ref()).collect();
         let current: RecordSet = changes.iter().map(|(_, new)| new.as_ref()).collect();
         let delta = encode_delta(&base, &current);
@@ -64,10 +82,21 @@ proptest! {
     }
 
     #[test]
-    fn refuses_a_truncated_delta(changes in vec(generate_change(), 1..20), cut in any::<prop::sample::Index>()) {
+    fn refuses_a_truncated_delta(changes in generate_changes(), cut in any::<prop::sample::Index>()) {
         let base: RecordSet = changes.iter().map(|(old, _)| old.as_ref()).collect();
         let delta = encode_delta(&base, &changes.iter().map(|(_, new)| new.as_ref()).collect());
         prop_assert!(apply_delta(&base, &delta[..cut.index(delta.len())]).is_err());
+    }
+
+    #[test]
+    fn damaged_delta_changes_only_the_records_that_it_reports(changes in generate_changes(), position in any::<prop::sample::Index>(), byte: u8) {
+        let base: RecordSet = changes.iter().map(|(old, _)| old.as_ref()).collect();
+        let mut delta = encode_delta(&base, &changes.iter().map(|(_, new)| new.as_ref()).collect());
+        *position.get_mut(&mut delta) = byte;
+        if let Ok((records, changed)) = apply_delta(&base, &delta) {
+            let mut unreported = (0..base.len() as RecordIndex).filter(|index| !changed.contains(index));
+            prop_assert!(unreported.all(|index| records.get_value(index) == base.get_value(index)));
+        }
     }
 }
 
@@ -86,6 +115,22 @@ fn spends_few_bytes_beyond_the_changed_ones() {
     for (name, overhead, limit) in cases {
         assert!(overhead <= limit, "{name}: the overhead is {overhead} bytes, above {limit}");
     }
+}
+
+#[test]
+fn packs_small_integer_steps_into_their_bits() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut create_pair = |_| {
+        let old: [u32; 4] = random.random();
+        let steps = [random.random_range(-8..8), random.random_range(-2..2), 1000, 0];
+        let new = std::array::from_fn(|field| old[field].wrapping_add_signed(steps[field]));
+        [old, new].map(|fields| Some(fields.map(u32::to_le_bytes).concat())).into()
+    };
+    let (base, current): (Vec<Value>, Vec<Value>) = (0..100).map(&mut create_pair).collect();
+    let (base, current) = (RecordSet::from_iter(base), RecordSet::from_iter(current));
+    let delta = encode_delta(&base, &current);
+    assert!(delta.len() <= 100 * (4 + 2) / 8 + 20, "the delta has {} bytes", delta.len());
+    assert_eq!(apply_delta(&base, &delta).unwrap().0, current);
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! The encoding of the difference between two record sets.
 //!
-//! A delta is the selection of the changed records, followed by groups of consecutive changed
-//! records that are encoded in the same way. A group is a varint `8 * (record_count - 1) + kind`,
-//! the kind's fields, and the records' new bytes. A *shape* is a selection of byte offsets. It is
-//! sent once per delta, so records with the same layout cost nothing beyond their changed bytes.
+//! A delta starts with any number of [tables](super::table), each after `TABLE_MARKER`. Then come
+//! the selection of the other changed records, and groups of consecutive ones among them that are
+//! encoded in the same way. A group is a varint `8 * (record_count - 1) + kind`, the kind's fields,
+//! and the records' new bytes. A *shape* is a selection of byte offsets. It is sent once per delta,
+//! so records with the same layout cost nothing beyond their changed bytes.
 
 use super::selection::{Runs, Selection, decode_runs};
+use super::table::{TABLE_MARKER, TableEncoder, apply_table};
 use crate::limits::MAX_RECORD_BYTES;
 use crate::varint::{DecodeError, Reader, write_varint};
 use crate::{Error, RecordIndex, RecordSet};
@@ -45,17 +47,20 @@ pub struct DeltaEncoder {
     changes: Vec<(RecordIndex, Method)>,
     changed_records: Selection,
     difference: Selection,
+    table_encoder: TableEncoder,
 }
 
 impl DeltaEncoder {
     /// Appends the delta from `base` to `current`, which have the same number of records.
     pub fn encode_delta(&mut self, base: &RecordSet, current: &RecordSet, output: &mut Vec<u8>) {
         assert_eq!(base.len(), current.len(), "a delegation's record count never changes");
+        self.table_encoder.write_tables(base, current, output);
         self.shapes.clear();
         self.changes.clear();
         self.changed_records.clear();
         for (index, values) in base.iter().zip(current.iter()).enumerate() {
             let method = match values {
+                _ if self.table_encoder.has_record(index) => continue,
                 (None, None) => continue,
                 (Some(_), None) => Method::Delete,
                 (Some(old), Some(new)) if old.len() == new.len() => {
@@ -154,14 +159,18 @@ impl DeltaEncoder {
 /// Returns the records that result from `delta`, and the indexes of those that it changes.
 pub fn apply_delta(base: &RecordSet, delta: &[u8]) -> Result<(RecordSet, Vec<RecordIndex>), Error> {
     let mut reader = Reader(delta);
-    let changed: Vec<RecordIndex> = decode_runs(&mut reader, base.len())?
-        .into_iter()
-        .flatten()
-        .map(|index| index as RecordIndex)
-        .collect();
     let mut records = base.to_compact();
+    let mut changed = Vec::with_capacity(base.len().min(64));
+    while let [TABLE_MARKER, rest @ ..] = reader.0 {
+        reader.0 = rest;
+        apply_table(&mut reader, &mut records, &mut changed)?;
+    }
+    let table_record_count = changed.len();
+    for run in decode_runs(&mut reader, base.len())? {
+        changed.extend(run.start as RecordIndex..run.end as RecordIndex);
+    }
     let mut shapes = Vec::new();
-    let mut remaining = changed.as_slice();
+    let mut remaining = &changed[table_record_count..];
     let mut is_resized = false;
     while !remaining.is_empty() {
         let (record_count, method) = read_group_header(&mut reader, &mut shapes)?;
@@ -191,6 +200,8 @@ pub fn apply_delta(base: &RecordSet, delta: &[u8]) -> Result<(RecordSet, Vec<Rec
     if !reader.0.is_empty() {
         return Err(Error::Malformed(format!("a delta has {} trailing bytes", reader.0.len())));
     }
+    changed.sort_unstable();
+    changed.dedup();
     Ok((if is_resized { records.to_compact() } else { records }, changed))
 }
 

@@ -2,6 +2,7 @@
 
 mod delta;
 mod selection;
+mod table;
 
 use bytes::Bytes;
 pub use delta::{DeltaEncoder, apply_delta};

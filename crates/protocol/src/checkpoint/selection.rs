@@ -1,7 +1,8 @@
 //! A set of small integers: the changed records of a delegation, or the changed bytes of a record.
 //!
 //! The encoding is the shorter of two forms. A varint `2 * n` is followed by `n` runs, each a gap
-//! and a length. A varint `2 * n + 1` is followed by a bitmap of `n` bytes.
+//! and a length. A varint `2 * n + 1` is followed by a bitmap of `n` bytes. The empty
+//! set is a bitmap, so no encoding starts with 0.
 
 use std::ops::Range;
 
@@ -25,8 +26,24 @@ impl Selection {
     }
 
     pub fn insert(&mut self, element: usize) {
-        self.0.resize(self.0.len().max(element / 64 + 1), 0);
+        if element / 64 >= self.0.len() {
+            self.0.resize(element / 64 + 1, 0);
+        }
         self.0[element / 64] |= 1 << (element % 64);
+    }
+
+    pub fn set_elements(&mut self, elements: impl Iterator<Item = usize>) {
+        self.clear();
+        elements.for_each(|element| self.insert(element));
+    }
+
+    pub fn contains(&self, element: usize) -> bool {
+        self.0.get(element / 64).is_some_and(|word| word >> (element % 64) & 1 == 1)
+    }
+
+    /// Returns the elements modulo 64, as a bitmap.
+    pub fn fold_words(&self) -> u64 {
+        self.0.iter().fold(0, |folded, word| folded | word)
     }
 
     /// Selects the offsets at which two slices of equal length differ.
