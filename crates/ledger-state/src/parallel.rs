@@ -7,7 +7,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Less input than this is processed faster than other threads wake up.
 pub const PARALLEL_MIN_BYTES: usize = 64 * 1024;
-/// With 32 threads a block took longer than with 8: see `journal/ledger-state.md`.
+/// A block is no faster with 32 threads than with 8: see `journal/ledger-state.md`.
 const MAX_THREADS: usize = 8;
 
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {

@@ -14,6 +14,8 @@ use crate::store::{ByteMap, encode_tuple};
 const MAX_PAGE_ENTRIES: usize = 1024;
 /// A listing ends with the record that brings its values to this size.
 const MAX_LISTING_BYTES: usize = 4 * 1024 * 1024;
+/// At most 64 MiB, as the largest read of records is. A full batch of 64-key delegations fits.
+const MAX_ANSWER_KEYS: usize = 64 * MAX_BATCH_DELEGATIONS;
 
 impl State {
     pub fn answer_query(&self, query: &Query) -> Result<Answer, Error> {
@@ -23,9 +25,7 @@ impl State {
                 self.list_records(prefix, after.as_deref(), clamp_limit(*limit, MAX_RECORDS)?)?
             }
             Query::Delegations { numbers, with_keys } => {
-                check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
-                let infos = numbers.iter().map(|&number| self.find_info(number, *with_keys));
-                Answer::Delegations(infos.collect())
+                self.find_delegations(numbers, *with_keys)?
             }
             Query::DelegationByName { owner, name } => {
                 let origin = self.find_name(*owner, name).map(|entry| entry.origin);
@@ -50,6 +50,20 @@ impl State {
             Query::Principals(key) => self.list_principals(key.as_ref()),
             Query::Parameters => Answer::Parameters(*self.get_parameters()),
         })
+    }
+
+    fn find_delegations(
+        &self,
+        numbers: &[DelegationNumber],
+        with_keys: bool,
+    ) -> Result<Answer, Error> {
+        check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
+        let infos: Vec<_> =
+            numbers.iter().map(|&number| self.find_info(number, with_keys)).collect();
+        let key_lists = infos.iter().flatten().filter_map(|info| info.keys.as_ref());
+        let key_count = key_lists.map(KeyList::len).sum();
+        check_limit("the number of keys in the answer", key_count, MAX_ANSWER_KEYS)?;
+        Ok(Answer::Delegations(infos))
     }
 
     fn list_records(

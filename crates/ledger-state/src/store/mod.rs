@@ -13,7 +13,6 @@ pub use byte_map::{ByteMap, Cursor, encode_tuple};
 use leasehold_protocol::wire::append_value;
 pub use page::Page;
 use serde::Serialize;
-use std::sync::Arc;
 pub use table::{Row, SharedRow, Table};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -23,10 +22,4 @@ pub fn compute_digest(value: &impl Serialize) -> Digest {
     let mut encoding = Vec::with_capacity(192);
     append_value(&mut encoding, value);
     xxh3_128(&encoding)
-}
-
-/// Loads the reference counts of a node's children before the node is cloned. The processor
-/// overlaps the cache misses of these loads, but not those of the atomic increments.
-fn prefetch_counts<'a, T: 'a>(children: impl Iterator<Item = &'a Arc<T>>) {
-    std::hint::black_box(children.map(Arc::strong_count).sum::<usize>());
 }

@@ -5,7 +5,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use super::{Digest, prefetch_counts};
+use super::Digest;
 
 const LEVEL_BITS: u32 = 4;
 const FANOUT: usize = 1 << LEVEL_BITS;
@@ -49,22 +49,10 @@ pub struct Table<R> {
 }
 
 /// Never empty.
+#[derive(Clone)]
 enum Node<R> {
     Branch([Option<Arc<Node<R>>>; FANOUT]),
     Leaf([Option<SharedRow<R>>; FANOUT]),
-}
-
-impl<R> Clone for Node<R> {
-    fn clone(&self) -> Self {
-        fn clone_slots<T>(slots: &[Option<Arc<T>>; FANOUT]) -> [Option<Arc<T>>; FANOUT] {
-            prefetch_counts(slots.iter().flatten());
-            slots.clone()
-        }
-        match self {
-            Self::Branch(children) => Self::Branch(clone_slots(children)),
-            Self::Leaf(rows) => Self::Leaf(clone_slots(rows)),
-        }
-    }
 }
 
 fn get_slot_index(id: u64, shift: u32) -> usize {
@@ -166,7 +154,7 @@ impl<R: Row> Table<R> {
     }
 }
 
-fn update_subtree<R, T>(
+fn update_subtree<R: Clone, T>(
     link: &mut Option<Arc<Node<R>>>,
     shift: u32,
     id: u64,

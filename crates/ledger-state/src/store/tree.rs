@@ -4,23 +4,16 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::{Page, prefetch_counts};
+use super::Page;
 
 /// Only a root can be empty, and it is then a leaf.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Node {
     /// A leaf's entries, or in a branch the lower bound of each child. The first bound is not
     /// searched: it only reports the branch's own bound to its parent after a split.
     page: Page,
     /// Empty in a leaf.
     children: Vec<Arc<Node>>,
-}
-
-impl Clone for Node {
-    fn clone(&self) -> Self {
-        prefetch_counts(self.children.iter());
-        Self { page: self.page.clone(), children: self.children.clone() }
-    }
 }
 
 impl Node {

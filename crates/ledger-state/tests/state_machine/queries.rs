@@ -88,3 +88,14 @@ fn delegation_watch_follows_successors() {
     ledger.commit_value(successor, "3", create_finish(""));
     assert_eq!(watch_keys(&ledger, &filter), (all_keys, vec![successor.number]));
 }
+
+#[test]
+fn answer_with_too_many_keys_is_refused() {
+    let mut ledger = Ledger::new();
+    ledger.register_lease("first");
+    let keys: Vec<_> = (0..MAX_RECORDS).map(|index| index.to_string()).collect();
+    let number = ledger.submit_delegate(create_delegate("match", &keys)).unwrap().number;
+    let query = |count| Query::Delegations { numbers: vec![number; count], with_keys: true };
+    assert!(ledger.state.answer_query(&query(256)).is_ok());
+    assert_matches!(ledger.state.answer_query(&query(257)), Err(Error::TooLarge { .. }));
+}
