@@ -1,0 +1,224 @@
+//! Handles on healthy executors.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use leasehold_client::protocol::{AbandonCause, OperationKind, Outcome};
+use leasehold_client::{Client, Error, Event, TokenOptions, Transaction, TransactionBuffer};
+
+use crate::fixture::{
+    Fixture, LONG_INTERVAL, assert_error_code, commit_transaction, increment, wait_for_event,
+    with_timeout,
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn plays_a_match_from_entry_fee_to_outcome() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let client = &fixture.client;
+    client.write(Transaction::new().add("ann", 25)).await?;
+    let delegate =
+        || client.delegate("match").keys(["pool", "ann", "bob"]).transfer("ann", "pool", 10);
+    let number = delegate().detached().await?.assignment.number;
+    let game = delegate().await?;
+    assert_eq!((game.get_number(), game.get_snapshot().get_integer("pool")), (number, Some(10)));
+    assert_error_code(client.write(increment("ann")).await, "delegated");
+    assert_error_code(client.delegate("other").keys(["ann"]).await, "delegated");
+    assert_error_code(game.apply(increment("unknown")).await, "invalid");
+
+    // Every second transaction overdraws, so the pipeline is renumbered each time.
+    let pipeline: Vec<_> = (0..20)
+        .map(|index| game.apply(Transaction::new().transfer("ann", "bob", 1 + index % 2 * 100)))
+        .collect();
+    for (index, result) in pipeline.into_iter().enumerate() {
+        match index % 2 {
+            0 => assert_eq!(result.await?.sequence, index as u64 / 2 + 1),
+            _ => assert_error_code(result.await, "operation_failed"),
+        }
+    }
+    assert_eq!(game.read().await?.get_integer("bob"), Some(10));
+    commit_transaction(&game, Transaction::new().transfer("ann", "bob", 1)).await?;
+    assert_eq!(fixture.read_integer("bob").await?, 11);
+
+    let waiter = client.clone();
+    let writable = tokio::spawn(async move { waiter.wait_until_writable(["bob"]).await });
+    game.finish_with_result(Transaction::new().transfer("pool", "bob", 10), b"bob").await?;
+    client.write(increment("ann")).await?;
+    assert_eq!(writable.await??.get_integer("bob"), Some(21));
+    assert_error_code(game.apply(increment("ann")).await, "stale_delegation");
+    assert_error_code(delegate().await, "stale_delegation");
+    let entry = with_timeout(client.follow_outcomes(None, 0).next_outcome()).await?;
+    assert_eq!(
+        (&*entry.name, entry.outcome),
+        ("match", Outcome::Finished { result: "bob".into() })
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn admits_token_holders_within_their_scope_until_their_slot_closes() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let (game, guest) = (
+        fixture.client.delegate("match").keys(["own", "other"]).await?,
+        fixture.create_keyless_client()?,
+    );
+    let scope = TokenOptions {
+        keys: Some(vec!["own".to_owned()]),
+        operations: Some(vec![OperationKind::Add]),
+        ..TokenOptions::default()
+    };
+    let token = game.issue_token(1, &scope)?;
+    let player = guest.join(token.clone()).dedicated_connection().await?;
+    let stream = guest.create_event_stream();
+    let observer_token = game.issue_observer_token(Duration::from_secs(600))?;
+    let observer = guest.join(observer_token).subscribe().events(&stream, 0).await?;
+
+    player.apply(increment("own")).await?;
+    game.apply(increment("other")).await?;
+    assert_error_code(player.apply(increment("other")).await, "unauthorized");
+    assert_error_code(player.apply(Transaction::new().delete("own")).await, "unauthorized");
+    assert_error_code(player.finish(Transaction::new()).await, "unauthorized");
+    assert_error_code(observer.apply(increment("own")).await, "unauthorized");
+    let last = player.apply(increment("own")).await?;
+
+    let mut mirror = observer.get_snapshot().clone();
+    wait_for_event(&stream, |_, event| {
+        let Event::Update(update) = event else { return None };
+        mirror.apply_update(&update).expect("updates have no gap");
+        (update.sequence == last.sequence).then_some(())
+    })
+    .await;
+    let state = observer.read().await?;
+    assert_eq!((&mirror.values, &mirror.versions), (&state.values, &state.versions));
+
+    game.close_slots([1]).await?;
+    with_timeout(last.committed()).await?;
+    assert_eq!(with_timeout(player.wait_until_closed()).await.get_code(), "unauthorized");
+    assert_error_code(guest.join(token).await, "unauthorized");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lets_a_restarted_server_list_attach_and_fence_its_old_process() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let old = fixture.client.delegate("match").keys(["count"]).await?;
+    let writer = tokio::spawn(async move {
+        let mut outcomes = Vec::new();
+        loop {
+            let pipeline: Vec<_> = (0..8).map(|_| old.apply(increment("count"))).collect();
+            let mut is_displaced = false;
+            for result in pipeline {
+                match result.await {
+                    Ok(applied) => outcomes.push(applied.committed()),
+                    Err(error) => {
+                        assert_eq!(error.get_code(), "displaced", "{error}");
+                        is_displaced = true;
+                    }
+                }
+            }
+            if is_displaced {
+                return outcomes;
+            }
+        }
+    });
+
+    let restarted = fixture.create_client()?;
+    let names: Vec<_> =
+        restarted.list_delegations().await?.into_iter().map(|info| info.name).collect();
+    assert_eq!(names, ["match"]);
+    assert_error_code(restarted.attach("unknown").await, "not_found");
+    let new = restarted.attach("match").await?;
+    let outcomes = with_timeout(writer).await?;
+    let applied_count = outcomes.len() as u64;
+    for outcome in outcomes {
+        with_timeout(outcome).await?;
+    }
+    assert_eq!(new.get_snapshot().get_integer("count"), Some(applied_count));
+    new.finish(increment("count")).await?;
+    assert_eq!(fixture.read_integer("count").await?, applied_count + 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn extends_revokes_resumes_closes_and_times_out() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let client = &fixture.client;
+    let short = client.delegate("short").keys(["short"]).duration(Duration::from_secs(4)).await?;
+    let game = client
+        .delegate("match")
+        .keys(["count"])
+        .checkpoint_interval(LONG_INTERVAL)
+        .auto_resume(true)
+        .await?;
+    let first = client.get_delegation(game.get_number()).await?;
+    game.extend(Duration::from_secs(7200)).await?;
+    assert!(
+        client.get_delegation(game.get_number()).await?.terms.end_height > first.terms.end_height
+    );
+
+    let applied = game.apply(increment("count")).await?;
+    game.revoke().await?;
+    applied.committed().await?;
+    assert_eq!(client.read(["count"]).await?.get_record("count").unwrap().delegation, None);
+    assert_error_code(game.apply(increment("count")).await, "stale_delegation");
+    assert_error_code(client.attach("match").await, "stale_delegation");
+
+    assert_eq!(game.resume().await?.get_integer("count"), Some(1));
+    assert_ne!(game.get_number(), first.assignment.number);
+    assert_error_code(client.attach_by_number(first.assignment.number).await, "stale_delegation");
+    game.apply(increment("count")).await?;
+    game.close().await?;
+    assert!(matches!(with_timeout(game.wait_until_closed()).await, Error::Ended(_)));
+    assert!(matches!(with_timeout(short.wait_until_closed()).await, Error::Ended(_)));
+    assert_eq!(fixture.read_integer("count").await?, 2);
+
+    let mut feed = client.follow_outcomes(Some(client.get_own_principal().await?.id), 0);
+    let mut entries = [feed.next_outcome().await?, feed.next_outcome().await?];
+    entries.sort_by(|left, right| left.name.cmp(&right.name));
+    let expected = [Outcome::Abandoned(AbandonCause::Closed), Outcome::TimedOut];
+    assert_eq!(entries.map(|entry| entry.outcome), expected);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn moves_off_a_cordoned_and_drained_executor_without_a_rollback() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let (client, stream) = (&fixture.client, fixture.client.create_event_stream());
+    let game =
+        client.delegate("match").keys(["count"]).executor("executor-1").events(&stream, 0).await?;
+    Client::new(&fixture.cluster.get_principal_profile("admin")?)?
+        .cordon("executor-1", true)
+        .await?;
+    let other = client.delegate("other").keys(["other"]).executor("executor-1").await?;
+    assert_eq!(other.get_placement().executor, "executor-2");
+
+    let mut tick = TransactionBuffer::new();
+    tick.add(game.get_record_index("count")?, 1);
+    fixture.cluster.drain_node(fixture.find_executor(&game))?;
+    with_timeout(async {
+        while game.get_placement().executor == "executor-1" {
+            game.submit(&tick).expect("a moving delegation accepts transactions");
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    })
+    .await;
+    let last = game.submit_finish(&tick, b"")?;
+
+    let (mut applied_count, mut committed_through) = (0, 0);
+    wait_for_event(&stream, |_, event| {
+        match event {
+            Event::Applied { first, count, last_sequence, .. } => {
+                assert_eq!(first, applied_count + 1);
+                applied_count += u64::from(count);
+                assert_eq!(last_sequence, applied_count);
+            }
+            Event::Committed { through, .. } => committed_through = through,
+            Event::Started(_) | Event::Opened(_) | Event::Ended(_) => {}
+            Event::Closed(_) => return Some(()),
+            event => panic!("a move reported {event:?}"),
+        }
+        None
+    })
+    .await;
+    assert_eq!([applied_count, committed_through, fixture.read_integer("count").await?], [last; 3]);
+    Ok(())
+}

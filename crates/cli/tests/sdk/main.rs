@@ -1,0 +1,6 @@
+//! The Rust SDK against real processes.
+
+mod fixture;
+mod handles;
+mod ledger;
+mod recovery;
