@@ -1,5 +1,6 @@
 //! The `leasehold` binary.
 
+mod bench;
 mod dev;
 mod init;
 mod logging;
@@ -35,6 +36,12 @@ enum Command {
     Executor(node::ExecutorArguments),
     #[command(flatten)]
     Operator(operator::OperatorCommand),
+    /// Run a scenario, check every answer, and write a report.
+    Bench(bench::BenchArguments),
+    /// Merge the partial reports of a distributed run.
+    BenchMerge(bench::MergeArguments),
+    /// Check a recorded client history against the promises.
+    CheckHistory(bench::CheckHistoryArguments),
 }
 
 fn main() -> ExitCode {
@@ -44,6 +51,9 @@ fn main() -> ExitCode {
         Command::Ledger(arguments) => node::run_ledger(arguments),
         Command::Executor(arguments) => node::run_executor(arguments),
         Command::Operator(command) => operator::run_operator_command(command),
+        Command::Bench(arguments) => bench::run_bench(arguments),
+        Command::BenchMerge(arguments) => bench::run_merge(arguments),
+        Command::CheckHistory(arguments) => bench::run_check_history(arguments),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

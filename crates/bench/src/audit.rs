@@ -1,0 +1,252 @@
+//! Fetches every block over HTTP for the checker's audit, and compares the nodes' state hashes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use futures_util::future::join_all;
+use leasehold_checker::{AuditedTransaction, BlockAuditor, BudgetLimits, ViolationKind};
+use leasehold_cluster::limit_duration;
+use leasehold_net::Connector;
+use leasehold_protocol::wire::encode_value;
+use leasehold_protocol::{Body, Expiry, SignedTransaction};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep};
+
+use crate::clock::{to_nanos, to_seconds};
+use crate::report::LedgerAudit;
+use crate::run::{Run, lock};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A node whose height stands still for this long may be cut off.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const HASH_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_UNAUDITED_FRACTION: f64 = 0.1;
+
+#[derive(Deserialize)]
+struct Status {
+    role: String,
+    height: u64,
+    state_hash: String,
+}
+
+#[derive(Deserialize)]
+struct Block {
+    sealed_unix_ms: u64,
+    transactions: Vec<BlockTransaction>,
+}
+
+#[derive(Deserialize)]
+struct BlockTransaction {
+    write_count: u64,
+    raw: String,
+}
+
+struct Audit<'a> {
+    run: &'a Run,
+    connector: Connector,
+    limits: BudgetLimits,
+    auditor: BlockAuditor,
+    totals: LedgerAudit,
+    audited_count: u64,
+    unaudited_count: u64,
+}
+
+pub async fn audit_ledger(run: &Run) -> Result<()> {
+    let (profile, cluster) = (&run.environment.profile, &run.plan.scenario.cluster);
+    ensure!(
+        !profile.http.is_empty(),
+        "the profile has no `http` URLs, which the block audit needs"
+    );
+    let limits = BudgetLimits {
+        writes_per_s: cluster.writes_per_s.into(),
+        max_write_bytes: cluster.max_write_bytes.into(),
+        max_delegations_per_write: cluster.max_delegations_per_write.into(),
+    };
+    let mut audit = Audit {
+        run,
+        connector: profile.create_connector()?,
+        limits,
+        auditor: BlockAuditor::new(limits),
+        totals: LedgerAudit::default(),
+        audited_count: 0,
+        unaudited_count: 0,
+    };
+    audit.follow_blocks().await;
+    if let Err(error) = audit.compare_state_hashes().await {
+        audit.auditor.violations.add(ViolationKind::FinalState, error.to_string());
+    }
+    let Audit { audited_count, unaudited_count, .. } = audit;
+    let mut partial = lock(&run.partial);
+    partial.add_count("audited_blocks", audited_count);
+    partial.add_count("unaudited_blocks", unaudited_count);
+    if unaudited_count as f64 >= MAX_UNAUDITED_FRACTION * (audited_count + unaudited_count) as f64 {
+        partial
+            .invalidate(format!("{audited_count} blocks were audited and {unaudited_count} not"));
+    }
+    partial.violations.merge(audit.auditor.violations);
+    partial.ledger = Some(audit.totals);
+    Ok(())
+}
+
+impl Audit<'_> {
+    /// The nodes end an HTTP/1.0 response by closing the connection, so no parser is needed.
+    async fn fetch_json<T: DeserializeOwned>(&self, node: usize, path: &str) -> Result<T> {
+        let url = &self.run.environment.profile.http[node];
+        let address = url.split('/').nth(2).with_context(|| format!("{url:?} is not a URL"))?;
+        limit_duration(REQUEST_TIMEOUT, async {
+            let mut stream = self.connector.connect(address).await?;
+            stream
+                .write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes())
+                .await?;
+            stream.flush().await?;
+            // TLS may end without a close notification. A truncated body fails as JSON.
+            let mut response = Vec::new();
+            drop(stream.read_to_end(&mut response).await);
+            let (head, body) =
+                str::from_utf8(&response)?.split_once("\r\n\r\n").context("no response")?;
+            ensure!(head.split(' ').nth(1) == Some("200"), "{url}{path} answered {body}");
+            Ok(serde_json::from_str(body)?)
+        })
+        .await
+    }
+
+    /// Stays with one follower while it serves the next block, which keeps the load off the leader.
+    async fn follow_blocks(&mut self) {
+        let node_count = self.run.environment.profile.http.len();
+        let (mut node, mut next_height, mut progressed_at) = (node_count - 1, None, Instant::now());
+        while !self.run.is_over() {
+            sleep(POLL_INTERVAL).await;
+            let status = self.fetch_json::<Status>(node, "/v1/status").await.ok();
+            let status = status.filter(|status| matches!(&*status.role, "follower" | "replica"));
+            if let Some(status) = &status {
+                let height = next_height.get_or_insert(status.height + 1);
+                while *height <= status.height && !self.run.is_over() {
+                    self.audit_height(*height, &mut node).await;
+                    (*height, progressed_at) = (*height + 1, Instant::now());
+                }
+            }
+            if status.is_none() || progressed_at.elapsed() > STALL_TIMEOUT {
+                (node, progressed_at) = ((node + 1) % node_count, Instant::now());
+            }
+        }
+    }
+
+    /// Tries each node once, starting with `node`, and leaves `node` at the one that answered.
+    async fn audit_height(&mut self, height: u64, node: &mut usize) {
+        let node_count = self.run.environment.profile.http.len();
+        for _ in 0..node_count {
+            if let Ok(block) = self.fetch_json(*node, &format!("/v1/blocks/{height}")).await {
+                self.audited_count += 1;
+                if let Err(error) = self.audit_block(height, &block) {
+                    let message = format!("block {height} cannot be decoded: {error:#}");
+                    self.auditor.violations.add(ViolationKind::BudgetOverrun, message);
+                }
+                return;
+            }
+            *node = (*node + 1) % node_count;
+        }
+        self.unaudited_count += 1;
+    }
+
+    fn audit_block(&mut self, height: u64, block: &Block) -> Result<()> {
+        let sealed_s = block.sealed_unix_ms as f64 / 1e3 - self.run.clock.start_unix_s;
+        let window = &self.run.plan.timeline.window;
+        let is_measured = (to_seconds(window.start)..to_seconds(window.end)).contains(&sealed_s);
+        let mut transactions = Vec::new();
+        for BlockTransaction { write_count, raw } in &block.transactions {
+            let signed = SignedTransaction::decode(BASE64_STANDARD.decode(raw)?.into())?;
+            let (key_count, delegation_count) = count_named_items(&signed.transaction.body);
+            let bytes = signed.encoding.len() as u64;
+            let audited = AuditedTransaction {
+                bytes,
+                key_count,
+                delegation_count,
+                charged_writes: *write_count,
+            };
+            if is_measured {
+                self.count_transaction(&signed.transaction.body, &audited);
+            }
+            transactions.push(audited);
+        }
+        let interval_ms = self.auditor.audit_block(height, block.sealed_unix_ms, &transactions);
+        self.totals.block_count += u64::from(is_measured);
+        if let Some(interval_ms) = interval_ms.filter(|_| is_measured) {
+            self.totals.block_intervals.record(to_nanos(interval_ms as f64 / 1e3));
+        }
+        Ok(())
+    }
+
+    fn count_transaction(&mut self, body: &Body, audited: &AuditedTransaction) {
+        let write_count = self.limits.compute_cost(audited);
+        let mut class = body.get_kind();
+        if let Body::Commit(commit) = body {
+            let checkpoint_bytes = encode_value(&commit.checkpoints).len() as u64;
+            self.totals.commit_overhead_bytes +=
+                write_count * self.limits.max_write_bytes - checkpoint_bytes;
+            self.totals.checkpoint_count += commit.checkpoints.len() as u64;
+            class = if commit.checkpoints.is_empty() { "empty_renewal" } else { "checkpoint" };
+        }
+        self.totals.byte_count += audited.bytes;
+        *self.totals.writes_by_class.entry(class.to_owned()).or_default() += write_count;
+    }
+
+    /// Blocks keep coming, so this polls until it has every node's hash at one height.
+    async fn compare_state_hashes(&self) -> Result<()> {
+        let node_count = self.run.environment.profile.http.len();
+        let mut hashes: BTreeMap<u64, BTreeMap<usize, String>> = BTreeMap::new();
+        let deadline = Instant::now() + HASH_TIMEOUT;
+        while !self.run.is_aborted.load(std::sync::atomic::Ordering::SeqCst) {
+            let requests =
+                (0..node_count).map(|node| self.fetch_json::<Status>(node, "/v1/status"));
+            for (node, status) in join_all(requests).await.into_iter().enumerate() {
+                let Ok(Status { height, state_hash, .. }) = status else { continue };
+                let by_node = hashes.entry(height).or_default();
+                by_node.insert(node, state_hash);
+                let distinct_count = by_node.values().collect::<BTreeSet<_>>().len();
+                ensure!(
+                    distinct_count == 1,
+                    "the state hashes at height {height} differ: {by_node:?}"
+                );
+                if by_node.len() == node_count {
+                    return Ok(());
+                }
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the nodes reported no common height in {HASH_TIMEOUT:?}"
+            );
+            sleep(POLL_INTERVAL / 2).await;
+        }
+        Ok(())
+    }
+}
+
+/// Counts the distinct keys and delegation numbers, independently of the ledger's own count.
+fn count_named_items(body: &Body) -> (u64, u64) {
+    fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> u64 {
+        items.collect::<BTreeSet<_>>().len() as u64
+    }
+    match body {
+        Body::Write { keys, .. } => (count_distinct(keys.iter()), 0),
+        Body::Delegate(delegate) => (count_distinct(delegate.keys.iter()), 0),
+        Body::Extend(extensions) => {
+            (0, count_distinct(extensions.iter().map(|(number, _)| number)))
+        }
+        Body::Revoke(delegations) | Body::Close(delegations) | Body::Resume { delegations, .. } => {
+            (0, count_distinct(delegations.iter()))
+        }
+        Body::Commit(commit) => {
+            (0, count_distinct(commit.checkpoints.iter().map(|c| c.delegation)))
+        }
+        Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(Expiry::Revoked { .. }) => {
+            (0, 1)
+        }
+        _ => (0, 0),
+    }
+}

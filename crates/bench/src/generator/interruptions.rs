@@ -1,0 +1,298 @@
+//! Follows matches from an executor's fault until they acknowledge a tick again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_checker::Nanos;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
+
+use super::Generator;
+use super::matches::{Match, MatchId, MatchInterruption, Session};
+use super::traffic::WriteOutcome;
+use crate::clock::SECOND;
+use crate::meter::{Entry, InterruptionKey};
+use crate::report::Interruption;
+use crate::run::lock;
+
+/// Per fault, over all shards.
+const SAMPLED_MATCH_COUNT: u32 = 50;
+/// Without announcements, interruptions this far apart count as different faults for sampling.
+const SAMPLING_PERIOD: Nanos = 10 * SECOND;
+/// Interruptions that begin within this time share an entry of the partial report.
+const KEY_RESOLUTION: Nanos = SECOND / 4;
+/// A refusal takes a block, so this only guards against a busy loop.
+const PROBE_DELAY: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct FaultTracker {
+    /// The start of each announced fault, and whether it has ended.
+    faults: Vec<(Nanos, bool)>,
+    /// The index of the fault that each executor has now.
+    active_faults: FxHashMap<String, usize>,
+    /// When the present sampling period ends, and the matches that may still be sampled in it.
+    sampling: (Nanos, u32),
+    /// Interrupted matches that may never get the ack that ends an interruption.
+    watched_matches: Vec<MatchId>,
+}
+
+impl FaultTracker {
+    pub fn find_active_fault(&self, executor: &str) -> Option<usize> {
+        self.active_faults.get(executor).copied()
+    }
+}
+
+impl Generator<'_> {
+    pub(super) fn poll_faults(&mut self) {
+        let first_new_index = self.faults.faults.len();
+        let Ok(faults) = self.run.faults.try_lock() else { return };
+        for (index, fault) in faults.iter().enumerate() {
+            if index >= first_new_index {
+                self.faults.faults.push((fault.start, false));
+                self.faults
+                    .active_faults
+                    .extend(fault.executors.iter().map(|name| (name.clone(), index)));
+            }
+            if fault.end <= self.now && !std::mem::replace(&mut self.faults.faults[index].1, true) {
+                self.faults.active_faults.retain(|_, active_index| *active_index != index);
+            }
+        }
+        drop(faults);
+        for index in first_new_index..self.faults.faults.len() {
+            if !lock(&self.run.faults)[index].executors.is_empty() {
+                self.handle_fault(index);
+            }
+        }
+    }
+
+    fn handle_fault(&mut self, index: usize) {
+        let is_affected = |game: &Match| {
+            let session = game.session.as_ref().filter(|session| session.is_active);
+            let fault =
+                session.and_then(|session| self.faults.find_active_fault(&session.executor));
+            fault == Some(index)
+        };
+        let mut ids: Vec<_> =
+            self.matches.values().filter(|game| is_affected(game)).map(|game| game.id).collect();
+        ids.shuffle(&mut self.random);
+        let mut quota = self.run.plan.divide_count(SAMPLED_MATCH_COUNT, self.shard);
+        for id in ids {
+            // A match that is still waiting for an earlier executor stays with that fault.
+            let game = &self.matches[&id];
+            let delegation = game.session.as_ref().map(|session| session.delegation);
+            if game
+                .interruption
+                .as_ref()
+                .is_some_and(|i| Some(i.delegation) == delegation && !i.is_probing)
+            {
+                self.close_interruption(id);
+            }
+            let is_sampled =
+                self.begin_interruption(id, self.faults.faults[index].0, Some(index), quota > 0);
+            quota -= u32::from(is_sampled);
+        }
+    }
+
+    /// Covers a delegation that starts on an executor during its fault.
+    pub(super) fn interrupt_if_faulted(&mut self, id: MatchId) {
+        let session = self.matches.get(&id).and_then(|game| game.session.as_ref());
+        if let Some(index) =
+            session.and_then(|session| self.faults.find_active_fault(&session.executor))
+        {
+            self.begin_interruption(id, self.faults.faults[index].0, Some(index), false);
+        }
+    }
+
+    /// Begins an interruption that no announced fault has covered.
+    pub(super) fn notice_interruption(&mut self, id: MatchId) {
+        let Some(game) = self.matches.get(&id) else { return };
+        let began_at =
+            game.waiting_since.filter(|_| game.has_been_acknowledged).unwrap_or(self.now);
+        if !self.run.environment.announces_faults && self.now >= self.faults.sampling.0 {
+            let mut targets = self.run.plan.scenario.events.iter().filter_map(|event| event.target);
+            let count =
+                if targets.any(|target| !target.is_ledger()) { SAMPLED_MATCH_COUNT } else { 0 };
+            self.faults.sampling =
+                (self.now + SAMPLING_PERIOD, self.run.plan.divide_count(count, self.shard));
+        }
+        let began_at = began_at - began_at % KEY_RESOLUTION;
+        let is_sampled = self.begin_interruption(id, began_at, None, self.faults.sampling.1 > 0);
+        self.faults.sampling.1 -= u32::from(is_sampled);
+    }
+
+    /// Does nothing if the match is interrupted already. Returns true if it was sampled.
+    fn begin_interruption(
+        &mut self,
+        id: MatchId,
+        began_at: Nanos,
+        fault_index: Option<usize>,
+        may_sample: bool,
+    ) -> bool {
+        let resume_placement = self.choose_placement(None);
+        let Some(game) = self.matches.get_mut(&id).filter(|game| game.interruption.is_none())
+        else {
+            return false;
+        };
+        let Some(session) = &game.session else { return false };
+        let is_sampled =
+            may_sample && !self.is_stopping && session.is_open() && game.ended_at.is_none();
+        if let Some(handle) = session.get_owner_handle() {
+            handle.set_resume_placement(resume_placement);
+            if is_sampled {
+                handle.set_auto_resume(false);
+            }
+        }
+        let key = InterruptionKey { executor: Arc::clone(&session.executor), began_at };
+        self.output.statistics.get_interruption_mut(&key.executor, began_at).match_count += 1;
+        let entry = Entry::Interrupted { lineage: session.lineage, key: key.clone(), is_sampled };
+        self.output.push(self.now, entry);
+        let delegation = session.delegation;
+        game.interruption = Some(MatchInterruption {
+            key,
+            delegation,
+            fault_index,
+            is_probing: is_sampled,
+            was_probed: false,
+        });
+        if is_sampled || self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s == 0.0
+        {
+            self.faults.watched_matches.push(id);
+        }
+        if is_sampled {
+            self.send_probe(id);
+        }
+        is_sampled
+    }
+
+    /// The latest delegation was reverted, revoked or moved.
+    pub(super) fn handle_unplanned_end(&mut self, id: MatchId, is_reverted: bool) {
+        self.notice_interruption(id);
+        let Some(game) = self.matches.get(&id).filter(|_| is_reverted) else { return };
+        let (Some(session), Some(interruption)) = (&game.session, &game.interruption) else {
+            return;
+        };
+        // A successor's revert belongs to its own executor, not to the fault that preceded it.
+        let is_same = interruption.delegation == session.delegation;
+        let began_at =
+            if is_same { interruption.key.began_at } else { self.now - self.now % KEY_RESOLUTION };
+        let totals = self.output.statistics.get_interruption_mut(&session.executor, began_at);
+        totals.reverted_delegations += 1;
+        totals.latest_revert_at = Some(self.now);
+    }
+
+    /// Handles an ack. One from the faulted executor itself counts only once the fault has ended.
+    pub(super) fn continue_match(&mut self, id: MatchId, delegation: u64) {
+        let Some(game) = self.matches.get(&id) else { return };
+        let Some(interruption) = &game.interruption else { return };
+        let is_fault_over =
+            interruption.fault_index.is_none_or(|index| self.faults.faults[index].1);
+        if delegation == interruption.delegation && !is_fault_over {
+            return;
+        }
+        if !interruption.was_probed && !self.is_stopping {
+            let latest_resume_at = Some(self.now);
+            self.add_to_interruption(
+                id,
+                &Interruption { latest_resume_at, ..Interruption::default() },
+            );
+        }
+        self.close_interruption(id);
+        self.interrupt_if_faulted(id);
+    }
+
+    /// A match that sends no more ticks continues as soon as it could send one.
+    pub(super) fn continue_silent_matches(&mut self) {
+        for id in std::mem::take(&mut self.faults.watched_matches) {
+            let Some(game) = self.matches.get(&id).filter(|game| game.interruption.is_some())
+            else {
+                continue;
+            };
+            let is_idle =
+                self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s == 0.0;
+            let is_ready =
+                |session: &&Session| session.is_open() && !session.has_unanswered_transactions();
+            if let Some(session) = game.session.as_ref().filter(is_ready)
+                && (is_idle || game.ended_at.is_some())
+            {
+                self.continue_match(id, session.delegation);
+                self.finish_if_ready(id);
+            }
+            self.faults.watched_matches.push(id);
+        }
+    }
+
+    fn close_interruption(&mut self, id: MatchId) {
+        self.stop_probing(id);
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        game.interruption = None;
+        if let Some(session) = &game.session {
+            self.output.push(self.now, Entry::Continued { lineage: session.lineage });
+        }
+    }
+
+    fn stop_probing(&mut self, id: MatchId) {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        if game.interruption.as_mut().is_some_and(|i| std::mem::take(&mut i.is_probing))
+            && let Some(handle) =
+                game.session.as_ref().and_then(|session| session.get_owner_handle())
+        {
+            handle.set_auto_resume(true);
+        }
+    }
+
+    fn add_to_interruption(&mut self, id: MatchId, addition: &Interruption) {
+        if let Some(interruption) =
+            self.matches.get(&id).and_then(|game| game.interruption.as_ref())
+        {
+            let InterruptionKey { executor, began_at } = &interruption.key;
+            self.output.statistics.get_interruption_mut(executor, *began_at).merge(addition);
+        }
+    }
+
+    /// At the end of the drain, a match that is still waiting has an infinite recovery time.
+    pub(super) fn give_up_interruptions(&mut self) {
+        let interrupted = self.matches.values().filter(|game| game.interruption.is_some());
+        for id in interrupted.map(|game| game.id).collect::<Vec<_>>() {
+            let game = &self.matches[&id];
+            let was_probed = game.interruption.as_ref().is_some_and(|i| i.was_probed);
+            let is_waiting = game.waiting_since.is_some_and(|since| self.now - since > SECOND);
+            let never =
+                (is_waiting && !was_probed && game.ended_at.is_none()).then_some(Nanos::MAX);
+            let addition = match game.is_sampled() {
+                true => Interruption { latest_writable_at: never, ..Interruption::default() },
+                false => Interruption { latest_resume_at: never, ..Interruption::default() },
+            };
+            self.add_to_interruption(id, &addition);
+            if !was_probed {
+                self.stop_probing(id);
+            }
+        }
+    }
+
+    /// Writes to a record of a sampled match until the ledger accepts it.
+    fn send_probe(&mut self, id: MatchId) {
+        let Some(game) = self.matches.get_mut(&id).filter(|game| game.is_sampled()) else { return };
+        let Some(session) = &game.session else { return };
+        let record = session.records[self.random.random_range(0..session.records.len())];
+        game.foreign_request_count += 1;
+        let sent_at = self.now;
+        self.send_write(record, Some(id), false, PROBE_DELAY, move |this, outcome| {
+            let mut addition = Interruption::default();
+            let interruption =
+                this.matches.get_mut(&id).and_then(|game| game.interruption.as_mut());
+            match (outcome, interruption) {
+                (WriteOutcome::Accepted, Some(interruption)) => {
+                    interruption.was_probed = true;
+                    (addition.confirmed_probes, addition.latest_writable_at) = (1, Some(this.now));
+                }
+                (WriteOutcome::Delegated, _) => {
+                    addition.latest_refused_probe_at = Some(sent_at);
+                    this.send_probe(id);
+                }
+                _ => this.send_probe(id),
+            }
+            this.add_to_interruption(id, &addition);
+        });
+    }
+}

@@ -1,0 +1,128 @@
+//! The state of one match, and of the delegation name under which it plays.
+
+use std::sync::Arc;
+
+use leasehold_checker::{Event, LineageId, Nanos, RecordId, TickSource};
+use leasehold_client::Delegation;
+use leasehold_protocol::KeyList;
+use smallvec::SmallVec;
+
+use crate::meter::InterruptionKey;
+
+/// The shard in the upper half, and a counter in the lower.
+pub type MatchId = u64;
+
+/// A lineage ID is a match ID, with the number of the match's earlier requests above this bit.
+const ATTEMPT_SHIFT: u32 = 52;
+const WRITER_BITS: u32 = 3;
+
+pub fn to_tag(lineage: LineageId, writer: usize) -> u64 {
+    lineage << WRITER_BITS | writer as u64
+}
+
+pub fn parse_tag(tag: u64) -> (MatchId, LineageId, usize) {
+    let lineage = tag >> WRITER_BITS;
+    (lineage & ((1 << ATTEMPT_SHIFT) - 1), lineage, (tag & ((1 << WRITER_BITS) - 1)) as usize)
+}
+
+pub struct Match {
+    pub id: MatchId,
+    pub group: u32,
+    pub arrived_at: Nanos,
+    pub end_at: Nanos,
+    /// Set when its lifetime is over. No tick is scheduled afterwards.
+    pub ended_at: Option<Nanos>,
+    pub is_initial: bool,
+    pub record_count: u32,
+    pub executor: Option<u32>,
+    pub next_tick: u32,
+    pub attempt_count: u64,
+    /// `None` until its delegation is requested.
+    pub session: Option<Session>,
+    /// The scheduled time of the oldest tick since the last ack.
+    pub waiting_since: Option<Nanos>,
+    pub has_been_acknowledged: bool,
+    pub interruption: Option<MatchInterruption>,
+    /// Requests of others that name its records. The records are reused only after their outcomes.
+    pub foreign_request_count: u32,
+}
+
+impl Match {
+    pub fn create_lineage_id(&mut self) -> LineageId {
+        self.attempt_count += 1;
+        ((self.attempt_count - 1) % (1 << (u64::BITS - WRITER_BITS - ATTEMPT_SHIFT)))
+            << ATTEMPT_SHIFT
+            | self.id
+    }
+
+    pub fn is_sampled(&self) -> bool {
+        self.interruption.as_ref().is_some_and(|interruption| interruption.is_probing)
+    }
+}
+
+pub struct MatchInterruption {
+    pub key: InterruptionKey,
+    /// The delegation that was interrupted.
+    pub delegation: u64,
+    /// The announced fault, if there is one.
+    pub fault_index: Option<usize>,
+    /// The match waits for a direct write to its records instead of resuming.
+    pub is_probing: bool,
+    /// Such a write succeeded, so the match does not count toward `resume_s`.
+    pub was_probed: bool,
+}
+
+#[derive(Default)]
+pub struct Writer {
+    pub handle: Option<Delegation>,
+    pub submitted_count: u64,
+    /// The transactions that were acknowledged, rejected or rolled back.
+    pub answered_count: u64,
+    /// The delegation on which the handle has a channel, or 0.
+    pub open_delegation: u64,
+    pub is_closed: bool,
+}
+
+/// The handles of one lineage. Writer 0 is the owner.
+pub struct Session {
+    pub lineage: LineageId,
+    pub source: TickSource,
+    pub writers: SmallVec<[Writer; 1]>,
+    /// The latest delegation, or 0.
+    pub delegation: u64,
+    pub is_active: bool,
+    /// The handles have been returned, or the request has failed.
+    pub is_established: bool,
+    pub is_finishing: bool,
+    pub executor: Arc<str>,
+    /// The sequence at which the latest delegation that ended did so.
+    pub kept_sequence: Option<u64>,
+    pub records: Arc<[RecordId]>,
+    pub keys: KeyList,
+    /// Records that are not reused: another match took them, or their value is unknown.
+    pub withheld_records: Vec<RecordId>,
+    /// Until the first snapshot arrives, which the checker needs before anything else.
+    pub early_events: Option<Vec<Event>>,
+}
+
+impl Session {
+    /// Returns false while the match waits for a delegation or a resume.
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        let is_writer_open = |writer: &Writer| writer.open_delegation == self.delegation;
+        self.is_established && self.is_active && self.writers.iter().all(is_writer_open)
+    }
+
+    #[inline]
+    pub fn has_unanswered_transactions(&self) -> bool {
+        self.writers.iter().any(|writer| writer.answered_count < writer.submitted_count)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_established && self.writers.iter().all(|writer| writer.is_closed)
+    }
+
+    pub fn get_owner_handle(&self) -> Option<&Delegation> {
+        self.writers[0].handle.as_ref()
+    }
+}

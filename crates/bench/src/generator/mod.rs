@@ -1,0 +1,206 @@
+//! One shard's load. It is open loop: every request has a scheduled time that no answer moves.
+
+mod final_state;
+mod interruptions;
+mod matches;
+mod output;
+mod population;
+mod pulse;
+mod sessions;
+mod ticks;
+mod traffic;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use leasehold_checker::{Event, Nanos};
+use leasehold_client::{Client, ClientOptions, EventStream, RequestOptions};
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+
+use crate::clock::SECOND;
+use crate::meter::Batch;
+use crate::run::{PendingWork, Run};
+use crate::sampling::{Purpose, create_generator};
+use interruptions::FaultTracker;
+use matches::{Match, MatchId};
+use output::Output;
+use population::Population;
+use pulse::Pulse;
+use ticks::TickSchedule;
+use traffic::Traffic;
+
+/// Outlasts a ledger outage, so that nearly every request has a definite outcome.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
+const WATERMARK_INTERVAL: Nanos = SECOND / 8;
+/// The final hand-back is given up when no match has ended for this long.
+const HANDBACK_TIMEOUT: Nanos = 90 * SECOND;
+
+/// What to do with the answer to a request.
+type Completion<'a> = Box<dyn FnOnce(&mut Generator<'a>) + 'a>;
+
+struct Generator<'a> {
+    run: &'a Run,
+    shard: u32,
+    /// Read after the answers that are being handled had arrived, and before any request is sent.
+    now: Nanos,
+    client: Client,
+    stream: Rc<EventStream>,
+    requests: FuturesUnordered<LocalBoxFuture<'a, Completion<'a>>>,
+    matches: FxHashMap<MatchId, Box<Match>>,
+    population: Population,
+    ticks: TickSchedule,
+    traffic: Traffic,
+    faults: FaultTracker,
+    output: Output,
+    /// For choices whose order depends on the timing of answers.
+    random: SmallRng,
+    pending_work: Option<PendingWork<'a>>,
+    next_watermark_at: Nanos,
+    is_stopping: bool,
+    last_progress_at: Nanos,
+}
+
+pub async fn run_generator<'a>(
+    run: &'a Run,
+    shard: u32,
+    sender: SyncSender<Batch>,
+    pending_work: PendingWork<'a>,
+) -> Result<()> {
+    // Each shard is one match server, with one connection to each executor.
+    let request = RequestOptions { timeout: REQUEST_TIMEOUT, ..RequestOptions::default() };
+    let options = ClientOptions { connections_per_executor: 1, request };
+    let client = Client::with_options(&run.environment.profile, options)?;
+    let mut generator = Generator {
+        run,
+        shard,
+        now: 0,
+        stream: Rc::new(client.create_event_stream()),
+        requests: FuturesUnordered::new(),
+        matches: FxHashMap::default(),
+        population: Population::new(run, shard),
+        ticks: TickSchedule::default(),
+        traffic: Traffic::new(run, shard, &client),
+        faults: FaultTracker::default(),
+        output: Output::new(sender),
+        random: create_generator(run.plan.scenario.seed, Purpose::Choices, shard.into()),
+        client,
+        pending_work: Some(pending_work),
+        next_watermark_at: 0,
+        is_stopping: false,
+        last_progress_at: 0,
+    };
+    generator.create_initial_matches();
+    while !run.clock.get_time_until(0).is_zero() && !run.is_over() {
+        tokio::time::sleep(run.clock.get_time_until(0).min(Duration::from_millis(100))).await;
+    }
+    generator.generate_load().await?;
+    if !run.is_over() {
+        generator.compare_final_state().await?;
+    }
+    generator.output.send_statistics(generator.now);
+    generator.output.send_batch();
+    Ok(())
+}
+
+impl<'a> Generator<'a> {
+    /// Returns once the drain has ended and every match has handed its records back.
+    async fn generate_load(&mut self) -> Result<()> {
+        let (mut pulse, mut events) =
+            (Pulse::start(self.shard, self.run.plan.shard_count)?, VecDeque::new());
+        while !self.is_done() {
+            tokio::select! {
+                biased;
+                () = self.stream.receive_events(&mut events) => {
+                    self.now = self.run.clock.read();
+                    events.drain(..).for_each(|(tag, event)| self.handle_event(tag, event));
+                }
+                result = pulse.wait() => {
+                    result?;
+                    self.now = self.run.clock.read();
+                    self.send_due_requests();
+                    // Lets the SDK write to its sockets before anything else is handled.
+                    tokio::task::yield_now().await;
+                }
+                Some(completion) = self.requests.next() => {
+                    self.now = self.run.clock.read();
+                    completion(self);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts `request`, and later passes its result to `complete`.
+    fn start_request<T: 'a>(
+        &mut self,
+        request: impl Future<Output = T> + 'a,
+        complete: impl FnOnce(&mut Self, T) + 'a,
+    ) {
+        let to_completion =
+            |result| Box::new(move |this: &mut Self| complete(this, result)) as Completion<'a>;
+        self.requests.push(request.map(to_completion).boxed_local());
+    }
+
+    fn record_event(&mut self, event: Event) {
+        self.output.push(self.now, crate::meter::Entry::History(event));
+    }
+
+    fn send_due_requests(&mut self) {
+        self.poll_faults();
+        self.update_population();
+        if !self.is_stopping {
+            self.send_due_ticks();
+            self.send_due_traffic();
+        }
+        if self.now >= self.next_watermark_at {
+            self.next_watermark_at = self.now + WATERMARK_INTERVAL;
+            self.advance_phase();
+        }
+        self.output.send_batch_if_due(self.now);
+    }
+
+    fn advance_phase(&mut self) {
+        let oldest_due = self.ticks.get_next_time().filter(|_| !self.is_stopping);
+        let oldest_request_at =
+            self.traffic.get_oldest_time().min(oldest_due.unwrap_or(self.now)).min(self.now);
+        self.record_event(Event::Watermark { oldest_request_at });
+        self.output.send_statistics(self.now);
+        self.continue_silent_matches();
+        let window = &self.run.plan.timeline.window;
+        if self.pending_work.is_some() && oldest_request_at >= window.end {
+            let is_pending = |game: &Match| {
+                game.interruption.is_some() && (game.waiting_since.is_some() || game.is_sampled())
+                    || game.ended_at.is_some_and(|time| time < window.end)
+            };
+            self.pending_work.take_if(|_| !self.matches.values().any(|game| is_pending(game)));
+        }
+        if !self.is_stopping && self.run.is_drained(self.now) {
+            (self.is_stopping, self.last_progress_at) = (true, self.now);
+            if oldest_due.is_some_and(|time| time + SECOND < window.end) {
+                self.output.statistics.invalidate("the generator could not send all of its ticks");
+            }
+            self.give_up_interruptions();
+            self.end_all_matches();
+        }
+        if self.run.is_injecting.load(Ordering::SeqCst) {
+            self.last_progress_at = self.now;
+        }
+    }
+
+    fn is_done(&mut self) -> bool {
+        if self.is_stopping && self.now > self.last_progress_at + HANDBACK_TIMEOUT {
+            self.report_stuck_matches();
+            return true;
+        }
+        let is_idle = self.is_stopping && self.matches.is_empty() && self.requests.is_empty();
+        is_idle && !self.run.is_injecting.load(Ordering::SeqCst) || self.run.is_over()
+    }
+}

@@ -1,0 +1,453 @@
+//! Requests delegations, and translates their handles' events into the history.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use leasehold_checker::{ClientShape, Event, Grant, LineageId, RecordId, Transactions, Values};
+use leasehold_client::{self as client, Client, Delegation, Error, State, TokenOptions};
+use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement};
+
+use super::Generator;
+use super::matches::{MatchId, Session, Writer, parse_tag, to_tag};
+use crate::meter::Entry;
+use crate::report::Metric;
+
+/// Keeps `end_height` and the tokens' expiry beyond a match that faults have delayed.
+const DURATION_MARGIN: Duration = Duration::from_secs(1800);
+
+/// A record of a live match, which counts this request in its `foreign_request_count`.
+pub type ForeignRecord = (MatchId, RecordId);
+
+type Handles = (Delegation, Vec<Result<Delegation, Error>>);
+
+impl Generator<'_> {
+    /// Starts a new lineage. With `overlap`, the request also names that record.
+    pub(super) fn request_delegation(&mut self, id: MatchId, overlap: Option<ForeignRecord>) {
+        let Some((group, record_count)) = self.matches.get(&id).map(|g| (g.group, g.record_count))
+        else {
+            return;
+        };
+        let Some(mut records) = self.take_records(group, record_count) else {
+            self.remove_match(id);
+            return overlap.into_iter().for_each(|(owner, _)| self.complete_foreign_request(owner));
+        };
+        // The overlap replaces a record, which keeps the request within the limit on keys.
+        if let Some((_, record)) = overlap {
+            self.population.return_records(records.pop().into_iter());
+            records.push(record);
+        }
+        let plan = &self.run.plan;
+        let keys = plan.create_key_list(&records).expect("the key prefix was checked at the start");
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let (lineage, source) =
+            (game.create_lineage_id(), plan.contents.create_tick_source(group, id, &records));
+        game.session = Some(Session {
+            lineage,
+            writers: (0..source.client.get_writer_count()).map(|_| Writer::default()).collect(),
+            source,
+            delegation: 0,
+            is_active: false,
+            is_established: false,
+            is_finishing: false,
+            executor: Arc::default(),
+            kept_sequence: None,
+            records: records.into(),
+            keys,
+            withheld_records: Vec::new(),
+            early_events: Some(Vec::new()),
+        });
+        if let Some(interruption) = &game.interruption {
+            let entry =
+                Entry::Interrupted { lineage, key: interruption.key.clone(), is_sampled: true };
+            self.output.push(self.now, entry);
+        }
+        self.population.initial_request_count += u32::from(game.is_initial);
+        let request = self.open_handles(id, lineage);
+        self.start_request(request, move |this, result| this.handle_grant(id, overlap, result));
+    }
+
+    fn open_handles(
+        &mut self,
+        id: MatchId,
+        lineage: LineageId,
+    ) -> impl Future<Output = Result<Handles, Error>> + use<> {
+        let placement = self.choose_placement(self.matches[&id].executor);
+        let resume_placement = self.choose_placement(None);
+        let (plan, game) = (&self.run.plan, &self.matches[&id]);
+        let group = &plan.scenario.match_groups[game.group as usize];
+        let owners = &self.run.environment.signers.owners[game.group as usize];
+        let owner = self
+            .client
+            .with_key(owners[(id + u64::from(self.shard)) as usize % owners.len()].clone());
+        let duration = Duration::from_nanos(game.end_at.saturating_sub(self.now)) + DURATION_MARGIN;
+        let mut builder = owner
+            .delegate(format!(
+                "{}{}-{}-{}",
+                plan.key_prefix, self.shard, id as u32, game.attempt_count
+            ))
+            .keys(game.session.iter().flat_map(|session| session.keys.iter()))
+            .placement(placement)
+            .resume_placement(resume_placement)
+            .duration(duration)
+            .checkpoint_interval(Duration::from_secs_f64(group.checkpoint_interval_s))
+            .weight(group.weight)
+            .auto_resume(true)
+            .replay(group.replay)
+            .events(&self.stream, to_tag(lineage, 0));
+        if group.client == ClientShape::PerPlayer {
+            builder = builder.dedicated_connection();
+        }
+        let (writer_count, stream) = (group.client.get_writer_count(), self.stream.clone());
+        async move {
+            let handle = builder.await?;
+            let join = async |client: &Client, slot: usize| {
+                let options = TokenOptions { validity: duration, ..TokenOptions::default() };
+                let builder = client.join(handle.issue_token(slot as u8, &options)?);
+                builder.dedicated_connection().events(&stream, to_tag(lineage, slot)).await
+            };
+            let players = join_all((1..writer_count).map(|slot| join(&owner, slot))).await;
+            Ok((handle, players))
+        }
+    }
+
+    /// Draws by `executor_skew` unless `preferred` is given, and avoids faulted executors.
+    pub(super) fn choose_placement(&mut self, preferred: Option<u32>) -> Placement {
+        const MAX_DRAWS: usize = 16;
+        let (names, skew) =
+            (&self.run.environment.executors, self.run.plan.scenario.cluster.executor_skew);
+        let draws =
+            (0..MAX_DRAWS).map_while(|_| self.population.draw_executor(&mut self.random, skew));
+        let mut candidates = preferred.into_iter().chain(draws).map(|index| &names[index as usize]);
+        let executor =
+            candidates.find(|name| self.faults.find_active_fault(name).is_none()).cloned();
+        Placement { executor, ..Placement::default() }
+    }
+
+    fn handle_grant(
+        &mut self,
+        id: MatchId,
+        overlap: Option<ForeignRecord>,
+        result: Result<Handles, Error>,
+    ) {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        self.population.initial_request_count -= u32::from(std::mem::take(&mut game.is_initial));
+        let Some(session) = &mut game.session else { return };
+        match result {
+            Ok((owner, players)) => {
+                for (writer, result) in
+                    session.writers.iter_mut().zip([Ok(owner)].into_iter().chain(players))
+                {
+                    match result {
+                        Ok(handle) => {
+                            handle.acknowledge_rollback();
+                            writer.handle = Some(handle);
+                        }
+                        Err(error) => {
+                            (writer.is_closed, writer.open_delegation) = (true, 0);
+                            self.output
+                                .statistics
+                                .add_failure(format!("a player could not join: {error}"));
+                        }
+                    }
+                }
+                session.is_established = true;
+                if !game.has_been_acknowledged {
+                    let (metric, scheduled_at) = (Metric::Delegate, game.arrived_at);
+                    let entry =
+                        Entry::Completed { metric, lineage: None, scheduled_at, is_success: true };
+                    self.output.push(self.now, entry);
+                }
+                if let Some((owner, record)) = overlap {
+                    self.output.increment_counter("overlaps_granted");
+                    self.withhold_record(owner, record);
+                }
+                self.finish_if_ready(id);
+                self.release_if_closed(id);
+            }
+            Err(error) => self.handle_refused_delegation(id, overlap, &error),
+        }
+        if let Some((owner, _)) = overlap {
+            self.complete_foreign_request(owner);
+        }
+    }
+
+    fn handle_refused_delegation(
+        &mut self,
+        id: MatchId,
+        overlap: Option<ForeignRecord>,
+        error: &Error,
+    ) {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let Some(session) = game.session.take() else { return };
+        let is_live = game.ended_at.is_none();
+        let overlap = overlap.map(|(_, record)| record);
+        let is_expected = match error {
+            Error::Refused(protocol::Error::Delegated { key, .. }) => {
+                overlap.is_some_and(|record| self.run.plan.format_key(record) == *key)
+            }
+            // The other match's record may be larger than the one that it replaced.
+            Error::Refused(protocol::Error::TooLarge { .. }) => overlap.is_some(),
+            _ => false,
+        };
+        if !is_expected {
+            // Its records are not reused, because they may be locked.
+            self.output.statistics.add_failure(format!("a delegation failed: {error}"));
+            return self.remove_match(id);
+        }
+        self.output.increment_counter("overlaps_refused");
+        overlap.into_iter().for_each(|record| self.record_event(Event::Refused { record }));
+        self.population
+            .return_records(session.records.iter().copied().filter(|&r| Some(r) != overlap));
+        if is_live { self.request_delegation(id, None) } else { self.remove_match(id) }
+    }
+
+    pub(super) fn handle_event(&mut self, tag: u64, event: client::Event) {
+        let (id, lineage, writer_index) = parse_tag(tag);
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let Some(session) = game.session.as_mut().filter(|session| session.lineage == lineage)
+        else {
+            return;
+        };
+        let writer = &mut session.writers[writer_index];
+        // The SDK numbers transactions from 1, and the history from 0.
+        let to_transactions = |first: u64, last: u64| Transactions {
+            lineage,
+            writer: writer_index as u8,
+            numbers: first - 1..last,
+        };
+        let is_ending = game.ended_at.is_some();
+        match event {
+            client::Event::Applied {
+                first,
+                count,
+                delegation,
+                last_sequence,
+                is_sequence_exact,
+            } => {
+                let last = first + u64::from(count) - 1;
+                writer.answered_count = writer.answered_count.max(last);
+                let first_sequence =
+                    is_sequence_exact.then(|| last_sequence + 1 - u64::from(count));
+                let waiting_since = game.waiting_since.take();
+                game.waiting_since = session.has_unanswered_transactions().then_some(self.now);
+                if std::mem::replace(&mut game.has_been_acknowledged, true) && !self.is_stopping {
+                    let pause = self.now - waiting_since.unwrap_or(self.now);
+                    let longest = &mut self.output.statistics.longest_pause;
+                    *longest = pause.max(*longest);
+                }
+                let is_interrupted = game.interruption.is_some();
+                let (transactions, delegation) = (to_transactions(first, last), delegation.0);
+                self.record_event(Event::Applied { transactions, delegation, first_sequence });
+                if is_interrupted {
+                    self.continue_match(id, delegation);
+                }
+            }
+            client::Event::Committed { through, checkpoint } => {
+                let (sequence, height) = (checkpoint.sequence, checkpoint.height);
+                let transactions = to_transactions(1, through);
+                self.record_session_event(id, Event::Committed { transactions, sequence, height });
+            }
+            client::Event::Rejected { number, error } => {
+                writer.answered_count = writer.answered_count.max(number);
+                session.is_finishing &= writer_index != 0 || number != writer.submitted_count;
+                if !matches!(error.get_code(), "stale_delegation" | "resume_conflict") {
+                    self.output.count_error("transaction", &error);
+                }
+                self.record_event(Event::Rejected {
+                    transactions: to_transactions(number, number),
+                });
+            }
+            client::Event::RolledBack { first, last, rollback } => {
+                writer.answered_count = writer.answered_count.max(last);
+                writer.handle.as_ref().map(Delegation::acknowledge_rollback);
+                session.is_finishing &= writer_index != 0;
+                let sequence = rollback.state.sequence;
+                if first <= last {
+                    let transactions = to_transactions(first, last);
+                    self.record_event(Event::RolledBack { transactions, sequence });
+                }
+                if writer_index == 0 {
+                    self.record_snapshot(id, lineage, &rollback.state);
+                }
+            }
+            client::Event::Replayed { first, last, .. } if first <= last => {
+                writer.answered_count = first - 1;
+                self.record_event(Event::Replayed { transactions: to_transactions(first, last) });
+            }
+            client::Event::Started(started) => self.handle_start(id, &started),
+            client::Event::Opened(state) => {
+                writer.open_delegation = state.delegation.0;
+                if writer_index == 0 {
+                    self.handle_snapshot(id, &state);
+                }
+            }
+            client::Event::Ended(info) => self.handle_end(id, &info),
+            client::Event::Closed(reason) => {
+                (writer.is_closed, writer.open_delegation) = (true, 0);
+                if session.is_established
+                    && !matches!(*reason, Error::Ended(_) | Error::Conflict(_))
+                {
+                    self.output.statistics.add_failure(format!("a handle closed: {reason}"));
+                }
+                self.release_if_closed(id);
+            }
+            _ => {}
+        }
+        if is_ending {
+            self.finish_if_ready(id);
+        }
+    }
+
+    fn get_session_mut(&mut self, id: MatchId) -> Option<&mut Session> {
+        self.matches.get_mut(&id)?.session.as_mut()
+    }
+
+    fn record_session_event(&mut self, id: MatchId, event: Event) {
+        match self.get_session_mut(id).and_then(|session| session.early_events.as_mut()) {
+            Some(early_events) => early_events.push(event),
+            None => self.record_event(event),
+        }
+    }
+
+    fn record_snapshot(&mut self, id: MatchId, lineage: LineageId, state: &State) {
+        let values = Box::new(Values::new(state.values.iter()));
+        self.record_session_event(
+            id,
+            Event::Snapshot { lineage, sequence: state.sequence, values },
+        );
+    }
+
+    /// Every handle reports each delegation. The first report counts.
+    fn handle_start(&mut self, id: MatchId, started: &client::Started) {
+        let (delegation, height) = (started.assignment.number.0, started.assignment.start_height);
+        let Some(session) =
+            self.get_session_mut(id).filter(|s| !s.is_active && s.delegation < delegation)
+        else {
+            return;
+        };
+        (session.delegation, session.is_active) = (delegation, true);
+        session.executor = started.executor.as_str().into();
+        let lineage = session.lineage;
+        self.record_session_event(id, Event::Resumed { lineage, delegation, height });
+        self.interrupt_if_faulted(id);
+    }
+
+    fn handle_snapshot(&mut self, id: MatchId, state: &State) {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let Some(session) = &mut game.session else { return };
+        let lineage = session.lineage;
+        let Some(early_events) = session.early_events.take() else {
+            if session.kept_sequence.take() == Some(state.sequence) {
+                self.record_snapshot(id, lineage, state);
+            }
+            return;
+        };
+        let mut early_events = early_events.into_iter();
+        let Some(Event::Resumed { delegation, height, .. }) = early_events.next() else {
+            return self.output.statistics.add_failure("a handle opened before it started");
+        };
+        if game.ended_at.is_none() {
+            self.traffic.add_readable(id, session, &mut self.random);
+        }
+        let (records, values) = (session.records.to_vec(), Values::new(state.values.iter()));
+        let grant =
+            Grant { lineage, group: game.group, match_id: id, records, delegation, height, values };
+        self.record_event(Event::Delegated(Box::new(grant)));
+        early_events.for_each(|event| self.record_event(event));
+        self.output.increment_counter("lineages_granted");
+    }
+
+    fn handle_end(&mut self, id: MatchId, info: &DelegationInfo) {
+        let (delegation, sequence) = (info.assignment.number.0, info.committed_sequence);
+        let session =
+            self.get_session_mut(id).filter(|s| s.is_active && s.delegation == delegation);
+        let (Some(session), Some(end)) = (session, &info.end) else { return };
+        (session.is_active, session.kept_sequence) = (false, Some(sequence));
+        let lineage = session.lineage;
+        if end.reason != EndReason::Finished {
+            self.handle_unplanned_end(id, end.is_reverted);
+        }
+        self.record_session_event(
+            id,
+            Event::Ended { lineage, delegation, height: end.height, sequence },
+        );
+    }
+
+    pub(super) fn withhold_record(&mut self, id: MatchId, record: RecordId) {
+        if let Some(session) = self.get_session_mut(id) {
+            session.withheld_records.push(record);
+        }
+    }
+
+    pub(super) fn complete_foreign_request(&mut self, id: MatchId) {
+        if let Some(game) = self.matches.get_mut(&id) {
+            game.foreign_request_count -= 1;
+        }
+        self.release_if_closed(id);
+    }
+
+    /// Frees the records of a lineage that has ended. A live match continues under a new name.
+    fn release_if_closed(&mut self, id: MatchId) {
+        let Some(game) = self.matches.get_mut(&id).filter(|g| g.foreign_request_count == 0) else {
+            return;
+        };
+        let Some(session) = game.session.take_if(|session| session.is_closed()) else { return };
+        let (lineage, ended_at, was_interrupted) =
+            (session.lineage, game.ended_at, game.interruption.is_some());
+        if let Some(interruption) = &mut game.interruption {
+            interruption.is_probing = false;
+        }
+        let is_reusable = |record: &RecordId| !session.withheld_records.contains(record);
+        self.population.return_records(session.records.iter().copied().filter(is_reusable));
+        self.output.increment_counter("lineages_closed");
+        self.record_event(Event::Closed { lineage });
+        self.last_progress_at = self.now;
+        match ended_at {
+            Some(scheduled_at) => {
+                let (metric, lineage) = (Metric::Handback, Some(lineage));
+                self.output.push(
+                    self.now,
+                    Entry::Completed { metric, lineage, scheduled_at, is_success: true },
+                );
+                self.remove_match(id);
+            }
+            None => self.request_delegation(id, None),
+        }
+        if was_interrupted {
+            self.output.push(self.now, Entry::Continued { lineage });
+        }
+    }
+
+    fn remove_match(&mut self, id: MatchId) {
+        if self.matches.remove(&id).is_some_and(|game| game.ended_at.is_none()) {
+            self.traffic.remove_readable(id);
+        }
+    }
+
+    pub(super) fn report_stuck_matches(&mut self) {
+        for game in self.matches.values() {
+            let Some(session) = &game.session else { continue };
+            self.output.statistics.add_failure(format!(
+                "delegation {} on {:?} was not handed back (active: {}, open: {}, finishing: {})",
+                session.delegation,
+                session.executor,
+                session.is_active,
+                session.is_open(),
+                session.is_finishing
+            ));
+            let (lineage, scheduled_at) =
+                (Some(session.lineage), game.ended_at.unwrap_or(self.now));
+            let entry = Entry::Completed {
+                metric: Metric::Handback,
+                lineage,
+                scheduled_at,
+                is_success: false,
+            };
+            self.output.push(self.now, entry);
+        }
+        if !self.requests.is_empty() {
+            self.output.statistics.add_failure("requests were unanswered at the end of the run");
+        }
+    }
+}

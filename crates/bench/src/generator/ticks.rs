@@ -1,0 +1,169 @@
+//! Sends ticks at their scheduled times.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
+use leasehold_checker::{ClientShape, Event, Nanos, PLAYER_COUNT, Tick};
+use leasehold_client::{Error, TransactionBuffer};
+
+use super::Generator;
+use super::matches::{MatchId, Session, Writer};
+use crate::clock::{SECOND, to_nanos};
+use crate::meter::Entry;
+use crate::report::Metric;
+
+/// A generator that has fallen behind still reads its sockets this often.
+const MAX_TICKS_PER_PULSE: usize = 1024;
+/// A match without an ack for this long is interrupted, whether or not a fault was announced.
+const STALL_TIMEOUT: Nanos = SECOND;
+
+#[derive(Default)]
+pub struct TickSchedule {
+    queue: BinaryHeap<Reverse<(Nanos, MatchId)>>,
+    tick: Tick,
+    transaction: TransactionBuffer,
+}
+
+impl TickSchedule {
+    pub fn schedule(&mut self, at: Nanos, id: MatchId) {
+        self.queue.push(Reverse((at, id)));
+    }
+
+    pub fn get_next_time(&self) -> Option<Nanos> {
+        self.queue.peek().map(|&Reverse((at, _))| at)
+    }
+
+    /// Counts the transactions that each writer's handle accepted, until one refuses.
+    fn submit_tick(
+        &mut self,
+        session: &mut Session,
+        number: u32,
+        counts: &mut [u16; PLAYER_COUNT],
+    ) -> Result<(), Error> {
+        let Self { tick, transaction, .. } = self;
+        session.source.generate_tick(number, tick);
+        let client = session.source.client;
+        for (index, writer) in session.writers.iter_mut().enumerate() {
+            transaction.clear();
+            for update in tick.iter() {
+                if client != ClientShape::PerPlayer || update.get_player() == index {
+                    transaction.patch(update.record_index, update.offset, update.bytes);
+                }
+                if client == ClientShape::SingleUpdate {
+                    submit_transaction(writer, transaction, &mut counts[index])?;
+                }
+            }
+            if !transaction.as_bytes().is_empty() {
+                submit_transaction(writer, transaction, &mut counts[index])?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn submit_transaction(
+    writer: &mut Writer,
+    transaction: &mut TransactionBuffer,
+    count: &mut u16,
+) -> Result<(), Error> {
+    let handle = writer.handle.as_ref().expect("an open session has all its handles");
+    writer.submitted_count = handle.submit(transaction)?;
+    transaction.clear();
+    *count += 1;
+    Ok(())
+}
+
+impl Generator<'_> {
+    pub(super) fn send_due_ticks(&mut self) {
+        let due_at = self.now;
+        for _ in 0..MAX_TICKS_PER_PULSE {
+            let Some(mut next) = self.ticks.queue.peek_mut().filter(|next| next.0.0 <= due_at)
+            else {
+                return;
+            };
+            let Reverse((scheduled_at, id)) = *next;
+            let is_live = |ended_at: Option<Nanos>| ended_at.is_none();
+            let Some(game) = self.matches.get(&id).filter(|game| is_live(game.ended_at)) else {
+                PeekMut::pop(next);
+                continue;
+            };
+            let ticks_per_s = self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s;
+            next.0.0 = scheduled_at.saturating_add(to_nanos(1.0 / ticks_per_s));
+            drop(next);
+            self.now = self.run.clock.read();
+            self.output.record_delay(&self.run.plan.timeline, scheduled_at, self.now, true);
+            self.send_tick(id, scheduled_at);
+        }
+    }
+
+    fn send_tick(&mut self, id: MatchId, scheduled_at: Nanos) {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let number = game.next_tick;
+        game.next_tick += 1;
+        let waiting_since = *game.waiting_since.get_or_insert(scheduled_at);
+        let Some(session) = game.session.as_mut().filter(|session| session.is_open()) else {
+            return;
+        };
+        let is_stalled = self.now - waiting_since > STALL_TIMEOUT
+            && game.interruption.is_none()
+            && game.has_been_acknowledged
+            && session.has_unanswered_transactions();
+        let (lineage, mut transaction_counts) = (session.lineage, [0; PLAYER_COUNT]);
+        let result = self.ticks.submit_tick(session, number, &mut transaction_counts);
+        if is_stalled {
+            self.notice_interruption(id);
+        }
+        let is_submitted = transaction_counts != [0; PLAYER_COUNT];
+        if is_submitted {
+            let (tick, is_complete) = (Some(number), result.is_ok());
+            let event =
+                Event::Submitted { lineage, tick, scheduled_at, transaction_counts, is_complete };
+            self.record_event(event);
+        }
+        match result {
+            // The delegation has ended, and its events are on their way: the tick is missed.
+            Ok(()) | Err(Error::RolledBack(_) | Error::Ended(_) | Error::Conflict(_)) => {}
+            Err(error) => {
+                self.output.count_error("tick", &error);
+                if !is_submitted {
+                    let (metric, lineage) = (Metric::Applied, Some(lineage));
+                    let entry =
+                        Entry::Completed { metric, lineage, scheduled_at, is_success: false };
+                    self.output.push(self.now, entry);
+                }
+            }
+        }
+    }
+
+    /// Hands an ended match back once none of its ticks is in flight, so that it rejects none.
+    pub(super) fn finish_if_ready(&mut self, id: MatchId) {
+        let Some(game) = self.matches.get_mut(&id).filter(|game| !game.is_sampled()) else {
+            return;
+        };
+        let (Some(scheduled_at), Some(session)) = (game.ended_at, &mut game.session) else {
+            return;
+        };
+        if !session.is_open() || session.is_finishing || session.has_unanswered_transactions() {
+            return;
+        }
+        let Some(handle) = session.get_owner_handle() else { return };
+        match handle.submit_finish(&TransactionBuffer::new(), &[]) {
+            Ok(number) => {
+                (session.writers[0].submitted_count, session.is_finishing) = (number, true);
+                let (lineage, transaction_counts) = (session.lineage, [1, 0, 0, 0, 0]);
+                let is_complete = true;
+                self.record_event(Event::Submitted {
+                    lineage,
+                    tick: None,
+                    scheduled_at,
+                    transaction_counts,
+                    is_complete,
+                });
+            }
+            // The handle's next event leads here again.
+            Err(_) => self.output.increment_counter("finishes_postponed"),
+        }
+    }
+}

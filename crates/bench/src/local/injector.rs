@@ -1,0 +1,234 @@
+//! Injects a scenario's faults into the local cluster, and announces them to the generators.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use leasehold_checker::Nanos;
+use leasehold_cluster::{Cluster, NodeId, Partition};
+use leasehold_protocol::LeaseInfo;
+use leasehold_protocol::limits::VOTER_COUNT;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::clock::{SECOND, to_nanos};
+use crate::report::Fault;
+use crate::run::{PendingWork, Run, lock};
+use crate::sampling::{Purpose, create_generator};
+use crate::scenario::{Action, ScenarioEvent, Target};
+
+const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Nanos = 180 * SECOND;
+const LEASE_POLL_INTERVAL: Nanos = SECOND / 2;
+
+struct Injector<'a> {
+    run: &'a Run,
+    cluster: &'a Cluster,
+    faulted_nodes: Mutex<BTreeSet<NodeId>>,
+    /// Polled in the background, so that a fault is on time even while no ledger node answers.
+    leases: Mutex<Vec<LeaseInfo>>,
+}
+
+/// Returns when every fault has been undone and every voter serves again.
+pub fn inject_faults(run: &Run, cluster: &Cluster, pending_work: PendingWork) {
+    let injector =
+        &Injector { run, cluster, faulted_nodes: Mutex::default(), leases: Mutex::default() };
+    let sequences = run.plan.scenario.list_fault_sequences();
+    if sequences.iter().flatten().any(|event| event.action == Action::Restore)
+        && let Err(error) = injector.copy_data_directories()
+    {
+        lock(&run.partial).invalidate(format!("no copy for restore was taken: {error:#}"));
+    }
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..)
+            .zip(&sequences)
+            .map(|(index, events)| scope.spawn(move || injector.inject_sequence(index, events)))
+            .collect();
+        let mut poll_at = run.plan.timeline.window.start.saturating_sub(SECOND);
+        while !threads.iter().all(|thread| thread.is_finished()) && run.sleep_until(poll_at) {
+            injector.poll_leases();
+            poll_at = run.clock.read() + LEASE_POLL_INTERVAL;
+        }
+    });
+    drop(pending_work);
+}
+
+fn list_voters() -> impl Iterator<Item = NodeId> {
+    (0..VOTER_COUNT).map(NodeId::Ledger)
+}
+
+impl Injector<'_> {
+    fn copy_data_directories(&self) -> Result<()> {
+        self.run.sleep_until(self.run.plan.timeline.window.start / 2);
+        list_voters().try_for_each(|node| self.cluster.copy_data_dir(node))
+    }
+
+    fn poll_leases(&self) {
+        let mut healthy = list_voters().filter(|node| !lock(&self.faulted_nodes).contains(node));
+        if let Some(leases) = healthy.find_map(|node| self.cluster.list_leases(node).ok()) {
+            *lock(&self.leases) = leases;
+        }
+    }
+
+    /// A fault waits for the recovery from the previous one, which keeps it in the fault model.
+    fn inject_sequence(&self, index: u64, events: &[ScenarioEvent]) {
+        let mut random =
+            create_generator(self.run.plan.scenario.seed, Purpose::FaultTargets, index);
+        let timeline = &self.run.plan.timeline;
+        for (position, event) in events.iter().enumerate() {
+            let is_too_late = position > 0 && self.run.clock.read() > timeline.window.end;
+            if is_too_late || !self.run.sleep_until(timeline.get_event_time(event.at_s)) {
+                return;
+            }
+            if let Err(error) = self.inject_fault(event, &mut random) {
+                let ScenarioEvent { at_s, action, .. } = event;
+                let reason =
+                    format!("the {action:?} event at {at_s:.1} s did not take effect: {error:#}");
+                lock(&self.run.partial).invalidate(reason);
+            }
+        }
+    }
+
+    fn inject_fault(&self, event: &ScenarioEvent, random: &mut impl Rng) -> Result<()> {
+        let target = event.target.context("it has no target")?;
+        let nodes = self.claim_nodes(target, event.count as usize, random)?;
+        let names: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
+        let (voters, executors) =
+            if target.is_ledger() { (names, Vec::new()) } else { (Vec::new(), names) };
+        let (action, is_outage, start) =
+            (event.action, target == Target::LedgerAll, self.run.clock.read());
+        let index = {
+            let mut faults = lock(&self.run.faults);
+            let (end, recovered_at) = (Nanos::MAX, Nanos::MAX);
+            faults.push(Fault { action, executors, voters, is_outage, start, end, recovered_at });
+            faults.len() - 1
+        };
+        let result = self.begin_fault(action, &nodes).and_then(|partitions| {
+            self.run.sleep_until(start + to_nanos(event.duration_s));
+            drop(partitions);
+            self.end_fault(action, &nodes)
+        });
+        lock(&self.run.faults)[index].end = self.run.clock.read();
+        lock(&self.faulted_nodes).retain(|node| !nodes.contains(node));
+        if target.is_ledger() {
+            nodes.iter().for_each(|&node| self.wait_for_recovery(node));
+        }
+        lock(&self.run.faults)[index].recovered_at = self.run.clock.read();
+        result
+    }
+
+    /// Resolves `target` among the nodes without a fault, and marks them as faulted.
+    fn claim_nodes(
+        &self,
+        target: Target,
+        count: usize,
+        random: &mut impl Rng,
+    ) -> Result<Vec<NodeId>> {
+        let mut candidates: Vec<_> = match target {
+            Target::LedgerAll => list_voters().collect(),
+            Target::LedgerLeader => vec![self.find_leader()?],
+            Target::LedgerFollower => {
+                let leader = self.find_leader().ok();
+                let mut followers: Vec<_> =
+                    list_voters().filter(|&node| Some(node) != leader).collect();
+                followers.shuffle(random);
+                followers
+            }
+            _ => self.rank_executors(target, random),
+        };
+        let mut faulted_nodes = lock(&self.faulted_nodes);
+        candidates.retain(|node| !faulted_nodes.contains(node));
+        if target != Target::LedgerAll {
+            ensure!(candidates.len() >= count, "only {} nodes match {target:?}", candidates.len());
+            candidates.truncate(count);
+        }
+        faulted_nodes.extend(&candidates);
+        Ok(candidates)
+    }
+
+    /// A leader that was just cut off still calls itself the leader, so this waits for another.
+    fn find_leader(&self) -> Result<NodeId> {
+        let deadline = self.run.clock.read() + LEADER_TIMEOUT.as_nanos() as Nanos;
+        loop {
+            let leader = self.cluster.find_leader(LEADER_TIMEOUT)?;
+            if !lock(&self.faulted_nodes).contains(&leader) {
+                return Ok(leader);
+            }
+            let now = self.run.clock.read();
+            ensure!(
+                now < deadline && self.run.sleep_until(now + SECOND / 10),
+                "{leader} has a fault"
+            );
+        }
+    }
+
+    /// Executors without a lease come last.
+    fn rank_executors(&self, target: Target, random: &mut impl Rng) -> Vec<NodeId> {
+        let mut leases = lock(&self.leases).clone();
+        leases.sort_by(|a, b| a.executor.cmp(&b.executor).then(b.id.cmp(&a.id)));
+        leases.dedup_by(|older, newer| older.executor == newer.executor);
+        match target {
+            Target::ExecutorBusiest => leases.sort_by_key(|lease| Reverse(lease.delegation_count)),
+            Target::ExecutorOldest => leases.sort_by_key(|lease| lease.id),
+            _ => leases.shuffle(random),
+        }
+        let leased = leases.iter().filter_map(|lease| self.cluster.find_node(&lease.executor));
+        let mut seen = BTreeSet::new();
+        leased.chain(self.cluster.list_executors()).filter(|&node| seen.insert(node)).collect()
+    }
+
+    /// An executor has no disk, so `wipe` and `restore` only kill it.
+    fn begin_fault(&self, action: Action, nodes: &[NodeId]) -> Result<Vec<Partition>> {
+        let (cluster, mut nodes_iter) = (self.cluster, nodes.iter().copied());
+        let mut voters = nodes.iter().copied().filter(|node| matches!(node, NodeId::Ledger(_)));
+        match action {
+            Action::Kill => cluster.kill_nodes(nodes)?,
+            Action::Wipe => {
+                cluster.kill_nodes(nodes)?;
+                voters.try_for_each(|node| cluster.wipe_node(node))?;
+            }
+            Action::Restore => {
+                cluster.kill_nodes(nodes)?;
+                voters.try_for_each(|node| cluster.restore_data_dir(node))?;
+            }
+            Action::Pause => nodes_iter.try_for_each(|node| cluster.pause_node(node))?,
+            Action::Drain => nodes_iter.try_for_each(|node| cluster.drain_node(node))?,
+            Action::Partition => {
+                return nodes_iter.map(|node| cluster.isolate_from_ledger(node)).collect();
+            }
+            Action::PartitionClients => {
+                return nodes_iter.map(|node| cluster.isolate_from_clients(node)).collect();
+            }
+            _ => bail!("{action:?} is not a fault"),
+        }
+        Ok(Vec::new())
+    }
+
+    fn end_fault(&self, action: Action, nodes: &[NodeId]) -> Result<()> {
+        nodes.iter().try_for_each(|&node| match action {
+            Action::Partition | Action::PartitionClients => Ok(()),
+            Action::Pause => self.cluster.resume_node(node),
+            _ if self.run.is_over() => Ok(()),
+            _ => {
+                self.cluster.wait_for_exit(node, EXIT_TIMEOUT)?;
+                self.cluster.restart_node(node)
+            }
+        })
+    }
+
+    fn wait_for_recovery(&self, node: NodeId) {
+        let deadline = self.run.clock.read() + RECOVERY_TIMEOUT;
+        while self.cluster.wait_until_serving(node, Duration::from_secs(1)).is_err()
+            && !self.run.is_over()
+        {
+            if self.run.clock.read() > deadline {
+                return lock(&self.run.partial)
+                    .add_failure(format!("{node} did not recover from its fault"));
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Runs a scenario on a cluster that it starts on this machine.
+
+mod injector;
+mod usage;
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use leasehold_cluster::{Cluster, ClusterOptions, Proxies};
+use leasehold_protocol::import::ImportWriter;
+use leasehold_protocol::{Permission, SigningKey};
+
+use crate::clock::Clock;
+use crate::plan::{Plan, estimate_shard_count};
+use crate::report::Report;
+use crate::run::{Environment, Run, RunOptions, Signers, lock};
+use crate::scenario::{Action, Scenario};
+
+const KEY_PREFIX: &str = "bench/";
+/// Lets the generators create their initial matches before the warm-up begins.
+const START_DELAY: Duration = Duration::from_millis(200);
+const LOG_LINE_COUNT: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct LocalCluster {
+    /// The `leasehold` program.
+    pub binary: PathBuf,
+    /// Is kept after the run. The default is a temporary directory.
+    pub directory: Option<PathBuf>,
+    pub use_tls: bool,
+    /// Executor `i` is pinned to core `executor_cores[i]`, if there is one.
+    pub executor_cores: Vec<usize>,
+}
+
+pub fn run_on_local_cluster(
+    scenario: Scenario,
+    local: &LocalCluster,
+    options: &RunOptions,
+) -> Result<Report> {
+    let machine_count = scenario.cluster.machine_count;
+    ensure!(
+        machine_count == 1,
+        "machine_count is {machine_count}: start the machines, and run each shard with --profile"
+    );
+    let core_count = thread::available_parallelism()?.get() as u32;
+    let default_count = estimate_shard_count(&scenario).min(core_count.div_ceil(2));
+    let plan =
+        Plan::new(scenario, options.thread_count.unwrap_or(default_count), KEY_PREFIX.to_owned());
+    let temporary = tempfile::Builder::new().prefix("leasehold-bench-").tempdir()?;
+    let directory = local.directory.as_deref().unwrap_or(temporary.path());
+    let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "{} is not empty, and a run needs a new chain", directory.display());
+    if options.shows_progress {
+        eprintln!("starting the cluster in {}", directory.display());
+    }
+    let cluster = start_cluster(&plan, local, directory)?;
+    let load_key =
+        |name: String| cluster.get_principal_profile(&name)?.load_key()?.context("no key");
+    let environment = Environment {
+        profile: cluster.get_profile(),
+        signers: Signers::create(&plan, load_key)?,
+        executors: cluster.list_executors().map(|node| node.to_string()).collect(),
+        shards: 0..plan.shard_count,
+        announces_faults: true,
+    };
+    let run = Run::new(plan, environment, Clock::start_after(START_DELAY), options)?;
+    execute_run(&run, &cluster, options)?;
+    let mut partial = std::mem::take(&mut *lock(&run.partial));
+    partial.add_count("shards", run.plan.shard_count.into());
+    for (node, status) in cluster.list_unexpected_exits() {
+        let log = cluster.read_log_tail(node, LOG_LINE_COUNT);
+        partial.add_failure(format!("{node} exited by itself ({status}): {log}"));
+    }
+    Ok(Report::new(&run.plan.scenario, partial, &lock(&run.faults)))
+}
+
+fn execute_run(run: &Run, cluster: &Cluster, options: &RunOptions) -> Result<()> {
+    run.is_injecting.store(true, Ordering::SeqCst);
+    let pending_work = run.add_pending_work();
+    thread::scope(|scope| {
+        let injector = run.spawn_thread(scope, "injector".into(), move || {
+            injector::inject_faults(run, cluster, pending_work);
+            run.is_injecting.store(false, Ordering::SeqCst);
+            Ok(())
+        });
+        let usage = run.spawn_thread(scope, "usage".into(), || {
+            usage::sample_usage(run, cluster);
+            Ok(())
+        });
+        run.execute_shards(options).and(run.join_threads(vec![injector, usage]))
+    })
+}
+
+fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<Cluster> {
+    let import = directory.join("records.import");
+    write_import(plan, directory, &import)
+        .with_context(|| format!("cannot write {}", import.display()))?;
+    let mut principals = Vec::new();
+    Signers::create(plan, |name| {
+        principals.push((name, vec![Permission::Write(KEY_PREFIX.to_owned())]));
+        Ok(SigningKey::from_seed([0; 32]))
+    })?;
+    let settings = &plan.scenario.cluster;
+    Cluster::start(ClusterOptions {
+        executor_count: settings.executor_count,
+        executor_cores: local.executor_cores.clone(),
+        replica_count: settings.replica_count,
+        parameters: settings.to_parameters(),
+        principals,
+        import: Some(import),
+        use_tls: local.use_tls,
+        proxies: select_proxies(&plan.scenario),
+        ..ClusterOptions::new(&local.binary, directory)
+    })
+}
+
+fn write_import(plan: &Plan, directory: &Path, path: &Path) -> Result<()> {
+    std::fs::create_dir_all(directory)?;
+    let mut writer = ImportWriter::new(BufWriter::with_capacity(1 << 20, File::create(path)?))?;
+    let mut value = Vec::new();
+    for record in plan.list_records(0..plan.shard_count) {
+        plan.contents.fill_initial_value(record, &mut value);
+        writer.write_record(&plan.format_key(record), &value)?;
+    }
+    // Otherwise the write-back would compete with the ledger's fsyncs during the run.
+    Ok(writer.finish()?.get_ref().sync_all()?)
+}
+
+/// A proxy adds latency, so only the links that the scenario cuts get one.
+fn select_proxies(scenario: &Scenario) -> Proxies {
+    let events = scenario.list_fault_sequences().concat();
+    let is_cut = |action, is_ledger| {
+        let mut targets = events.iter().filter(|e| e.action == action).filter_map(|e| e.target);
+        targets.any(|target| target.is_ledger() == is_ledger)
+    };
+    Proxies {
+        ledger_to_ledger: is_cut(Action::Partition, true),
+        executor_to_ledger: is_cut(Action::Partition, false),
+        client_to_ledger: is_cut(Action::PartitionClients, true),
+        client_to_executor: is_cut(Action::PartitionClients, false),
+    }
+}

@@ -1,0 +1,151 @@
+//! The definitions of the report, on synthetic partial reports.
+
+use leasehold_checker::Nanos;
+
+use super::*;
+use crate::clock::{SECOND, to_nanos};
+use crate::scenario::Action;
+
+const MILLISECOND: Nanos = SECOND / 1000;
+const EXECUTOR: &str = "executor-1";
+
+fn load_scenario(extra: &str) -> Result<Scenario, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text =
+        format!("name = 't'\nseed = 1\nwarmup_s = 0\nduration_s = 100\ndrain_s = 10\n{extra}");
+    std::fs::write(file.path(), text).unwrap();
+    Scenario::load(file.path()).map_err(|error| error.to_string())
+}
+
+fn create_fault(action: Action, start_s: f64, duration_s: f64) -> Fault {
+    let (start, end) = (to_nanos(start_s), to_nanos(start_s + duration_s));
+    let executors = vec![EXECUTOR.to_owned()];
+    Fault { action, executors, voters: Vec::new(), is_outage: false, start, end, recovered_at: end }
+}
+
+fn create_outage(start_s: f64, duration_s: f64) -> Fault {
+    let voters = vec![String::new(); 5];
+    Fault {
+        executors: Vec::new(),
+        voters,
+        is_outage: true,
+        ..create_fault(Action::Kill, start_s, duration_s)
+    }
+}
+
+/// An executor stops at 10 s, its matches revert at 16 s, and they resume at 17 s.
+fn create_partial_with_revert() -> Partial {
+    let mut partial = Partial::default();
+    partial.get_bucket_mut(1).samples.record(Metric::Applied, MILLISECOND);
+    let interruption = partial.get_interruption_mut(EXECUTOR, 10 * SECOND);
+    *interruption = Interruption {
+        reverted_delegations: 7,
+        latest_revert_at: Some(16 * SECOND),
+        earliest_reverted_ack_at: Some(8 * SECOND),
+        latest_writable_at: Some(16 * SECOND),
+        latest_resume_at: Some(17 * SECOND),
+        lost_ticks: 3,
+        ..Interruption::default()
+    };
+    interruption.samples.record(Metric::Applied, 7 * SECOND);
+    partial
+}
+
+fn measure<const N: usize>(partial: Partial, faults: &[Fault], names: [&str; N]) -> [f64; N] {
+    let report = Report::new(&load_scenario("").unwrap(), partial, faults);
+    names.map(|name| report.measured[name].unwrap().0)
+}
+
+#[test]
+fn excludes_an_interruption_only_if_a_fault_explains_it() {
+    let names = [
+        "applied_p99_ms",
+        "healthy_reverts",
+        "commit_lag_s",
+        "writable_s",
+        "resume_s",
+        "lost_ticks",
+    ];
+    let measure = |faults: &[Fault]| measure(create_partial_with_revert(), faults, names);
+    assert_eq!(measure(&[create_fault(Action::Kill, 10.0, 20.0)]), [1.0, 0.0, 2.0, 6.0, 7.0, 3.0]);
+    assert_eq!(measure(&[create_fault(Action::Pause, 10.0, 2.9)]), [1.0, 7.0, 2.0, 6.0, 7.0, 3.0]);
+    assert_eq!(
+        measure(&[create_fault(Action::Kill, 50.0, 20.0)]),
+        [7000.0, 7.0, 8.0, 0.0, 0.0, 3.0]
+    );
+}
+
+#[test]
+fn keeps_only_the_commit_lag_and_the_tick_fraction_around_an_outage() {
+    let mut partial = Partial::default();
+    for (index, value) in [(5, MILLISECOND), (59, 9 * SECOND)] {
+        let bucket = partial.get_bucket_mut(index);
+        (bucket.scheduled_ticks, bucket.acknowledged_ticks) = (10, if index == 5 { 10 } else { 0 });
+        [Metric::Read, Metric::CommitLag].into_iter().for_each(|m| bucket.samples.record(m, value));
+    }
+    let names = ["read_p99_ms", "commit_lag_p99_s", "tick_fraction"];
+    assert_eq!(measure(partial.clone(), &[create_outage(20.0, 10.0)], names), [1.0, 9.0, 0.5]);
+    assert_eq!(measure(partial, &[create_outage(20.0, 8.0)], names), [9000.0, 9.0, 0.5]);
+}
+
+#[test]
+fn counts_a_late_revert_unless_the_ledger_had_no_quorum() {
+    let mut partial = create_partial_with_revert();
+    partial.get_interruption_mut(EXECUTOR, 10 * SECOND).latest_refused_probe_at = Some(26 * SECOND);
+    let kill = create_fault(Action::Kill, 10.0, 30.0);
+    assert_eq!(measure(partial.clone(), std::slice::from_ref(&kill), ["violations"]), [1.0]);
+    assert_eq!(measure(partial, &[kill, create_outage(12.0, 5.0)], ["violations"]), [0.0]);
+}
+
+#[test]
+fn a_late_generator_invalidates_only_limits_in_milliseconds() {
+    let mut partial = Partial::default();
+    partial.get_bucket_mut(0).samples.record(Metric::SchedulingDelay, 3 * MILLISECOND);
+    let judge = |expectation: &str| {
+        let report = Report::new(
+            &load_scenario(&format!("[expect]\n{expectation}")).unwrap(),
+            partial.clone(),
+            &[],
+        );
+        (report.valid, report.passed)
+    };
+    assert_eq!(judge("max_commit_lag_s = 5"), (true, true));
+    assert_eq!(judge("max_read_p99_ms = 5"), (false, false));
+    assert_eq!(judge("min_updates_per_s = 1"), (true, false));
+    assert_eq!(judge("max_executor_cpu_cores = 1"), (true, false));
+}
+
+#[test]
+fn a_partial_report_survives_json_and_merges() {
+    let json = serde_json::to_string(&create_partial_with_revert()).unwrap();
+    let mut partial = create_partial_with_revert();
+    partial.merge(serde_json::from_str(&json).unwrap());
+    assert_eq!(measure(partial, &[], ["reverts", "lost_ticks", "commit_lag_s"]), [14.0, 6.0, 8.0]);
+}
+
+#[test]
+fn a_mistake_in_a_scenario_names_its_key() {
+    for (extra, expected) in [
+        ("[readers]\nreads_per_sec = 1", "reads_per_sec"),
+        ("[expect]\nmax_lag = 1", "line 7, key `expect.max_lag`"),
+        ("[[match_group]]\nrecord_count = [5, 4]", "match_group[0].record_count"),
+        ("[[event]]\nat_s = 1\naction = 'kill'", "needs a target"),
+        ("[[event]]\nat_s = 1\naction = 'wipe'\ntarget = 'ledger_all'", "at most 2"),
+    ] {
+        let message = load_scenario(extra).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn a_random_schedule_is_seeded_and_uses_every_action_and_target() {
+    let scenario = load_scenario("[random_faults]\ngap_s = [1, 2]\nduration_s = [0, 2]").unwrap();
+    let sequences = scenario.list_fault_sequences();
+    assert_eq!(sequences, scenario.list_fault_sequences());
+    let count_kinds = |events: &Vec<crate::scenario::ScenarioEvent>| {
+        assert!(events.is_sorted_by(|a, b| a.at_s + a.duration_s < b.at_s));
+        let kinds = events.iter().map(|event| format!("{:?} {:?}", event.action, event.target));
+        kinds.collect::<std::collections::BTreeSet<_>>().len()
+    };
+    assert_eq!(sequences.iter().map(count_kinds).collect::<Vec<_>>(), [19, 10]);
+}

@@ -1,0 +1,227 @@
+//! The scenario file. `docs/benchmarks.md` describes each key.
+
+mod random_faults;
+mod validation;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use leasehold_checker::{ClientShape, TickPattern, UpdateOffset};
+use leasehold_config::{ConfigError, load_toml};
+use leasehold_protocol::{Budget, Parameters};
+use serde::{Deserialize, Serialize};
+
+pub use random_faults::RandomFaults;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    pub drain_s: f64,
+    #[serde(default)]
+    pub cluster: ClusterSettings,
+    #[serde(default, rename = "match_group")]
+    pub match_groups: Vec<MatchGroup>,
+    #[serde(default)]
+    pub readers: Readers,
+    #[serde(default)]
+    pub writers: Writers,
+    #[serde(default, rename = "event")]
+    pub events: Vec<ScenarioEvent>,
+    pub random_faults: Option<RandomFaults>,
+    #[serde(default)]
+    pub expect: BTreeMap<String, f64>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterSettings {
+    pub machine_count: u32,
+    pub executor_count: usize,
+    pub executor_skew: f64,
+    pub replica_count: usize,
+    pub ledger_record_count: u64,
+    pub writes_per_s: u32,
+    pub max_write_bytes: u32,
+    pub max_delegations_per_write: u32,
+    pub lease_ttl_blocks: u64,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        let Parameters { budget, lease_ttl_blocks, .. } = Parameters::default();
+        Self {
+            machine_count: 1,
+            executor_count: 2,
+            executor_skew: 0.0,
+            replica_count: 0,
+            ledger_record_count: 0,
+            writes_per_s: budget.writes_per_s,
+            max_write_bytes: budget.max_write_bytes,
+            max_delegations_per_write: budget.max_delegations_per_write,
+            lease_ttl_blocks,
+        }
+    }
+}
+
+impl ClusterSettings {
+    pub fn to_parameters(&self) -> Parameters {
+        let Self { writes_per_s, max_write_bytes, max_delegations_per_write, .. } = *self;
+        let budget = Budget { writes_per_s, max_write_bytes, max_delegations_per_write };
+        Parameters { budget, lease_ttl_blocks: self.lease_ttl_blocks, ..Parameters::default() }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MatchGroup {
+    pub count: u32,
+    pub lifetime_s: [f64; 2],
+    pub record_count: [u32; 2],
+    pub record_bytes: [u32; 2],
+    pub ticks_per_s: f64,
+    pub update_fraction: f64,
+    pub skew: f64,
+    pub update_bytes: u32,
+    pub update_offset: UpdateOffset,
+    pub checkpoint_interval_s: f64,
+    pub weight: u8,
+    pub owner_count: u32,
+    pub client: ClientShape,
+    pub overlap_fraction: f64,
+    pub replay: bool,
+}
+
+impl Default for MatchGroup {
+    fn default() -> Self {
+        Self {
+            count: 0,
+            lifetime_s: [300.0, 1800.0],
+            record_count: [50, 50],
+            record_bytes: [64, 64],
+            ticks_per_s: 10.0,
+            update_fraction: 1.0,
+            skew: 0.0,
+            update_bytes: 12,
+            update_offset: UpdateOffset::Random,
+            checkpoint_interval_s: 1.0,
+            weight: 1,
+            owner_count: 1,
+            client: ClientShape::MatchServer,
+            overlap_fraction: 0.0,
+            replay: false,
+        }
+    }
+}
+
+impl MatchGroup {
+    pub fn to_tick_pattern(&self) -> TickPattern {
+        let Self { update_fraction, skew, update_bytes, update_offset, client, .. } = *self;
+        TickPattern { update_fraction, skew, update_bytes, update_offset, client }
+    }
+
+    /// Returns the rate that sustains `count` live matches.
+    pub fn get_arrivals_per_s(&self) -> f64 {
+        f64::from(self.count) * 2.0 / (self.lifetime_s[0] + self.lifetime_s[1])
+    }
+
+    pub fn get_mean_record_count(&self) -> f64 {
+        f64::from(self.record_count[0] + self.record_count[1]) / 2.0
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Readers {
+    pub reads_per_s: f64,
+    pub skew: f64,
+    pub whole_match_fraction: f64,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Writers {
+    pub writes_per_s: f64,
+    pub skew: f64,
+    pub delegated_fraction: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScenarioEvent {
+    pub at_s: f64,
+    pub action: Action,
+    pub target: Option<Target>,
+    #[serde(default = "get_default_event_count")]
+    pub count: u32,
+    #[serde(default)]
+    pub duration_s: f64,
+}
+
+fn get_default_event_count() -> u32 {
+    1
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Wipe,
+    Restore,
+    Pause,
+    Partition,
+    PartitionClients,
+    Drain,
+    StartMatches,
+    EndMatches,
+    AddReads,
+    AddWrites,
+}
+
+impl Action {
+    pub fn is_fault(self) -> bool {
+        !matches!(self, Self::StartMatches | Self::EndMatches | Self::AddReads | Self::AddWrites)
+    }
+
+    pub fn loses_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Restore)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    LedgerLeader,
+    LedgerFollower,
+    LedgerAll,
+    ExecutorBusiest,
+    ExecutorRandom,
+    /// The executor whose lease is the oldest. Repeated, it makes a rolling restart.
+    ExecutorOldest,
+}
+
+impl Target {
+    pub fn is_ledger(self) -> bool {
+        matches!(self, Self::LedgerLeader | Self::LedgerFollower | Self::LedgerAll)
+    }
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load_toml(path, |scenario: &mut Self| validation::validate_scenario(scenario))
+    }
+
+    pub fn list_events(&self, action: Action) -> impl Iterator<Item = &ScenarioEvent> {
+        self.events.iter().filter(move |event| event.action == action)
+    }
+
+    /// Returns sequences of faults. The faults of one sequence never overlap.
+    pub fn list_fault_sequences(&self) -> Vec<Vec<ScenarioEvent>> {
+        let scripted = self.events.iter().filter(|event| event.action.is_fault());
+        let random = self.random_faults.iter().flat_map(|random| random.draw_sequences(self));
+        scripted.map(|&event| vec![event]).chain(random).collect()
+    }
+}

@@ -1,0 +1,158 @@
+//! Refuses values that have the right type but cannot be run.
+
+use std::fmt::Debug;
+use std::ops::RangeInclusive;
+
+use leasehold_checker::ClientShape;
+use leasehold_cluster::{MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT};
+use leasehold_config::InvalidKey;
+use leasehold_protocol::limits::{MAX_RECORD_BYTES, MAX_RECORDS, MAX_WEIGHT};
+
+use super::{Action, MatchGroup, Scenario, ScenarioEvent, Target};
+use crate::report::MEASURED_NAMES;
+
+/// A week, which keeps every time in nanoseconds far from overflow.
+const MAX_SECONDS: f64 = 604_800.0;
+const SECONDS: RangeInclusive<f64> = 0.0..=MAX_SECONDS;
+const POSITIVE_SECONDS: RangeInclusive<f64> = 0.001..=MAX_SECONDS;
+const FRACTION: RangeInclusive<f64> = 0.0..=1.0;
+const SKEW: RangeInclusive<f64> = 0.0..=20.0;
+const RATE: RangeInclusive<f64> = 0.0..=10_000_000.0;
+const MAX_COUNT: u32 = 10_000_000;
+const MAX_GROUP_COUNT: usize = 99;
+
+/// Checks the keys of one table, whose path with a trailing dot it holds.
+struct Table(String);
+
+impl Table {
+    fn refuse(&self, key: &str, message: impl std::fmt::Display) -> Result<(), InvalidKey> {
+        Err(InvalidKey::new(format!("{}{key}", self.0), message))
+    }
+
+    fn check_value<T: PartialOrd + Debug>(
+        &self,
+        key: &str,
+        value: T,
+        allowed: RangeInclusive<T>,
+    ) -> Result<(), InvalidKey> {
+        if allowed.contains(&value) {
+            return Ok(());
+        }
+        self.refuse(key, format!("{value:?} is outside {allowed:?}"))
+    }
+
+    fn check_range<T: PartialOrd + Debug + Copy>(
+        &self,
+        key: &str,
+        [minimum, maximum]: [T; 2],
+        allowed: RangeInclusive<T>,
+    ) -> Result<(), InvalidKey> {
+        self.check_value(key, minimum, allowed.clone())?;
+        self.check_value(key, maximum, minimum..=*allowed.end())
+    }
+}
+
+pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
+    let Scenario { cluster, readers, writers, .. } = scenario;
+    let root = Table(String::new());
+    root.check_value("warmup_s", scenario.warmup_s, SECONDS)?;
+    root.check_value("duration_s", scenario.duration_s, POSITIVE_SECONDS)?;
+    root.check_value("drain_s", scenario.drain_s, SECONDS)?;
+    root.check_value("cluster.machine_count", cluster.machine_count, 1..=MAX_COUNT)?;
+    root.check_value("cluster.executor_count", cluster.executor_count, 1..=MAX_EXECUTOR_COUNT)?;
+    root.check_value("cluster.executor_skew", cluster.executor_skew, SKEW)?;
+    root.check_value("cluster.replica_count", cluster.replica_count, 0..=MAX_REPLICA_COUNT)?;
+    root.check_value("cluster.ledger_record_count", cluster.ledger_record_count, 0..=1 << 31)?;
+    cluster.to_parameters().validate().or_else(|error| root.refuse("cluster", error))?;
+    root.check_value("readers.reads_per_s", readers.reads_per_s, RATE)?;
+    root.check_value("readers.skew", readers.skew, SKEW)?;
+    root.check_value("readers.whole_match_fraction", readers.whole_match_fraction, FRACTION)?;
+    root.check_value("writers.writes_per_s", writers.writes_per_s, RATE)?;
+    root.check_value("writers.skew", writers.skew, SKEW)?;
+    root.check_value("writers.delegated_fraction", writers.delegated_fraction, FRACTION)?;
+    if let Some(random) = &scenario.random_faults {
+        root.check_range("random_faults.gap_s", random.gap_s, 0.1..=MAX_SECONDS)?;
+        root.check_range("random_faults.duration_s", random.duration_s, SECONDS)?;
+    }
+    if scenario.match_groups.len() > MAX_GROUP_COUNT {
+        return root.refuse("match_group", format!("there are more than {MAX_GROUP_COUNT} groups"));
+    }
+    for (index, group) in scenario.match_groups.iter().enumerate() {
+        validate_group(scenario, group, &Table(format!("match_group[{index}].")))?;
+    }
+    for (index, event) in scenario.events.iter().enumerate() {
+        validate_event(scenario, event, &Table(format!("event[{index}].")))?;
+    }
+    scenario.expect.iter().try_for_each(|(key, &limit)| validate_expectation(key, limit))
+}
+
+fn validate_group(
+    scenario: &Scenario,
+    group: &MatchGroup,
+    table: &Table,
+) -> Result<(), InvalidKey> {
+    table.check_value("count", group.count, 0..=MAX_COUNT)?;
+    table.check_range("lifetime_s", group.lifetime_s, SECONDS)?;
+    table.check_value("lifetime_s", group.lifetime_s[1], POSITIVE_SECONDS)?;
+    table.check_range("record_count", group.record_count, 1..=MAX_RECORDS as u32)?;
+    table.check_range("record_bytes", group.record_bytes, 1..=MAX_RECORD_BYTES as u32)?;
+    table.check_value("ticks_per_s", group.ticks_per_s, 0.0..=100_000.0)?;
+    table.check_value("update_fraction", group.update_fraction, FRACTION)?;
+    table.check_value("skew", group.skew, SKEW)?;
+    table.check_value("update_bytes", group.update_bytes, 1..=u32::MAX)?;
+    table.check_value("checkpoint_interval_s", group.checkpoint_interval_s, POSITIVE_SECONDS)?;
+    table.check_value("weight", group.weight, 1..=MAX_WEIGHT)?;
+    table.check_value("owner_count", group.owner_count, 1..=10_000)?;
+    table.check_value("overlap_fraction", group.overlap_fraction, FRACTION)?;
+    if group.replay && group.client == ClientShape::PerPlayer {
+        return table.refuse("replay", "replay needs one writer, but client is \"per_player\"");
+    }
+    let limit = scenario.cluster.to_parameters().budget.get_max_delegation_bytes();
+    let least_bytes = group.record_count[0] as usize * group.record_bytes[0] as usize;
+    if least_bytes > limit {
+        let message =
+            format!("a match has {least_bytes} bytes or more, above the limit of {limit}");
+        return table.refuse("record_count", message);
+    }
+    Ok(())
+}
+
+fn validate_event(
+    scenario: &Scenario,
+    event: &ScenarioEvent,
+    table: &Table,
+) -> Result<(), InvalidKey> {
+    table.check_value("at_s", event.at_s, 0.0..=scenario.duration_s)?;
+    table.check_value("duration_s", event.duration_s, SECONDS)?;
+    table.check_value("count", event.count, 1..=MAX_COUNT)?;
+    let loses_disk = event.action.loses_disk();
+    match (event.action.is_fault(), event.target) {
+        (true, None) => table.refuse("action", "a fault needs a target"),
+        (false, Some(_)) => table.refuse("target", "a load action has no target"),
+        (false, None) if event.action != Action::AddWrites && scenario.match_groups.is_empty() => {
+            table.refuse("action", "the action needs a match_group")
+        }
+        (false, None) => Ok(()),
+        (true, Some(Target::LedgerAll)) if loses_disk => {
+            table.refuse("target", "the fault model lets at most 2 ledger nodes lose their disk")
+        }
+        (true, Some(Target::LedgerAll)) => table.check_value("count", event.count, 1..=5),
+        (true, Some(Target::LedgerLeader)) => table.check_value("count", event.count, 1..=1),
+        (true, Some(Target::LedgerFollower)) => {
+            table.check_value("count", event.count, 1..=if loses_disk { 2 } else { 4 })
+        }
+        (true, Some(_)) => {
+            table.check_value("count", event.count, 1..=scenario.cluster.executor_count as u32)
+        }
+    }
+}
+
+fn validate_expectation(key: &str, limit: f64) -> Result<(), InvalidKey> {
+    let table = Table("expect.".to_owned());
+    let name = key.strip_prefix("max_").or_else(|| key.strip_prefix("min_"));
+    if !name.is_some_and(|name| MEASURED_NAMES.contains(&name)) {
+        let names = MEASURED_NAMES.join(", ");
+        return table.refuse(key, format!("expected max_ or min_, followed by one of: {names}"));
+    }
+    table.check_value(key, limit, 0.0..=f64::INFINITY)
+}

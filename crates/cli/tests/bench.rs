@@ -1,0 +1,130 @@
+//! `leasehold bench` on real clusters.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, SystemTime};
+use std::{fs, thread};
+
+use leasehold_bench::Scenario;
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
+use serde_json::Value;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
+
+fn get_scenario_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)
+}
+
+/// Runs in `directory`. `arguments` are separated by spaces, and follow `scenario`.
+fn spawn_command(directory: &Path, command: &str, scenario: &Path, arguments: &str) -> Child {
+    let mut process = Command::new(BINARY);
+    process.current_dir(directory).arg(command).arg(scenario).args(arguments.split_whitespace());
+    process.spawn().unwrap()
+}
+
+fn run_command(directory: &Path, command: &str, scenario: &Path, arguments: &str) -> bool {
+    spawn_command(directory, command, scenario, arguments).wait().unwrap().success()
+}
+
+fn read_report(directory: &Path) -> Value {
+    serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
+}
+
+fn get_number(value: &Value) -> f64 {
+    value.as_f64().unwrap()
+}
+
+#[test]
+fn every_scenario_file_is_valid() {
+    let mut directories = vec![get_scenario_path("")];
+    let mut scenario_count = 0;
+    while let Some(directory) = directories.pop() {
+        for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+            if path.is_dir() {
+                directories.push(path);
+            } else if path.extension().is_some_and(|extension| extension == "toml") {
+                Scenario::load(&path).unwrap();
+                scenario_count += 1;
+            }
+        }
+    }
+    assert!(scenario_count >= 10);
+}
+
+#[test]
+fn smoke_passes_and_its_history_is_checked_again() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, history) = (temporary.path(), temporary.path().join("history.jsonl"));
+    let arguments = "--report report.json --history history.jsonl --quiet";
+    assert!(run_command(directory, "bench", &get_scenario_path("smoke.toml"), arguments));
+    let details = &read_report(directory)["details"];
+    assert!(get_number(&details["counters"]["verified_reads"]) > 10_000.0);
+    assert!(get_number(&details["faults"][0]["effects"]["confirmed_probes"]) > 0.0);
+    assert!(run_command(directory, "check-history", &history, ""));
+
+    let text = fs::read_to_string(&history).unwrap();
+    let without_writes = text.lines().filter(|line| !line.contains(r#""event":"written""#));
+    fs::write(&history, without_writes.collect::<Vec<_>>().join("\n")).unwrap();
+    assert!(!run_command(directory, "check-history", &history, ""));
+}
+
+#[test]
+fn every_fault_keeps_the_promises_with_tls() {
+    let temporary = tempfile::tempdir().unwrap();
+    let scenario = get_scenario_path("faults/quick.toml");
+    assert!(run_command(
+        temporary.path(),
+        "bench",
+        &scenario,
+        "--report report.json --tls --quiet"
+    ));
+    assert!(get_number(&read_report(temporary.path())["measured"]["reverts"]) > 0.0);
+}
+
+const SHARDED_SCENARIO: &str = r#"
+name = "sharded"
+seed = 2
+warmup_s = 3
+duration_s = 4
+drain_s = 12
+match_group = [{ count = 120, record_count = [5, 10], replay = true }]
+readers = { reads_per_s = 200, whole_match_fraction = 0.5 }
+writers = { writes_per_s = 10 }
+event = [{ at_s = 1, action = "kill", target = "executor_random" }]
+expect = { max_violations = 0, max_healthy_reverts = 0, max_lost_ticks = 0, min_reverts = 1 }
+"#;
+
+#[test]
+fn shards_merge_with_the_faults_that_are_named() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    fs::write(&scenario, SHARDED_SCENARIO).unwrap();
+    let cluster = Cluster::start(ClusterOptions::new(BINARY, directory.join("cluster"))).unwrap();
+    let read_unix_seconds = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let start = read_unix_seconds() + 5.0;
+    let shards = [0, 1].map(|index| {
+        let arguments = format!(
+            "--profile cluster/client.toml --shard {index}/2 --start-at {start} --report {index}.json"
+        );
+        spawn_command(directory, "bench", &scenario, &arguments)
+    });
+    thread::sleep(Duration::from_secs(9));
+    let fault = format!(
+        "[[fault]]\naction = 'kill'\nexecutors = ['executor-1']\nstart_unix_s = {}\nduration_s = 60",
+        read_unix_seconds()
+    );
+    cluster.kill_node(NodeId::Executor(0)).unwrap();
+    fs::write(directory.join("faults.toml"), fault).unwrap();
+    assert!(shards.into_iter().all(|mut shard| shard.wait().unwrap().success()));
+
+    let merge = |arguments: &str| {
+        let arguments = format!("--report report.json {arguments}");
+        (run_command(directory, "bench-merge", &scenario, &arguments), read_report(directory))
+    };
+    let (has_passed, report) = merge("0.json 1.json --faults faults.toml");
+    assert!(has_passed && get_number(&report["measured"]["writable_s"]) > 0.0);
+    let (has_passed, report) = merge("0.json 1.json");
+    assert!(!has_passed && get_number(&report["measured"]["healthy_reverts"]) > 0.0);
+    let (has_passed, report) = merge("1.json --faults faults.toml");
+    assert!(!has_passed && report["valid"] == false);
+}
