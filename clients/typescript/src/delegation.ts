@@ -8,7 +8,7 @@ import type { Applied, Committed } from "./pipeline.js";
 import type { State } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
 import type { Body } from "./wire/ledger.js";
-import { OPERATION_TYPES, type Operation } from "./wire/types.js";
+import { OPERATION_TYPES, type Assignment, type Operation } from "./wire/types.js";
 
 const DEFAULT_TOKEN_VALIDITY_MS = 3600 * 1000;
 
@@ -34,7 +34,12 @@ export class Delegation {
 
   /** The number of the delegation that the handle is on. A successor changes it. */
   get number(): number {
-    return this.#handle.session.assignment.number;
+    return this.assignment.number;
+  }
+
+  /** That delegation's lease and first block, and the first number of its name. */
+  get assignment(): Assignment {
+    return this.#handle.session.assignment;
   }
 
   /** The state at the last open or rollback. A subscribed handle keeps it current. */
@@ -152,7 +157,7 @@ export class Delegation {
       (operations ?? OPERATION_TYPES).map((kind) => OPERATION_TYPES.indexOf(kind)),
     );
     const value = {
-      origin: this.#handle.session.assignment.origin,
+      origin: this.assignment.origin,
       slot,
       records,
       operations: operationBits,
@@ -163,7 +168,7 @@ export class Delegation {
 
   /** Signs a token with which `Client.join` reads and subscribes to the applied state. */
   issueObserverToken(validityMs = DEFAULT_TOKEN_VALIDITY_MS): string {
-    const { origin } = this.#handle.session.assignment;
+    const { origin } = this.assignment;
     return bytesToHex(
       this.#handle.supervisor.signToken({ type: "observer", value: { origin } }, validityMs),
     );

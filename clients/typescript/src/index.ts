@@ -13,4 +13,4 @@ export type { Applied, Committed } from "./pipeline.js";
 export type { Records, State } from "./records.js";
 export { Transaction, type Value } from "./transaction.js";
 export type { LeaseInfo, OutcomeEntry, Receipt } from "./wire/ledger.js";
-export type { DelegationInfo, Refusal } from "./wire/types.js";
+export type { Assignment, DelegationInfo, Refusal } from "./wire/types.js";
