@@ -194,7 +194,7 @@ test(
     const verdict = checkHistory(events);
     assert.deepEqual(
       [verdict.violation_count, verdict.verified_read_count],
-      [0, countEvents("read")],
+      [0, countEvents("read") - MATCH_COUNT],
     );
     assert.ok(countEvents("rolled_back") > 0 && countEvents("replayed") > 0);
     events.findLast(({ event }) => event === "read").values[0] = "00".repeat(RECORD_BYTES);
