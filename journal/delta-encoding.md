@@ -43,7 +43,7 @@ and the other columns are from one of them.
 
 ## Decision
 
-No general compressor wins overall: each is 7% to 54% larger on `peak-hot` when it replaces the delta. XOR is worse than the plain
+No general compressor wins overall: each is at least 6% larger on `peak-hot` when it replaces the delta. XOR is worse than the plain
 delta on numbers, because a carry flips bits that a difference leaves alone. What gained was the subtraction and not the
 entropy coder, whose tables cost too much at 300 B. So deltas now have *tables* (`0ef679f`): the differences of similar records,
 bit-packed by column, with no library.
