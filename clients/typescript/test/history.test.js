@@ -53,7 +53,8 @@ async function playMatch(client, lineage, record, isRunning) {
     keys,
     transaction,
     autoResume: true,
-    replay: lineage % 2 === 0,
+    executor: `executor-${1 + (lineage % 2)}`,
+    replay: lineage % 4 < 2,
   });
   let { number: delegation, startHeight } = game.assignment;
   record("delegated", {
