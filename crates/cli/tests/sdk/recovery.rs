@@ -9,8 +9,8 @@ use leasehold_cluster::{Endpoint, NodeId};
 use tokio::task::JoinSet;
 
 use crate::fixture::{
-    Fixture, LONG_INTERVAL, assert_error_code, commit_transaction, increment, wait_for_event,
-    with_timeout,
+    Fixture, LONG_INTERVAL, TIMEOUT, assert_error_code, commit_transaction, increment,
+    wait_for_event, with_timeout,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -190,17 +190,16 @@ async fn continues_on_the_same_delegation_after_a_ledger_outage() -> Result<()> 
 
     // The executor suspends itself when its lease can no longer be confirmed.
     let mut outcomes = Vec::new();
-    let held = with_timeout(async {
-        loop {
-            let mut result = Box::pin(game.apply(increment("count")));
-            match tokio::time::timeout(Duration::from_secs(2), &mut result).await {
-                Ok(applied) => outcomes.push(applied.expect("an outage rejects nothing")),
-                Err(_) => return result,
-            }
-            tokio::time::sleep(Duration::from_millis(50)).await;
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    let held = loop {
+        let mut result = Box::pin(game.apply(increment("count")));
+        match tokio::time::timeout(Duration::from_secs(2), &mut result).await {
+            Ok(applied) => outcomes.push(applied?),
+            Err(_) => break result,
         }
-    })
-    .await;
+        assert!(std::time::Instant::now() < deadline, "the executor never suspended itself");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    };
     ledgers.iter().try_for_each(|&node| cluster.restart_node(node))?;
     outcomes.push(with_timeout(held).await?);
     let applied_count = outcomes.len() as u64;
