@@ -1,0 +1,154 @@
+//! Finds how many matches one core serves at a p99 acknowledgement of 5 ms: for an executor, for
+//! Valkey, and for a bare TCP server. `scripts/compare-capacity` builds and runs it.
+
+mod bare;
+mod load;
+mod probe;
+mod workload;
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand, ValueEnum};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::probe::ProbeOptions;
+use crate::workload::{Server, Shape};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MAX_P99_MS: f64 = 5.0;
+const SEARCH_STEP: f64 = 1.25;
+/// The search ends when a failing load is within this factor of a passing one.
+const RESOLUTION: f64 = 1.12;
+/// A failure below this latency may be noise from the machine, so the probe is repeated once.
+const MAX_RETRIED_P99_MS: f64 = 50.0;
+const MIN_MATCH_COUNT: usize = 32;
+
+#[derive(Parser)]
+#[command(about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[arg(long, value_delimiter = ',', default_value = "match-server,single-update,per-player")]
+    shapes: Vec<Shape>,
+    #[arg(long, value_delimiter = ',', default_value = "leasehold,bare,valkey,valkey-snapshot")]
+    servers: Vec<Server>,
+    /// The first load of every search. The default depends on the server and the shape.
+    #[arg(long, value_name = "MATCHES")]
+    start: Option<usize>,
+    /// Measure only the first load.
+    #[arg(long)]
+    no_search: bool,
+    #[command(flatten)]
+    probe: ProbeOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run the bare server.
+    BareServer { address: SocketAddr, match_count: usize },
+}
+
+/// Returns where the search starts, or `None` if the server has no such form.
+fn get_first_load(server: Server, shape: Shape) -> Option<usize> {
+    Some(match (server, shape) {
+        (Server::Leasehold, Shape::MatchServer) => 40_000,
+        (Server::Leasehold, Shape::SingleUpdate) => 20_000,
+        (Server::Bare, Shape::MatchServer) => 80_000,
+        (Server::Bare, Shape::SingleUpdate) => 40_000,
+        (Server::Leasehold | Server::Bare, Shape::PerPlayer) => 1000,
+        (Server::Valkey, Shape::MatchServer) => 3000,
+        (Server::Valkey, Shape::SingleUpdate) => 1200,
+        (Server::Valkey, Shape::PerPlayer) => 640,
+        (Server::ValkeySnapshot, Shape::MatchServer) => 16_000,
+        (Server::ValkeySnapshot, _) => return None,
+    })
+}
+
+/// Returns the highest passing load that it finds, or 0.
+fn search_capacity(
+    first_load: usize,
+    mut is_passing: impl FnMut(usize) -> Result<bool>,
+) -> Result<usize> {
+    let (mut passing, mut failing, mut load) = (None, None, first_load as f64);
+    while load >= MIN_MATCH_COUNT as f64 {
+        *(if is_passing(load.round() as usize)? { &mut passing } else { &mut failing }) =
+            Some(load);
+        load = match (passing, failing) {
+            (Some(low), Some(high)) if high <= low * RESOLUTION => return Ok(low.round() as usize),
+            (Some(low), Some(high)) => (low * high).sqrt(),
+            (Some(_), None) => load * SEARCH_STEP,
+            (None, _) => load / SEARCH_STEP,
+        };
+    }
+    Ok(0)
+}
+
+fn get_name(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("no variant is hidden").get_name().to_owned()
+}
+
+fn find_capacity(arguments: &Arguments, server: Server, shape: Shape) -> Result<Option<usize>> {
+    let Some(default_load) = get_first_load(server, shape) else { return Ok(None) };
+    let measure = |load| {
+        let p99_ms = arguments.probe.measure_latency(server, shape, load)?;
+        eprintln!("{} {}: {load} matches, p99 {p99_ms:.2} ms", get_name(shape), get_name(server));
+        anyhow::Ok(p99_ms)
+    };
+    let is_passing = |load| {
+        let p99_ms = measure(load)?;
+        Ok(p99_ms <= MAX_P99_MS || (p99_ms < MAX_RETRIED_P99_MS && measure(load)? <= MAX_P99_MS))
+    };
+    let first_load = arguments.start.unwrap_or(default_load);
+    if arguments.no_search {
+        return Ok(Some(if measure(first_load)? <= MAX_P99_MS { first_load } else { 0 }));
+    }
+    search_capacity(first_load, is_passing).map(Some)
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    if let Some(Command::BareServer { address, match_count }) = arguments.command {
+        return Ok(bare::run_bare_server(address, match_count)?);
+    }
+    let mut rows = Vec::new();
+    for &shape in &arguments.shapes {
+        let mut capacities = [None; 4];
+        for &server in &arguments.servers {
+            capacities[server as usize] = find_capacity(&arguments, server, shape)?;
+        }
+        let [leasehold, bare, valkey, _] = capacities;
+        let ratios = [valkey, bare].map(|other| {
+            leasehold.zip(other).map(|(own, other)| format!("{:.2}", own as f64 / other as f64))
+        });
+        let cells =
+            capacities.map(|count| count.map(|count| count.to_string())).into_iter().chain(ratios);
+        let cells: Vec<_> = cells.map(Option::unwrap_or_default).collect();
+        rows.push(format!("| {} | {} |", get_name(shape), cells.join(" | ")));
+    }
+    println!("Matches per core at a p99 acknowledgement of {MAX_P99_MS} ms\n");
+    println!(
+        "| Shape | Leasehold | Bare server | Valkey, per record | Valkey, one value per match \
+         (different work) | Leasehold / Valkey | Leasehold / bare |\n|---|---|---|---|---|---|---|\n{}",
+        rows.join("\n")
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_a_passing_load_within_the_resolution_from_either_side() {
+        for capacity in [100, 999, 1000, 7777] {
+            let found = search_capacity(1000, |load| Ok(load <= capacity)).unwrap();
+            assert!(found <= capacity && found as f64 * RESOLUTION > capacity as f64);
+        }
+        assert_eq!(search_capacity(1000, |_| Ok(false)).unwrap(), 0);
+    }
+}

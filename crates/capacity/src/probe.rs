@@ -1,0 +1,115 @@
+//! Starts one server on one core, and measures it at one load.
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+
+use crate::load::Load;
+use crate::workload::{PATCH_BYTES, RECORD_BYTES, RECORD_COUNT, Server, Shape, TICKS_PER_S};
+
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const VALKEY_SETTINGS: &str = "--bind 127.0.0.1 --appendonly no --io-threads 1 --maxclients 19000 \
+    --tcp-backlog 4096 --latency-tracking no --hash-max-listpack-entries 0";
+/// New delegations per second that the ledger grants while checkpoints compete for its budget.
+const DELEGATION_RATE: usize = 1000;
+
+#[derive(Args)]
+pub struct ProbeOptions {
+    /// The `leasehold` program.
+    #[arg(long, default_value = "target/release/leasehold")]
+    leasehold: PathBuf,
+    /// The `valkey-server` program.
+    #[arg(long, default_value = "valkey-server")]
+    valkey: PathBuf,
+    /// The core to which each server is pinned.
+    #[arg(long, default_value_t = 1)]
+    core: usize,
+    /// The load threads for the bare server and Valkey.
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// The measured seconds of each probe.
+    #[arg(long, default_value_t = 5)]
+    seconds: u64,
+}
+
+struct ServerProcess(Child);
+
+impl Drop for ServerProcess {
+    fn drop(&mut self) {
+        // This fails only if the server has exited already.
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+impl ProbeOptions {
+    /// Returns the p99 acknowledgement latency in milliseconds.
+    pub fn measure_latency(&self, server: Server, shape: Shape, match_count: usize) -> Result<f64> {
+        if server == Server::Leasehold {
+            return self.run_scenario(shape, match_count);
+        }
+        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        let _process = self.start_server(server, address, match_count)?;
+        let (thread_count, duration) = (self.threads, Duration::from_secs(self.seconds));
+        Load { address, server, shape, match_count, thread_count, duration }.measure_latency()
+    }
+
+    fn start_server(
+        &self,
+        server: Server,
+        address: SocketAddr,
+        match_count: usize,
+    ) -> Result<ServerProcess> {
+        let mut command = Command::new("taskset");
+        command.args(["-c", &self.core.to_string()]).stdout(Stdio::null());
+        if server == Server::Bare {
+            command.arg(std::env::current_exe()?).arg("bare-server");
+            command.args([address.to_string(), match_count.to_string()]);
+        } else {
+            command.arg(&self.valkey).args(["--port", &address.port().to_string(), "--save", ""]);
+            command.args(VALKEY_SETTINGS.split_whitespace());
+        }
+        let mut process = ServerProcess(command.spawn().context("cannot run taskset")?);
+        let deadline = Instant::now() + START_TIMEOUT;
+        while TcpStream::connect(address).is_err() {
+            let is_starting = process.0.try_wait()?.is_none() && Instant::now() < deadline;
+            ensure!(is_starting, "the server did not start: {command:?}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(process)
+    }
+
+    /// A whole cluster runs, the load goes through the SDK, and every answer is checked.
+    fn run_scenario(&self, shape: Shape, match_count: usize) -> Result<f64> {
+        let directory = tempfile::tempdir()?;
+        let [scenario, report] = ["scenario.toml", "report.json"].map(|n| directory.path().join(n));
+        let (warmup_s, duration_s) = (4 + match_count / DELEGATION_RATE, self.seconds);
+        let client = shape.get_scenario_name();
+        let text = format!(
+            "name = 'capacity'\nseed = 1\nwarmup_s = {warmup_s}\nduration_s = {duration_s}\n\
+             drain_s = 15\n[cluster]\nexecutor_count = 1\n[[match_group]]\ncount = {match_count}\n\
+             lifetime_s = [300, 1800]\nrecord_count = [{RECORD_COUNT}, {RECORD_COUNT}]\n\
+             record_bytes = [{RECORD_BYTES}, {RECORD_BYTES}]\nticks_per_s = {TICKS_PER_S}.0\n\
+             update_fraction = 1.0\nupdate_bytes = {PATCH_BYTES}\nupdate_offset = 'fixed'\n\
+             client = '{client}'\n"
+        );
+        std::fs::write(&scenario, text)?;
+        let output = Command::new(&self.leasehold)
+            .args(["bench", "--quiet", "--executor-cores", &self.core.to_string(), "--report"])
+            .args([&report, &scenario])
+            .output()
+            .with_context(|| format!("cannot run {}", self.leasehold.display()))?;
+        let report: serde_json::Value = serde_json::from_slice(&std::fs::read(&report)?)
+            .with_context(|| {
+                format!("bench failed: {}", String::from_utf8_lossy(&output.stderr))
+            })?;
+        let get_figure = |name: &str| report["measured"][name].as_f64().unwrap_or(f64::INFINITY);
+        let is_served =
+            get_figure("tick_fraction") >= 0.999 && get_figure("healthy_reverts") == 0.0;
+        ensure!(get_figure("violations") == 0.0, "violations: {}", report["details"]["violations"]);
+        Ok(if is_served { get_figure("applied_p99_ms") } else { f64::INFINITY })
+    }
+}
