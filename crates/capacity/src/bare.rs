@@ -3,7 +3,7 @@
 //! A request is its length (`u16`), a match index (`u32`), a delegation number (`u32`), a request
 //! ID (`u64`) and a patch count (`u8`). Each patch is a record, an offset, a length and its bytes.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::net::SocketAddr;
 
 use leasehold_protocol::prefetch_memory;
