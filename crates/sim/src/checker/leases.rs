@@ -1,0 +1,177 @@
+//! The promises about the ends of delegations: P2's last sentence, P4 and P5.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
+use leasehold_protocol::{
+    Answer, Continuation, DelegationInfo, DelegationNumber, End, EndReason, Height, LeaseId, Query,
+    Time,
+};
+
+use super::Checker;
+use crate::context::{Counters, ProcessIndex};
+use crate::genesis::get_executor_name;
+
+const MAX_REVERT_TIME: Duration = Duration::from_secs(15);
+/// P4 covers one election. Each further one adds its 3 s, and the new leader's grace period.
+const EXTRA_ELECTION_TIME: Duration = Duration::from_secs(5);
+/// The registration of a process that has died can still be included for this many blocks.
+const REGISTER_VALIDITY_BLOCKS: u64 = 10;
+
+struct Silence {
+    /// Excludes the time without three connected, recovered voters.
+    duration: Duration,
+    initial_election_count: usize,
+}
+
+#[derive(Default)]
+pub struct LeaseHistory {
+    delegation_count: u64,
+    active_delegations: BTreeSet<DelegationNumber>,
+    end_times: BTreeMap<DelegationNumber, Time>,
+    /// The leases that an executor learned of.
+    held_leases: BTreeSet<LeaseId>,
+    /// The last height at which each executor had a fault, by name.
+    fault_heights: BTreeMap<String, Height>,
+    silences: BTreeMap<LeaseId, Silence>,
+}
+
+impl Checker {
+    pub fn find_delegation(&self, number: DelegationNumber) -> Option<DelegationInfo> {
+        let query = Query::Delegations { numbers: vec![number], with_keys: false };
+        let Ok(Answer::Delegations(mut found)) = self.get_state().answer_query(&query) else {
+            panic!("the query for delegation {number} has no answer");
+        };
+        found.remove(0)
+    }
+
+    pub(super) fn check_delegations(&mut self, now: Time, counters: &mut Counters) {
+        while let Some(new) =
+            self.find_delegation(DelegationNumber(self.leases.delegation_count + 1))
+        {
+            self.leases.delegation_count += 1;
+            self.leases.active_delegations.insert(new.assignment.number);
+            if new.assignment.origin != new.assignment.number {
+                *counters.entry("delegation.successor").or_default() += 1;
+            }
+        }
+        let active = self.leases.active_delegations.iter().copied();
+        for number in active.filter(|it| !self.get_state().is_active(*it)).collect::<Vec<_>>() {
+            self.leases.active_delegations.remove(&number);
+            self.leases.end_times.insert(number, now);
+            let delegation = self.find_delegation(number).expect("an ended delegation is retained");
+            *counters.entry(self.check_end(&delegation)).or_default() += 1;
+        }
+    }
+
+    /// Returns the name of the counter for this kind of end.
+    fn check_end(&self, delegation: &DelegationInfo) -> &'static str {
+        let end = delegation.end.as_ref().expect("an inactive delegation has an end");
+        let number = delegation.assignment.number;
+        let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
+        let max_delay_blocks = ttl_blocks + LEADER_GRACE_BLOCKS + 1;
+        if let Some(revoke_height) = delegation.revoke_height {
+            assert!(
+                end.height <= revoke_height + max_delay_blocks,
+                "P4: delegation {number} outlives its revoke at height {revoke_height}"
+            );
+            assert!(
+                end.reason != EndReason::Revoked
+                    || !end.is_reverted
+                    || end.height >= revoke_height + ttl_blocks,
+                "P2: delegation {number} reverts before its executor's self-fence"
+            );
+        } else if end.is_reverted {
+            let is_held = self.leases.held_leases.contains(&delegation.assignment.lease);
+            let delay_blocks = max_delay_blocks + REGISTER_VALIDITY_BLOCKS * u64::from(!is_held);
+            let fault_height = self.leases.fault_heights.get(&delegation.executor);
+            assert!(
+                fault_height.is_some_and(|height| end.height <= height + delay_blocks),
+                "P5: delegation {number} of healthy {} reverts at height {} (last fault at \
+                 {fault_height:?}, lease {}, held: {is_held})",
+                delegation.executor,
+                end.height,
+                delegation.assignment.lease,
+            );
+        }
+        match (end.reason, end.is_reverted, &end.continuation) {
+            (EndReason::Finished, ..) => "delegation.finished",
+            (EndReason::TimedOut, ..) => "delegation.timed_out",
+            (EndReason::Moved, _, Continuation::Successor(_)) => "delegation.moved",
+            (EndReason::Moved, ..) => "delegation.moved_without_successor",
+            (EndReason::Revoked, false, _) => "delegation.revoked_and_returned",
+            (EndReason::Revoked, true, _) => "delegation.revoked_and_reverted",
+            (EndReason::LeaseExpired, ..) => "delegation.lease_expired",
+        }
+    }
+
+    pub fn record_lease_holder(&mut self, lease: Option<LeaseId>) {
+        self.leases.held_leases.extend(lease);
+    }
+
+    pub fn record_executor_fault(&mut self, executor: ProcessIndex) {
+        self.leases.fault_heights.insert(get_executor_name(executor), self.get_height());
+    }
+
+    /// Called when an executor has applied a transaction under `lease`.
+    pub fn check_lease_is_live(&self, lease: Option<LeaseId>) {
+        let has_ended = lease.is_some_and(|lease| self.get_state().has_lease_ended(lease));
+        assert!(!has_ended, "P2: an executor applies a transaction after {lease:?} ended");
+    }
+
+    /// Called when a client is told that a transaction was applied.
+    pub fn check_applied(&self, delegation: DelegationNumber, send_time: Time) {
+        assert!(
+            self.leases.end_times.get(&delegation).is_none_or(|end_time| send_time <= *end_time),
+            "P2: a transaction is applied that was sent after delegation {delegation} ended"
+        );
+    }
+
+    /// Advances the P4 deadline of each live lease that no responsive executor holds.
+    pub fn check_silent_leases(&mut self, available_time: Duration, responsive: &[LeaseId]) {
+        let election_count = self.get_election_count();
+        let leases = self.get_state().iterate_leases().map(|lease| lease.info.id);
+        let silent: Vec<_> = leases.filter(|lease| !responsive.contains(lease)).collect();
+        self.leases.silences.retain(|lease, _| silent.contains(lease));
+        for lease in silent {
+            let new = Silence { duration: Duration::ZERO, initial_election_count: election_count };
+            let silence = self.leases.silences.entry(lease).or_insert(new);
+            silence.duration += available_time;
+            let extra_count = (election_count - silence.initial_election_count).saturating_sub(1);
+            assert!(
+                silence.duration <= MAX_REVERT_TIME + EXTRA_ELECTION_TIME * extra_count as u32,
+                "P4: lease {lease} is live {:?} after its executor stopped",
+                silence.duration
+            );
+        }
+    }
+
+    /// A name whose last delegation is terminal is in the outcome feed once, and no other is.
+    pub fn check_outcome_feed(&self) {
+        let numbers = (1..=self.leases.delegation_count).map(DelegationNumber);
+        let get_outcome = |number| match self.find_delegation(number)? {
+            DelegationInfo {
+                name,
+                end: Some(End { continuation: Continuation::Terminal(outcome), .. }),
+                ..
+            } => Some((name, outcome)),
+            _ => None,
+        };
+        let mut expected: Vec<_> = numbers.filter_map(get_outcome).collect();
+        let query = Query::Outcomes { owner: None, after_cursor: 0, limit: 1000 };
+        let Ok(Answer::Outcomes { entries, .. }) = self.get_state().answer_query(&query) else {
+            panic!("the query for the outcomes has no answer");
+        };
+        let mut actual: Vec<_> = entries.into_iter().map(|it| (it.name, it.outcome)).collect();
+        for outcomes in [&mut expected, &mut actual] {
+            outcomes.sort_by(|first, second| first.0.cmp(&second.0));
+        }
+        assert_eq!(actual, expected, "outcomes: the feed differs from the delegations");
+        assert!(actual.windows(2).all(|pair| pair[0].0 != pair[1].0), "outcomes: a name has two");
+    }
+
+    pub fn list_active_delegations(&self) -> &BTreeSet<DelegationNumber> {
+        &self.leases.active_delegations
+    }
+}

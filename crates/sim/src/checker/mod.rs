@@ -1,0 +1,97 @@
+//! Checks the promises against a global view of the run. A violation panics, and its message
+//! starts with the name of the property.
+
+mod leases;
+mod log;
+mod model;
+
+use std::sync::Arc;
+
+use leasehold_ledger_core::{BlockRecord, View};
+use leasehold_ledger_state::State;
+use leasehold_protocol::{Answer, Height, Query, Time, WatchBlock, WatchFilter};
+pub use model::{MARKS_BYTES, Model, Transfer, TransferId};
+
+use crate::context::Counters;
+
+pub struct Checker {
+    genesis: State,
+    /// Each block as the first node to publish it had it. The first has height 1.
+    blocks: Vec<Arc<BlockRecord>>,
+    log: log::LogHistory,
+    leases: leases::LeaseHistory,
+    pub model: Model,
+}
+
+impl Checker {
+    pub fn new(genesis: State) -> Self {
+        Self {
+            genesis,
+            blocks: Vec::new(),
+            log: Default::default(),
+            leases: Default::default(),
+            model: Model::new(),
+        }
+    }
+
+    /// The greatest height that any node has published.
+    pub fn get_height(&self) -> Height {
+        self.blocks.len() as Height
+    }
+
+    fn get_block(&self, height: Height) -> &BlockRecord {
+        assert!(height <= self.get_height(), "P1: height {height} is visible before its commit");
+        &self.blocks[height as usize - 1]
+    }
+
+    pub fn get_state_at(&self, height: Height) -> &State {
+        if height == 0 { &self.genesis } else { self.get_block(height).effects.get_state() }
+    }
+
+    pub fn get_state(&self) -> &State {
+        self.get_state_at(self.get_height())
+    }
+
+    pub fn check_view(&mut self, now: Time, view: &View, counters: &mut Counters) {
+        while self.get_height() < view.get_height() {
+            let block = view.find_block(self.get_height() + 1).ok().flatten();
+            let block = block.expect("some node publishes each block").clone();
+            self.blocks.push(block.clone());
+            self.check_budget(&block);
+            self.check_seal_time(&block);
+            self.check_delegations(now, counters);
+            let previous_state = self.get_state_at(block.height - 1).clone();
+            self.model.check_block(&previous_state, &block);
+        }
+        assert_eq!(
+            view.state.get_hash(),
+            self.get_state_at(view.get_height()).get_hash(),
+            "agreement: node {} has another state at height {}",
+            view.node,
+            view.get_height()
+        );
+    }
+
+    fn check_budget(&self, block: &BlockRecord) {
+        let budget = self.genesis.get_parameters().budget;
+        let write_count: u32 =
+            block.transactions.iter().map(|record| budget.count_writes(record.footprint)).sum();
+        assert!(
+            write_count <= budget.get_block_writes(),
+            "budget: block {} has {write_count} writes",
+            block.height
+        );
+    }
+
+    /// `min_height` is the height when the read began, or the one that it asked for.
+    pub fn check_answer(&self, query: &Query, min_height: Height, height: Height, answer: &Answer) {
+        assert!(height >= min_height, "P3: a read that began at height {min_height} got {height}");
+        let expected = self.get_state_at(height).answer_query(query);
+        assert_eq!(Ok(answer), expected.as_ref(), "P3: an answer is not that of height {height}");
+    }
+
+    pub fn check_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
+        let expected = self.get_block(block.height).effects.to_watch_block(filter);
+        assert_eq!(*block, expected, "P3: a watch differs from the committed block");
+    }
+}

@@ -1,0 +1,193 @@
+//! The conservation workload, and a model of it that shares no logic with the servers.
+//!
+//! Each transaction moves money, and perhaps an item, between two accounts. It also adds 1 to a
+//! two-bit counter of its own in a *marks* record. So any state shows exactly which transactions it
+//! includes and how often, and these determine every balance and the location of every item.
+
+use std::collections::BTreeMap;
+
+use leasehold_ledger_core::BlockRecord;
+use leasehold_ledger_state::State;
+use leasehold_protocol::{Answer, KeyList, Query, Records, WatchFilter};
+
+use crate::genesis::{
+    ACCOUNT_COUNT, INITIAL_BALANCE, ITEM_VALUE, get_balance_key, get_item_key, has_initial_item,
+};
+
+/// The size of a match's marks record. A direct write has a record of 8 bytes to itself.
+pub const MARKS_BYTES: usize = 256;
+const MARKS_PER_BYTE: usize = 4;
+/// The top counter of each integer stays unused, so that no addend is negative.
+const MARKS_PER_INTEGER: usize = 31;
+
+pub type TransferId = usize;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Transfer {
+    pub source: usize,
+    pub target: usize,
+    pub amount: u64,
+    pub moves_item: bool,
+}
+
+struct TransferHistory {
+    transfer: Transfer,
+    is_direct: bool,
+    is_included: bool,
+    /// Whether its client was told that it committed, or that it has no effect.
+    reported_inclusion: Option<bool>,
+}
+
+#[derive(Default)]
+struct Marks {
+    transfers: Vec<TransferId>,
+    value: Vec<u8>,
+}
+
+pub struct Model {
+    transfers: Vec<TransferHistory>,
+    marks: BTreeMap<String, Marks>,
+    balances: [i64; ACCOUNT_COUNT],
+    item_counts: [i64; ACCOUNT_COUNT],
+    /// All balances, then all items.
+    query: Query,
+}
+
+fn get_counter_index(mark_index: usize) -> usize {
+    mark_index + mark_index / MARKS_PER_INTEGER
+}
+
+fn read_mark(value: &[u8], mark_index: usize) -> u8 {
+    let index = get_counter_index(mark_index);
+    value.get(index / MARKS_PER_BYTE).map_or(0, |byte| byte >> (index % MARKS_PER_BYTE * 2) & 3)
+}
+
+impl Model {
+    pub fn new() -> Self {
+        let keys =
+            (0..ACCOUNT_COUNT).map(get_balance_key).chain((0..ACCOUNT_COUNT).map(get_item_key));
+        Self {
+            transfers: Vec::new(),
+            marks: BTreeMap::new(),
+            balances: [INITIAL_BALANCE as i64; ACCOUNT_COUNT],
+            item_counts: std::array::from_fn(|account| has_initial_item(account).into()),
+            query: Query::Records(KeyList::new(keys).expect("the keys are valid")),
+        }
+    }
+
+    pub fn get_transfer_count(&self) -> usize {
+        self.transfers.len()
+    }
+
+    /// Returns the new transfer's ID, and the offset and the addend that mark it in `marks_key`.
+    /// Returns `None` if that record is full.
+    pub fn add_transfer(
+        &mut self,
+        marks_key: &str,
+        transfer: Transfer,
+        is_direct: bool,
+    ) -> Option<(TransferId, u32, i64)> {
+        let marks = self.marks.entry(marks_key.to_owned()).or_default();
+        let mark_index = marks.transfers.len();
+        let offset = mark_index / MARKS_PER_INTEGER * 8;
+        if offset >= MARKS_BYTES {
+            return None;
+        }
+        marks.transfers.push(self.transfers.len());
+        let history =
+            TransferHistory { transfer, is_direct, is_included: false, reported_inclusion: None };
+        self.transfers.push(history);
+        Some((self.transfers.len() - 1, offset as u32, 1 << (mark_index % MARKS_PER_INTEGER * 2)))
+    }
+
+    /// Called when a client is told that a transfer committed, or that it has no effect.
+    pub fn check_outcome(&mut self, id: TransferId, is_included: bool) {
+        let history = &mut self.transfers[id];
+        let earlier = history.reported_inclusion.replace(is_included);
+        assert_eq!(earlier, None, "P1: transfer {id} has a second outcome");
+        assert!(
+            history.is_included == is_included,
+            "P1: transfer {id} is reported with committed = {is_included}, and the ledger differs"
+        );
+    }
+
+    /// Returns the transfers that `value`, a state of the record `marks_key`, includes.
+    pub fn list_marked(&self, marks_key: &str, value: &[u8]) -> Vec<TransferId> {
+        let transfers = self.marks.get(marks_key).map_or(&[][..], |marks| &marks.transfers);
+        let marked = transfers.iter().enumerate().filter(|(index, _)| read_mark(value, *index) > 0);
+        marked.map(|(_, id)| *id).collect()
+    }
+
+    fn read_accounts(&self, state: &State) -> Records {
+        match state.answer_query(&self.query) {
+            Ok(Answer::Records(records)) => records,
+            answer => panic!("a read of the accounts gives {answer:?}"),
+        }
+    }
+
+    pub(super) fn check_block(&mut self, previous_state: &State, block: &BlockRecord) {
+        let changes = block.effects.to_watch_block(&WatchFilter::Prefix("marks/".to_owned()));
+        let mut included = Vec::new();
+        for (key, value) in changes.keys.iter().zip(changes.records.values.iter()) {
+            self.diff_marks(key, value.unwrap_or_default(), &mut included);
+        }
+        let accounts = self.read_accounts(block.effects.get_state());
+        if included.iter().any(|id| self.transfers[*id].is_direct) {
+            self.check_locks(&included, &self.read_accounts(previous_state), &accounts);
+        }
+        included.into_iter().for_each(|id| self.include_transfer(id));
+        let values: Vec<_> = accounts.values.iter().collect();
+        for account in 0..ACCOUNT_COUNT {
+            let (balance, item_count) = (self.balances[account], self.item_counts[account]);
+            assert!(
+                balance >= 0 && values[account] == Some(&balance.to_le_bytes()),
+                "conservation: at height {}, account {account} should have balance {balance}",
+                block.height
+            );
+            assert!(
+                (0..=1).contains(&item_count)
+                    && values[ACCOUNT_COUNT + account] == (item_count == 1).then_some(ITEM_VALUE),
+                "conservation: at height {}, account {account} should have {item_count} items",
+                block.height
+            );
+        }
+    }
+
+    fn diff_marks(&mut self, key: &str, value: &[u8], included: &mut Vec<TransferId>) {
+        let Some(marks) = self.marks.get_mut(key) else { return };
+        for (index, id) in marks.transfers.iter().enumerate() {
+            match (read_mark(&marks.value, index), read_mark(value, index)) {
+                (0, 0) | (1, 1) => {}
+                (0, 1) => included.push(*id),
+                (_, 0) => panic!("P1: committed transfer {id} is lost"),
+                _ => panic!("P1: transfer {id} takes effect twice"),
+            }
+        }
+        marks.value = value.to_vec();
+    }
+
+    fn check_locks(&self, included: &[TransferId], before: &Records, after: &Records) {
+        for &id in included.iter().filter(|id| self.transfers[**id].is_direct) {
+            let transfer = self.transfers[id].transfer;
+            for account in [transfer.source, transfer.target] {
+                let [before, after] = [before, after]
+                    .map(|records| records.metadata[account].delegation.map(|lock| lock.0));
+                assert!(
+                    before.is_none() || before != after,
+                    "P2: direct transfer {id} changes account {account} of delegation {before:?}"
+                );
+            }
+        }
+    }
+
+    fn include_transfer(&mut self, id: TransferId) {
+        let history = &mut self.transfers[id];
+        assert_eq!(history.reported_inclusion, None, "P1: transfer {id} commits after its outcome");
+        history.is_included = true;
+        let Transfer { source, target, amount, moves_item } = history.transfer;
+        self.balances[source] -= amount as i64;
+        self.balances[target] += amount as i64;
+        self.item_counts[source] -= i64::from(moves_item);
+        self.item_counts[target] += i64::from(moves_item);
+    }
+}

@@ -1,0 +1,130 @@
+//! A client process: the real SDK core on simulated connections, with a workload on top.
+
+use std::collections::BTreeMap;
+
+use leasehold_client::core::{self, Action, Core, CoreConfig, Peer};
+use leasehold_protocol::Time;
+use leasehold_protocol::wire::{Hello, append_frame, append_value, decode_messages, take_frame};
+use rand::Rng;
+
+use crate::context::{Context, LEDGER_NODES, ProcessIndex};
+use crate::genesis::CHAIN_ID;
+use crate::network::{ConnectionId, Payload, Side};
+use crate::workload::Workload;
+
+struct Link {
+    id: core::ConnectionId,
+    is_ledger: bool,
+    /// The simulated handshake replaces the first frame.
+    has_skipped_hello: bool,
+}
+
+pub struct ClientNode {
+    process: ProcessIndex,
+    pub workload: Workload,
+    links: BTreeMap<ConnectionId, Link>,
+}
+
+impl ClientNode {
+    pub fn start(context: &mut Context, process: ProcessIndex, now: Time) -> Self {
+        let config = CoreConfig {
+            chain_id: CHAIN_ID,
+            node_count: LEDGER_NODES.len(),
+            connections_per_executor: context.rng.random_range(1..=2),
+            seed: context.rng.random(),
+        };
+        let workload = Workload::new(context, process, Core::new(config, now));
+        Self { process, workload, links: BTreeMap::new() }
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        self.workload.core.get_deadline()
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context, now: Time) {
+        self.workload.core.handle_timeout(now);
+        self.workload.handle_results(context);
+        self.workload.take_step(context, now);
+    }
+
+    pub fn handle_payload(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        connection: ConnectionId,
+        payload: Payload,
+    ) {
+        let Some(&Link { id, .. }) = self.links.get(&connection) else { return };
+        let mut input = Vec::new();
+        match payload {
+            Payload::Accept(nonce) => append_frame(&mut input, |output| {
+                output.extend(Hello { chain_id: CHAIN_ID, nonce }.encode());
+            }),
+            Payload::Response(response) => {
+                context.write_trace(self.process, format_args!("<- c{connection} {response:?}"));
+                append_frame(&mut input, |output| append_value(output, &response));
+            }
+            Payload::Frame(frame) => append_frame(&mut input, |output| output.extend(frame)),
+            Payload::Close => {
+                self.links.remove(&connection);
+                return self.workload.core.handle_disconnect(now, id, "closed".to_owned());
+            }
+            Payload::Connect | Payload::Request(_) => unreachable!("a client is not a server"),
+        }
+        let (first, second) = input.split_at(context.rng.random_range(0..input.len()));
+        self.workload.core.handle_input(now, id, first);
+        self.workload.core.handle_input(now, id, second);
+    }
+
+    pub fn flush_outputs(&mut self, context: &mut Context) {
+        self.workload.handle_results(context);
+        while let Some(action) = self.workload.core.poll_action() {
+            match action {
+                Action::Connect(id, peer) => {
+                    let (server, is_ledger) = match peer {
+                        Peer::Ledger(node) => (node.into(), true),
+                        Peer::Executor { address, .. } => (parse_address(&address), false),
+                    };
+                    let connection = context.open_connection(self.process, server);
+                    context.write_trace(self.process, format_args!("c{connection} to p{server}"));
+                    self.links.insert(connection, Link { id, is_ledger, has_skipped_hello: false });
+                }
+                Action::Transmit(id) => self.transmit_output(context, id),
+                Action::Disconnect(id) => {
+                    for (connection, _) in self.links.extract_if(.., |_, link| link.id == id) {
+                        context.close_connection(connection, Side::Client);
+                    }
+                }
+            }
+        }
+    }
+
+    fn transmit_output(&mut self, context: &mut Context, id: core::ConnectionId) {
+        let Some((&connection, link)) = self.links.iter_mut().find(|(_, link)| link.id == id)
+        else {
+            return;
+        };
+        let mut output = Vec::new();
+        self.workload.core.take_output(id, &mut output);
+        let mut remaining = &output[..];
+        while let Some(frame) = take_frame(&mut remaining, usize::MAX).expect("it has no limit") {
+            if !std::mem::replace(&mut link.has_skipped_hello, true) {
+                continue;
+            }
+            if !link.is_ledger {
+                context.send_payload(connection, Side::Client, Payload::Frame(frame.to_vec()));
+                continue;
+            }
+            for request in decode_messages(frame) {
+                let request = request.expect("the SDK sends valid requests");
+                context.write_trace(self.process, format_args!("-> c{connection} {request:?}"));
+                context.send_payload(connection, Side::Client, Payload::Request(request));
+            }
+        }
+    }
+}
+
+fn parse_address(address: &str) -> ProcessIndex {
+    let process = address.split_once(':').and_then(|(host, _)| host.parse().ok());
+    process.expect("an executor's host is its process index")
+}

@@ -1,0 +1,126 @@
+//! What all simulated processes share: the event queue, randomness, the network and the checker.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use leasehold_consensus::Message;
+use leasehold_protocol::Time;
+use leasehold_protocol::limits::VOTER_COUNT;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::checker::Checker;
+use crate::ledger_node::NodeTask;
+use crate::network::{ConnectionId, Network, Side};
+use crate::workload::Match;
+
+/// The voters, a read replica, the executors, then the clients.
+pub type ProcessIndex = usize;
+pub const VOTERS: Range<ProcessIndex> = 0..VOTER_COUNT;
+pub const LEDGER_NODES: Range<ProcessIndex> = 0..VOTER_COUNT + 1;
+pub const EXECUTORS: Range<ProcessIndex> = LEDGER_NODES.end..LEDGER_NODES.end + 3;
+pub const CLIENTS: Range<ProcessIndex> = EXECUTORS.end..EXECUTORS.end + 3;
+pub const PROCESS_COUNT: usize = CLIENTS.end;
+
+/// How often each fault and rare path occurred.
+pub type Counters = BTreeMap<&'static str, u64>;
+
+pub enum Input {
+    /// The process's deadline, unless it has since set an earlier one.
+    Timer,
+    Datagram {
+        from: ProcessIndex,
+        message: Box<Message>,
+    },
+    /// A payload may be ready at this end of the connection.
+    Stream(ConnectionId, Side),
+    ConnectTimeout(ConnectionId),
+    /// Asynchronous work of the ledger process with this incarnation has completed.
+    Task(u64, NodeTask),
+}
+
+pub struct Context {
+    /// True time. Each process reads it through a clock of its own.
+    pub now: Time,
+    pub rng: SmallRng,
+    pub network: Network,
+    pub checker: Checker,
+    pub counters: Counters,
+    /// The range of one sync or snapshot write on each ledger node, in microseconds.
+    pub disk_latencies: [Range<u64>; LEDGER_NODES.end],
+    /// False once the faults have stopped and the clients are finishing their work.
+    pub accepts_new_work: bool,
+    /// Every match that a client has requested, so that others can join it.
+    pub matches: Vec<Match>,
+    is_tracing: bool,
+    /// Time, a sequence number that breaks ties, and a slot of `inputs`.
+    queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    inputs: Vec<Option<(ProcessIndex, Input)>>,
+    free_slots: Vec<usize>,
+    pub event_count: u64,
+}
+
+pub const NORMAL_DISK_LATENCY: Range<u64> = 200..8_000;
+
+impl Context {
+    pub fn new(seed: u64, is_tracing: bool, checker: Checker) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Self {
+            now: Time::ZERO,
+            network: Network::new(&mut rng),
+            rng,
+            checker,
+            counters: Counters::new(),
+            disk_latencies: std::array::from_fn(|_| NORMAL_DISK_LATENCY),
+            accepts_new_work: true,
+            matches: Vec::new(),
+            is_tracing,
+            queue: BinaryHeap::new(),
+            inputs: Vec::new(),
+            free_slots: Vec::new(),
+            event_count: 0,
+        }
+    }
+
+    pub fn schedule_input(&mut self, time: Time, process: ProcessIndex, input: Input) {
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
+            self.inputs.push(None);
+            self.inputs.len() - 1
+        });
+        self.inputs[slot] = Some((process, input));
+        self.event_count += 1;
+        self.queue.push(Reverse((time, self.event_count, slot)));
+    }
+
+    /// Advances to the next input before `end`, or to `end` if there is none.
+    pub fn pop_input(&mut self, end: Time) -> Option<(ProcessIndex, Input)> {
+        let Some(&Reverse((time, _, slot))) = self.queue.peek().filter(|next| next.0.0 < end)
+        else {
+            self.now = end;
+            return None;
+        };
+        self.queue.pop();
+        self.now = self.now.max(time);
+        self.free_slots.push(slot);
+        self.inputs[slot].take()
+    }
+
+    pub fn draw_duration(&mut self, microseconds: Range<u64>) -> Duration {
+        Duration::from_micros(self.rng.random_range(microseconds))
+    }
+
+    pub fn increment_counter(&mut self, name: &'static str) {
+        *self.counters.entry(name).or_default() += 1;
+    }
+
+    pub fn write_trace(&self, process: ProcessIndex, message: fmt::Arguments) {
+        if self.is_tracing {
+            let seconds = (self.now - Time::ZERO).as_secs_f64();
+            let line = format!("{seconds:9.4} h{} p{process} {message}", self.checker.get_height());
+            println!("{line:.400}");
+        }
+    }
+}

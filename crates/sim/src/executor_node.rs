@@ -1,0 +1,143 @@
+//! An executor process: the real engine on simulated connections.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use leasehold_executor::engine::{self, Engine, EngineConfig, LedgerAction};
+use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{NodeIndex, Time};
+use rand::Rng;
+
+use crate::context::{Context, ProcessIndex};
+use crate::genesis::{CHAIN_ID, get_executor_name, get_key};
+use crate::network::{ConnectionId, Payload, Side};
+
+pub struct ExecutorNode {
+    process: ProcessIndex,
+    pub engine: Engine,
+    voter_connections: [Option<ConnectionId>; VOTER_COUNT],
+    clients: BTreeMap<ConnectionId, engine::ConnectionId>,
+    applied_count: u64,
+}
+
+impl ExecutorNode {
+    pub fn start(context: &mut Context, process: ProcessIndex) -> Self {
+        let config = EngineConfig {
+            name: get_executor_name(process),
+            address: format!("{process}:1"),
+            capacity: 100,
+            chain_id: CHAIN_ID,
+            key: get_key(process),
+            voter_count: VOTER_COUNT,
+            seed: context.rng.random(),
+        };
+        Self {
+            process,
+            engine: Engine::new(config),
+            voter_connections: [None; VOTER_COUNT],
+            clients: BTreeMap::new(),
+            applied_count: 0,
+        }
+    }
+
+    pub fn record_counters(&self, context: &mut Context) {
+        let counters = self.engine.get_status(Time::ZERO).counters;
+        for (name, count) in [
+            ("executor.suspended", counters.suspensions),
+            ("executor.lease_lost", counters.lost_leases),
+            ("executor.commit_expired", counters.expired_commits),
+            ("executor.checkpoint_failed", counters.failed_checkpoints),
+        ] {
+            *context.counters.entry(name).or_default() += count;
+        }
+    }
+
+    pub fn handle_payload(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        connection: ConnectionId,
+        payload: Payload,
+    ) {
+        let voter = self.voter_connections.iter().position(|id| *id == Some(connection));
+        let client = self.clients.get(&connection).copied();
+        match (payload, voter.map(|voter| voter as NodeIndex), client) {
+            (Payload::Accept(nonce), Some(voter), _) => {
+                self.engine.handle_ledger_connected(voter, nonce, now);
+            }
+            (Payload::Response(response), Some(voter), _) => {
+                context.write_trace(self.process, format_args!("<- {voter} {response:?}"));
+                self.engine.handle_ledger_response(voter, response, now);
+            }
+            (Payload::Close, Some(voter), _) => {
+                self.voter_connections[usize::from(voter)] = None;
+                self.engine.handle_ledger_disconnected(voter);
+            }
+            (Payload::Connect, ..) => {
+                self.clients.insert(connection, self.engine.open_connection(now));
+                context.send_payload(connection, Side::Server, Payload::Accept([0; 16]));
+            }
+            (Payload::Frame(frame), _, Some(client)) => {
+                // A driver reports how long a frame waited, and the engine sheds load by it.
+                let is_overloaded = context.accepts_new_work && context.rng.random_ratio(1, 200);
+                let queue_delay = engine::MAX_QUEUE_DELAY * 2 * u32::from(is_overloaded);
+                self.engine.handle_client_payload(client, &frame, queue_delay, now);
+            }
+            (Payload::Close, _, Some(client)) => {
+                self.clients.remove(&connection);
+                self.engine.close_connection(client);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn flush_outputs(&mut self, context: &mut Context, now: Time) {
+        let status = self.engine.get_status(now);
+        let applied_count = status.counters.applied_transactions;
+        if std::mem::replace(&mut self.applied_count, applied_count) < applied_count {
+            context.checker.check_lease_is_live(status.lease);
+        }
+        if status.lease_margin > Duration::ZERO {
+            context.checker.record_lease_holder(status.lease);
+        }
+        while let Some(action) = self.engine.poll_ledger_action() {
+            context.write_trace(self.process, format_args!("{action:?}"));
+            match action {
+                LedgerAction::Connect(voter) => {
+                    let connection = context.open_connection(self.process, voter.into());
+                    if let Some(old) =
+                        self.voter_connections[usize::from(voter)].replace(connection)
+                    {
+                        context.close_connection(old, Side::Client);
+                    }
+                }
+                LedgerAction::Send(voter, request) => {
+                    if let Some(connection) = self.voter_connections[usize::from(voter)] {
+                        context.send_payload(connection, Side::Client, Payload::Request(request));
+                    }
+                }
+            }
+        }
+        while let Some(client) =
+            self.engine.poll_response_connection().or_else(|| self.engine.poll_notice_connection())
+        {
+            self.flush_client(context, now, client);
+        }
+    }
+
+    fn flush_client(&mut self, context: &mut Context, now: Time, client: engine::ConnectionId) {
+        let Some((&connection, _)) = self.clients.iter().find(|(_, id)| **id == client) else {
+            return;
+        };
+        let mut frame = Vec::new();
+        self.engine.take_output(client, now, &mut frame);
+        if !frame.is_empty() {
+            context.send_payload(connection, Side::Server, Payload::Frame(frame));
+        }
+        if self.engine.is_disconnecting(client) {
+            self.clients.remove(&connection);
+            self.engine.close_connection(client);
+            context.close_connection(connection, Side::Server);
+        }
+    }
+}

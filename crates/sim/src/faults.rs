@@ -1,0 +1,410 @@
+//! Draws, starts and ends faults, within the fault model.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use leasehold_consensus::LogIndex;
+use leasehold_protocol::Time;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+
+use crate::context::{
+    CLIENTS, EXECUTORS, LEDGER_NODES, NORMAL_DISK_LATENCY, PROCESS_COUNT, ProcessIndex, VOTERS,
+};
+use crate::ledger_node::Disk;
+use crate::world::{Program, World};
+
+/// The voters that may at one time lack data that they had synced.
+const MAX_LOST_DISKS: usize = 2;
+/// A drain is killed after this long, as a service manager does.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns `None` if the fault has no target at present.
+type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
+
+pub const FAULTS: [(&str, StartFault); 24] = [
+    ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
+    ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
+    ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
+    ("fault.ledger_power_loss_three", |faults, world| faults.cut_power(3, world)),
+    ("fault.ledger_power_loss_all", |faults, world| faults.cut_power(5, world)),
+    ("fault.ledger_empty_disk", |faults, world| {
+        faults.lose_disk(pick_ledger(world)?, false, world)
+    }),
+    ("fault.ledger_old_disk", |faults, world| faults.lose_disk(pick_ledger(world)?, true, world)),
+    ("fault.ledger_disk_loss_in_quorum", Faults::isolate_minority_for_disk_loss),
+    ("fault.ledger_partition", Faults::partition_ledger),
+    ("fault.ledger_one_way_partition", Faults::partition_one_way),
+    ("fault.ledger_slow_disk", Faults::slow_disk),
+    ("fault.ledger_unreliable_network", Faults::degrade_datagrams),
+    ("fault.ledger_leadership_transfer", Faults::transfer_leadership),
+    ("fault.executor_kill", |faults, world| faults.kill(pick_running(EXECUTORS, world)?, world)),
+    ("fault.executor_pause", |faults, world| faults.pause(pick_running(EXECUTORS, world)?, world)),
+    ("fault.executor_drain", Faults::drain_executor),
+    ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
+    ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
+    ("fault.client_kill", |faults, world| faults.kill(pick_running(CLIENTS, world)?, world)),
+    ("fault.client_pause", |faults, world| faults.pause(pick_running(CLIENTS, world)?, world)),
+    ("fault.client_cut_from_ledger", |faults, world| faults.cut(CLIENTS, LEDGER_NODES, world)),
+    ("fault.connection_delay", Faults::delay_connections),
+    ("fault.connection_reset", Faults::reset_connections),
+    ("fault.random_links", Faults::block_random_links),
+];
+
+enum Undo {
+    Start(ProcessIndex),
+    Resume(ProcessIndex),
+    Unblock(ProcessIndex, ProcessIndex),
+    RestoreDiskSpeed(ProcessIndex),
+    RestoreDatagrams,
+    RestoreConnections(ProcessIndex),
+    EndExecutorFault(ProcessIndex),
+    KillDraining(ProcessIndex),
+    /// The second step of `isolate_minority_for_disk_loss`, with the voters in this order.
+    LoseDiskInQuorum([ProcessIndex; VOTERS.end]),
+}
+
+pub struct Faults {
+    /// Each run uses a subset of `FAULTS`, so that some runs repeat one kind many times.
+    enabled: Vec<(&'static str, StartFault)>,
+    mean_interval: Duration,
+    next_time: Time,
+    undos: Vec<(Time, Undo)>,
+    /// The end of the fault that is being started.
+    end_time: Time,
+    disk_copies: BTreeMap<ProcessIndex, Disk>,
+    /// The commit index when each voter that has not caught up lost its disk.
+    lost_disks: BTreeMap<ProcessIndex, LogIndex>,
+}
+
+fn pick_running(processes: Range<ProcessIndex>, world: &mut World) -> Option<ProcessIndex> {
+    processes.filter(|index| world.processes[*index].is_running()).choose(&mut world.context.rng)
+}
+
+fn find_leader(world: &World) -> Option<ProcessIndex> {
+    let get_term = |index: ProcessIndex| {
+        world.processes[index].get_ledger()?.sequencer.get_view().leading_term
+    };
+    VOTERS.filter_map(|index| Some((get_term(index)?, index))).max().map(|(_, index)| index)
+}
+
+/// Prefers the leader.
+fn pick_ledger(world: &mut World) -> Option<ProcessIndex> {
+    let leader = find_leader(world).filter(|index| world.processes[*index].is_running());
+    leader.filter(|_| world.context.rng.random()).or_else(|| pick_running(LEDGER_NODES, world))
+}
+
+fn shuffle_voters(world: &mut World) -> [ProcessIndex; VOTERS.end] {
+    let mut voters = std::array::from_fn(|index| index);
+    voters.shuffle(&mut world.context.rng);
+    voters
+}
+
+impl Faults {
+    pub fn new(world: &mut World) -> Self {
+        let rng = &mut world.context.rng;
+        let count = rng.random_range(2..=FAULTS.len());
+        Self {
+            enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
+            mean_interval: Duration::from_millis(rng.random_range(1_500..8_000)),
+            next_time: Time::ZERO + world.context.draw_duration(0..6_000_000),
+            undos: Vec::new(),
+            end_time: Time::ZERO,
+            disk_copies: BTreeMap::new(),
+            lost_disks: BTreeMap::new(),
+        }
+    }
+
+    pub fn start_due_fault(&mut self, world: &mut World) {
+        if world.context.now < self.next_time {
+            return;
+        }
+        if world.context.rng.random() {
+            // Most protocol steps happen in the milliseconds after a seal.
+            let seal_count = world.context.checker.get_seal_count();
+            let timeout = Duration::from_millis(400);
+            world.run_until(timeout, |context| context.checker.get_seal_count() > seal_count);
+            let max_us = if world.context.rng.random() { 10_000 } else { 60_000 };
+            let delay = world.context.draw_duration(0..max_us);
+            world.run_for(delay);
+        }
+        let context = &mut world.context;
+        let max_interval_us = self.mean_interval.as_micros() as u64 * 2;
+        self.next_time = context.now + context.draw_duration(0..max_interval_us);
+        let max_us = [300_000, 3_000_000, 9_000_000, 18_000_000][context.rng.random_range(0..4)];
+        self.end_time = context.now + context.draw_duration(0..max_us);
+        let (name, start) = *self.enabled.choose(&mut context.rng).expect("a fault is enabled");
+        let duration = self.end_time - context.now;
+        context.write_trace(PROCESS_COUNT, format_args!("{name} for {duration:?}"));
+        if start(self, world).is_some() {
+            world.context.increment_counter(name);
+        }
+        let index = world.context.rng.random_range(LEDGER_NODES);
+        if let Some(node) = world.processes[index].get_ledger() {
+            self.disk_copies.insert(index, node.disk.clone());
+        }
+    }
+
+    /// Ends the faults that are due by `time`.
+    pub fn end_faults(&mut self, world: &mut World, time: Time) {
+        self.restart_drained_executors(world);
+        let checker = &mut world.context.checker;
+        self.lost_disks.retain(|index, commit_index| {
+            let node = world.processes[*index].get_ledger();
+            !node.is_some_and(|node| checker.has_commit_after(&node.disk.log, *commit_index))
+        });
+        for (_, undo) in &self.undos {
+            if let Undo::EndExecutorFault(executor) = undo {
+                checker.record_executor_fault(*executor);
+            }
+        }
+        while let Some(position) = self.undos.iter().position(|(end_time, _)| *end_time <= time) {
+            let (_, undo) = self.undos.remove(position);
+            self.undo_fault(undo, world);
+        }
+    }
+
+    fn undo_fault(&mut self, undo: Undo, world: &mut World) {
+        let context = &mut world.context;
+        match undo {
+            Undo::Start(index) => world.start_process(index),
+            Undo::Resume(index) => {
+                context.write_trace(index, format_args!("resume"));
+                world.resume_process(index);
+            }
+            Undo::Unblock(from, to) => {
+                context.write_trace(from, format_args!("unblock to {to}"));
+                context.unblock_link(from, to);
+            }
+            Undo::RestoreDiskSpeed(index) => context.disk_latencies[index] = NORMAL_DISK_LATENCY,
+            Undo::RestoreDatagrams => context.network.loss_fault_count -= 1,
+            Undo::RestoreConnections(index) => context.network.delay_fault_counts[index] -= 1,
+            Undo::EndExecutorFault(_) => {}
+            Undo::KillDraining(index) => {
+                context.checker.record_executor_fault(index);
+                world.stop_process(index);
+                world.start_process(index);
+            }
+            Undo::LoseDiskInQuorum(voters) if context.accepts_new_work => {
+                self.end_time = context.now + context.draw_duration(0..500_000);
+                let has_copy = context.rng.random();
+                self.lose_disk(voters[2], has_copy, world);
+                self.end_time += world.context.draw_duration(2_000_000..8_000_000);
+                self.separate_groups(&voters[..3], &voters[3..], world);
+            }
+            Undo::LoseDiskInQuorum(_) => {}
+        }
+    }
+
+    fn restart_drained_executors(&mut self, world: &mut World) {
+        for index in EXECUTORS {
+            let process = &world.processes[index];
+            if process.is_running()
+                && matches!(&process.program, Program::Executor(node) if node.engine.is_drained())
+            {
+                self.undos
+                    .retain(|(_, undo)| !matches!(undo, Undo::KillDraining(it) if *it == index));
+                world.context.increment_counter("executor.drained");
+                world.stop_process(index);
+                world.start_process(index);
+            }
+        }
+    }
+
+    /// Whether the ledger's disks and datagrams work normally.
+    pub fn is_ledger_degraded(&self) -> bool {
+        let is_degradation =
+            |undo: &Undo| matches!(undo, Undo::RestoreDiskSpeed(_) | Undo::RestoreDatagrams);
+        self.undos.iter().any(|(_, undo)| is_degradation(undo))
+    }
+
+    fn add_undo(&mut self, undo: Undo) -> Option<()> {
+        self.undos.push((self.end_time, undo));
+        Some(())
+    }
+
+    /// P5 does not cover an executor that has a fault itself.
+    fn mark_executor(&mut self, index: ProcessIndex) {
+        if EXECUTORS.contains(&index) {
+            self.add_undo(Undo::EndExecutorFault(index));
+        }
+    }
+
+    fn kill(&mut self, index: ProcessIndex, world: &mut World) -> Option<()> {
+        world.stop_process(index);
+        self.mark_executor(index);
+        self.add_undo(Undo::Start(index))
+    }
+
+    fn pause(&mut self, index: ProcessIndex, world: &mut World) -> Option<()> {
+        world.context.write_trace(index, format_args!("pause"));
+        world.pause_process(index);
+        self.mark_executor(index);
+        self.add_undo(Undo::Resume(index))
+    }
+
+    fn block_link(&mut self, from: ProcessIndex, to: ProcessIndex, world: &mut World) {
+        world.context.write_trace(from, format_args!("block to {to}"));
+        world.context.network.block_link(from, to);
+        self.add_undo(Undo::Unblock(from, to));
+    }
+
+    fn separate_groups(
+        &mut self,
+        first: &[ProcessIndex],
+        second: &[ProcessIndex],
+        world: &mut World,
+    ) {
+        for (&from, &to) in first.iter().flat_map(|from| second.iter().map(move |to| (from, to))) {
+            self.block_link(from, to, world);
+            self.block_link(to, from, world);
+        }
+    }
+
+    /// Unlike after a kill, no connection is closed until the machine is back.
+    fn cut_power(&mut self, count: usize, world: &mut World) -> Option<()> {
+        let end_time = self.end_time;
+        for index in shuffle_voters(world).into_iter().take(count) {
+            self.end_time = end_time + world.context.draw_duration(0..1_000_000);
+            let others: Vec<_> = (LEDGER_NODES.end..PROCESS_COUNT).collect();
+            self.separate_groups(&[index], &others, world);
+            self.kill(index, world);
+        }
+        Some(())
+    }
+
+    fn lose_disk(&mut self, index: ProcessIndex, has_copy: bool, world: &mut World) -> Option<()> {
+        let disk = if has_copy { self.disk_copies.get(&index)?.clone() } else { Disk::default() };
+        if VOTERS.contains(&index) {
+            if self.lost_disks.keys().filter(|lost| **lost != index).count() >= MAX_LOST_DISKS {
+                return None;
+            }
+            // Entries that the node acknowledged may still commit, so the margin is generous.
+            let logs = world.processes.iter().filter_map(|process| process.get_ledger());
+            let last_indexes = logs.map(|node| node.consensus.get_status().last_index);
+            let last_index = last_indexes.fold(world.context.checker.get_commit_index(), u64::max);
+            self.lost_disks.insert(index, last_index);
+        }
+        self.kill(index, world);
+        world.context.write_trace(index, format_args!("disk lost; has_copy = {has_copy}"));
+        world.processes[index].program = Program::Stopped(disk);
+        Some(())
+    }
+
+    /// Three voters commit alone. One of them then loses its disk and can reach only the other two.
+    fn isolate_minority_for_disk_loss(&mut self, world: &mut World) -> Option<()> {
+        let voters = shuffle_voters(world);
+        if let Some(node) = world.processes[voters[2]].get_ledger() {
+            self.disk_copies.insert(voters[2], node.disk.clone());
+        }
+        self.end_time = world.context.now + world.context.draw_duration(1_000_000..4_000_000);
+        self.separate_groups(&voters[..2], &voters[2..], world);
+        self.add_undo(Undo::LoseDiskInQuorum(voters))
+    }
+
+    fn partition_ledger(&mut self, world: &mut World) -> Option<()> {
+        let first = pick_ledger(world)?;
+        let minority = [first, world.context.rng.random_range(LEDGER_NODES)];
+        let majority: Vec<_> = LEDGER_NODES.filter(|index| !minority.contains(index)).collect();
+        self.separate_groups(&minority, &majority, world);
+        Some(())
+    }
+
+    fn partition_one_way(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_ledger(world)?;
+        let is_inbound = world.context.rng.random();
+        for other in LEDGER_NODES.filter(|other| *other != index) {
+            let (from, to) = if is_inbound { (other, index) } else { (index, other) };
+            self.block_link(from, to, world);
+        }
+        Some(())
+    }
+
+    fn block_random_links(&mut self, world: &mut World) -> Option<()> {
+        let end = if world.context.rng.random() { VOTERS.end } else { PROCESS_COUNT };
+        for _ in 0..end {
+            let [from, to] = [(); 2].map(|()| world.context.rng.random_range(0..end));
+            if VOTERS.contains(&from.min(to)) {
+                self.mark_executor(from.max(to));
+            }
+            self.block_link(from, to, world);
+        }
+        Some(())
+    }
+
+    /// Cuts one process of `targets` from all of `peers`, in one direction or in both.
+    fn cut(
+        &mut self,
+        targets: Range<ProcessIndex>,
+        peers: Range<ProcessIndex>,
+        world: &mut World,
+    ) -> Option<()> {
+        let index = pick_running(targets, world)?;
+        if peers == VOTERS {
+            self.mark_executor(index);
+        }
+        let direction = world.context.rng.random_range(0..4);
+        for peer in peers {
+            if direction != 0 {
+                self.block_link(index, peer, world);
+            }
+            if direction != 1 {
+                self.block_link(peer, index, world);
+            }
+        }
+        Some(())
+    }
+
+    fn slow_disk(&mut self, world: &mut World) -> Option<()> {
+        let count = world.context.rng.random_range(1..=VOTERS.len());
+        for index in shuffle_voters(world).into_iter().take(count) {
+            world.context.disk_latencies[index] = 20_000..500_000;
+            self.add_undo(Undo::RestoreDiskSpeed(index));
+        }
+        Some(())
+    }
+
+    fn degrade_datagrams(&mut self, world: &mut World) -> Option<()> {
+        world.context.network.loss_fault_count += 1;
+        self.add_undo(Undo::RestoreDatagrams)
+    }
+
+    fn transfer_leadership(&mut self, world: &mut World) -> Option<()> {
+        let leader = find_leader(world).filter(|index| world.processes[*index].is_running())?;
+        let mut has_started = false;
+        world.operate_process(leader, |program, now| {
+            if let Program::Ledger(node) = program {
+                has_started = node.consensus.transfer_leadership(now, None);
+            }
+        });
+        has_started.then_some(())
+    }
+
+    fn drain_executor(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(EXECUTORS, world)?;
+        world.context.write_trace(index, format_args!("drain"));
+        world.operate_process(index, |program, _| {
+            if let Program::Executor(node) = program {
+                node.engine.start_drain();
+            }
+        });
+        self.end_time = world.context.now + DRAIN_TIMEOUT;
+        self.add_undo(Undo::KillDraining(index))
+    }
+
+    fn delay_connections(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(EXECUTORS.start..CLIENTS.end, world)?;
+        world.context.write_trace(index, format_args!("delay connections"));
+        world.context.network.delay_fault_counts[index] += 1;
+        self.mark_executor(index);
+        self.add_undo(Undo::RestoreConnections(index))
+    }
+
+    fn reset_connections(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(0..PROCESS_COUNT, world)?;
+        world.context.write_trace(index, format_args!("reset connections"));
+        (0..4).for_each(|_| world.context.reset_connection(index));
+        Some(())
+    }
+}

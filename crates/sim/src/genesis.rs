@@ -1,0 +1,75 @@
+//! The simulated chain: its keys, parameters and initial records.
+
+use leasehold_ledger_state::State;
+use leasehold_protocol::import::{ImportWriter, compute_hash};
+use leasehold_protocol::{Budget, ChainId, Genesis, Parameters, Permission, Principal, SigningKey};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::context::{CLIENTS, EXECUTORS, ProcessIndex};
+
+pub const CHAIN_ID: ChainId = ChainId(*b"simulate");
+/// Each account has a balance record, and an item record that may be absent.
+pub const ACCOUNT_COUNT: usize = 40;
+pub const INITIAL_BALANCE: u64 = 100;
+pub const ITEM_VALUE: &[u8] = b"sword";
+
+pub fn get_key(process: ProcessIndex) -> SigningKey {
+    SigningKey::from_seed([process as u8; 32])
+}
+
+pub fn get_executor_name(process: ProcessIndex) -> String {
+    format!("executor-{process}")
+}
+
+pub fn get_balance_key(account: usize) -> String {
+    format!("balance/{account:02}")
+}
+
+pub fn get_item_key(account: usize) -> String {
+    format!("item/{account:02}")
+}
+
+pub fn has_initial_item(account: usize) -> bool {
+    account.is_multiple_of(2)
+}
+
+/// Small blocks make a few matches overload the ledger.
+pub fn create_genesis_state(rng: &mut SmallRng) -> State {
+    let (writes_per_s, max_write_bytes) =
+        [(2000, 4096), (50, 4096), (25, 8192), (15, 16_384)][rng.random_range(0..4)];
+    let max_delegations_per_write = if rng.random() { 1 } else { 64 };
+    let budget = Budget { writes_per_s, max_write_bytes, max_delegations_per_write };
+    let create_principal = |process| Principal {
+        name: format!("principal-{process}"),
+        keys: vec![get_key(process).get_public_key()],
+        permissions: if EXECUTORS.contains(&process) {
+            vec![Permission::Execute]
+        } else {
+            vec![Permission::Administer, Permission::Write(String::new())]
+        },
+    };
+    let mut import = Vec::new();
+    let mut write_import = || {
+        let mut writer = ImportWriter::new(&mut import)?;
+        for account in 0..ACCOUNT_COUNT {
+            writer.write_record(&get_balance_key(account), &INITIAL_BALANCE.to_le_bytes())?;
+        }
+        for account in (0..ACCOUNT_COUNT).filter(|account| has_initial_item(*account)) {
+            writer.write_record(&get_item_key(account), ITEM_VALUE)?;
+        }
+        compute_hash(&writer.finish()?[..])
+    };
+    let genesis = Genesis {
+        chain_id: CHAIN_ID,
+        parameters: Parameters { budget, ..Parameters::default() },
+        principals: CLIENTS.chain(EXECUTORS).map(create_principal).collect(),
+        import_hash: Some(write_import().expect("a vector accepts every write")),
+    };
+    State::from_genesis(&genesis, Some(&mut &import[..])).expect("the genesis is valid")
+}
+
+/// The clients are the first principals.
+pub fn get_principal_id(client: ProcessIndex) -> leasehold_protocol::PrincipalId {
+    leasehold_protocol::PrincipalId((client - CLIENTS.start) as u32)
+}

@@ -1,0 +1,400 @@
+//! A ledger process: the real consensus, sequencer and sessions, on a simulated disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use leasehold_consensus::{
+    Action, Config, Consensus, Event, LogIndex, LogPosition, LogWrite, MemoryDisk, Message, ReadId,
+    SnapshotMetadata,
+};
+use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
+use leasehold_ledger_state::State;
+use leasehold_protocol::wire::LedgerResponse;
+use leasehold_protocol::{Error, NodeIndex, Time};
+use rand::Rng;
+
+use crate::context::{Context, Input, ProcessIndex};
+use crate::network::{ConnectionId, Payload, Side};
+
+/// The drivers give up on a read index after this long.
+const READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct SnapshotFile {
+    position: LogPosition,
+    contents: Arc<[u8]>,
+}
+
+impl SnapshotFile {
+    fn get_metadata(&self) -> SnapshotMetadata {
+        SnapshotMetadata { position: self.position, byte_count: self.contents.len() as u64 }
+    }
+
+    fn read_state(&self) -> State {
+        State::read_snapshot(&self.contents[..]).expect("a written snapshot can be read")
+    }
+}
+
+/// What survives a crash.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub log: MemoryDisk,
+    pub snapshot: Option<SnapshotFile>,
+}
+
+pub enum NodeTask {
+    /// This many of the unsynced writes are now synced.
+    Sync(usize),
+    Load(LogIndex, LogIndex),
+    Deliver,
+    WriteSnapshot(SnapshotFile),
+    FetchSnapshot(ProcessIndex),
+}
+
+enum Delivery {
+    Event(Event),
+    Restore(SnapshotFile),
+}
+
+struct WaitingRead {
+    id: ReadId,
+    connection: ConnectionId,
+    batch: ReadBatchId,
+    deadline: Time,
+}
+
+pub struct LedgerNode {
+    process: ProcessIndex,
+    incarnation: u64,
+    pub consensus: Consensus,
+    pub sequencer: Sequencer,
+    pub disk: Disk,
+    sessions: BTreeMap<ConnectionId, Session>,
+    unsynced_writes: VecDeque<LogWrite>,
+    /// Snapshots that are not the restart point yet.
+    snapshots: BTreeMap<LogPosition, SnapshotFile>,
+    /// The application runs behind consensus, as it does on its own thread.
+    deliveries: VecDeque<Delivery>,
+    waiting_reads: VecDeque<WaitingRead>,
+    /// The sessions that may have a response.
+    runnable_sessions: Vec<ConnectionId>,
+}
+
+impl LedgerNode {
+    pub fn start(context: &mut Context, process: ProcessIndex, now: Time, disk: Disk) -> Self {
+        let (node, incarnation) = (process as NodeIndex, context.rng.random());
+        let config = Config {
+            cache_bytes: [0, 20_000, 1 << 20][context.rng.random_range(0..3)],
+            retained_log_bytes: [0, 0, 1 << 20][context.rng.random_range(0..3)],
+            min_snapshot_interval_bytes: context.rng.random_range(10_000..150_000),
+            ..Config::new(node, incarnation)
+        };
+        let (position, state) = match &disk.snapshot {
+            Some(snapshot) => {
+                context.increment_counter("ledger.restart_from_snapshot");
+                (snapshot.position, snapshot.read_state())
+            }
+            None => (LogPosition::default(), context.checker.get_state_at(0).clone()),
+        };
+        Self {
+            process,
+            incarnation,
+            consensus: Consensus::new(config, &disk.log.get_stored_state(), now),
+            sequencer: Sequencer::new(&format!("ledger-{process}"), node, position, state),
+            disk,
+            sessions: BTreeMap::new(),
+            unsynced_writes: VecDeque::new(),
+            snapshots: BTreeMap::new(),
+            deliveries: VecDeque::new(),
+            waiting_reads: VecDeque::new(),
+            runnable_sessions: Vec::new(),
+        }
+    }
+
+    /// Keeps a random prefix of the unsynced writes, the last of them perhaps in part.
+    pub fn crash(mut self, context: &mut Context) -> Disk {
+        let kept_count = context.rng.random_range(0..=self.unsynced_writes.len());
+        self.store_writes(context, kept_count);
+        if let Some(write) = self.unsynced_writes.pop_front() {
+            context.increment_counter("ledger.unsynced_writes_lost");
+            if context.rng.random() {
+                context.increment_counter("ledger.torn_write");
+                let entry_count = context.rng.random_range(0..=write.entries.len());
+                self.store_snapshot(&write);
+                self.disk.log.apply_torn_write(&write, entry_count);
+                context.checker.record_stored(self.process, &write.entries[..entry_count]);
+            }
+        }
+        self.disk
+    }
+
+    fn store_writes(&mut self, context: &mut Context, count: usize) {
+        for write in self.unsynced_writes.drain(..count).collect::<Vec<_>>() {
+            self.store_snapshot(&write);
+            self.disk.log.apply_write(&write);
+            context.checker.record_stored(self.process, &write.entries);
+        }
+    }
+
+    fn store_snapshot(&mut self, write: &LogWrite) {
+        if let Some(position) = write.restart_point {
+            self.disk.snapshot = Some(self.snapshots[&position].clone());
+        }
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        let session_deadlines = self.sessions.values().filter_map(Session::get_deadline);
+        (session_deadlines.chain(self.sequencer.get_deadline()))
+            .fold(self.consensus.get_deadline(), Time::min)
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.consensus.handle_timeout(now);
+        self.sequencer.handle_timeout(now, 0);
+        while let Some(read) = self.waiting_reads.pop_front_if(|read| read.deadline <= now) {
+            self.finish_read(&read, None);
+        }
+        let is_due = |session: &Session| session.get_deadline().is_some_and(|time| time <= now);
+        let due_sessions = self.sessions.iter().filter(|(_, session)| is_due(session));
+        self.runnable_sessions.extend(due_sessions.map(|(connection, _)| connection));
+    }
+
+    pub fn handle_datagram(&mut self, now: Time, from: ProcessIndex, message: Message) {
+        self.consensus.handle_message(now, from as NodeIndex, message);
+    }
+
+    pub fn handle_payload(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        connection: ConnectionId,
+        payload: Payload,
+    ) {
+        match (payload, self.sessions.get_mut(&connection)) {
+            (Payload::Connect, _) => {
+                let nonce = context.rng.random();
+                self.sessions.insert(connection, Session::new(connection, nonce));
+                context.send_payload(connection, Side::Server, Payload::Accept(nonce));
+            }
+            (Payload::Request(request), Some(session)) => {
+                session.handle_request(now, self.sequencer.get_view(), request, 100);
+                while let Some(command) = session.poll_command() {
+                    self.sequencer.handle_command(now, command);
+                }
+                if let Some(batch) = session.take_read_batch() {
+                    let (id, deadline) = (self.consensus.request_read(now), now + READ_TIMEOUT);
+                    self.waiting_reads.push_back(WaitingRead { id, connection, batch, deadline });
+                }
+                self.runnable_sessions.push(connection);
+            }
+            (Payload::Close, _) => self.close_session(now, connection),
+            _ => {}
+        }
+    }
+
+    fn close_session(&mut self, now: Time, connection: ConnectionId) {
+        let Some(mut session) = self.sessions.remove(&connection) else { return };
+        session.close();
+        while let Some(command) = session.poll_command() {
+            self.sequencer.handle_command(now, command);
+        }
+    }
+
+    /// `get_peer_snapshot` returns the restart point of a peer that is running.
+    pub fn handle_task(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        (incarnation, task): (u64, NodeTask),
+        get_peer_snapshot: impl FnOnce(ProcessIndex) -> Option<SnapshotFile>,
+    ) {
+        if incarnation != self.incarnation {
+            return;
+        }
+        match task {
+            NodeTask::Sync(count) => {
+                let id = self.unsynced_writes[count - 1].id;
+                self.store_writes(context, count);
+                self.schedule_sync(context);
+                self.consensus.handle_persisted(now, id);
+            }
+            NodeTask::Load(first, last) => {
+                self.consensus.handle_loaded(now, first, self.disk.log.read_entries(first, last));
+            }
+            NodeTask::Deliver => {
+                while let Some(delivery) = self.deliveries.pop_front() {
+                    self.handle_delivery(context, now, delivery);
+                }
+            }
+            NodeTask::WriteSnapshot(snapshot) => {
+                let position = snapshot.position;
+                self.snapshots.insert(position, snapshot);
+                self.sequencer.handle_snapshot_written(position);
+            }
+            NodeTask::FetchSnapshot(peer) => {
+                let is_connected = context.network.are_connected(self.process, peer);
+                let snapshot = get_peer_snapshot(peer).filter(|_| is_connected);
+                let metadata = snapshot.as_ref().map(SnapshotFile::get_metadata);
+                self.snapshots.extend(snapshot.map(|snapshot| (snapshot.position, snapshot)));
+                if !self.consensus.handle_snapshot_fetched(metadata) {
+                    context.increment_counter("ledger.snapshot_fetch_unused");
+                }
+            }
+        }
+    }
+
+    fn handle_delivery(&mut self, context: &mut Context, now: Time, delivery: Delivery) {
+        match delivery {
+            Delivery::Restore(snapshot) => {
+                context.increment_counter("ledger.snapshot_restored");
+                self.sequencer.handle_restore(snapshot.position, snapshot.read_state());
+            }
+            Delivery::Event(event) => {
+                match &event {
+                    Event::Appended(_) => self.consensus.handle_delivered(),
+                    Event::Committed { .. } => {}
+                    event => context.write_trace(self.process, format_args!("{event:?}")),
+                }
+                match event {
+                    Event::Truncated { .. } => context.increment_counter("ledger.log_truncated"),
+                    Event::Leading { term } => {
+                        context.increment_counter("ledger.election");
+                        context.checker.record_leader(self.process, term);
+                    }
+                    _ => {}
+                }
+                self.sequencer.handle_event(now, event).expect("a leader's block executes");
+            }
+        }
+    }
+
+    fn schedule_task(&self, context: &mut Context, delay_us: std::ops::Range<u64>, task: NodeTask) {
+        let time = context.now + context.draw_duration(delay_us);
+        context.schedule_input(time, self.process, Input::Task(self.incarnation, task));
+    }
+
+    fn schedule_disk_task(&self, context: &mut Context, task: NodeTask) {
+        self.schedule_task(context, context.disk_latencies[self.process].clone(), task);
+    }
+
+    fn schedule_sync(&self, context: &mut Context) {
+        if !self.unsynced_writes.is_empty() {
+            self.schedule_disk_task(context, NodeTask::Sync(self.unsynced_writes.len()));
+        }
+    }
+
+    fn queue_delivery(&mut self, context: &mut Context, delivery: Delivery) {
+        if self.deliveries.is_empty() {
+            let max_us = if context.rng.random_ratio(1, 20) { 60_000 } else { 2_000 };
+            self.schedule_task(context, 0..max_us, NodeTask::Deliver);
+        }
+        self.deliveries.push_back(delivery);
+    }
+
+    fn finish_read(&mut self, read: &WaitingRead, index: Option<LogIndex>) {
+        if let Some(session) = self.sessions.get_mut(&read.connection) {
+            session.handle_read_index(read.batch, index);
+            self.runnable_sessions.push(read.connection);
+        }
+    }
+
+    pub fn flush_outputs(&mut self, context: &mut Context, now: Time) {
+        while let Some(output) = self.sequencer.poll_output() {
+            self.dispatch_output(context, now, output);
+        }
+        while let Some(action) = self.consensus.poll_action() {
+            self.dispatch_action(context, action);
+        }
+        while let Some(connection) = self.runnable_sessions.pop() {
+            let Some(session) = self.sessions.get_mut(&connection) else { continue };
+            while let Some(response) = session.poll_response(now, self.sequencer.get_view()) {
+                count_response(context, &response);
+                context.send_payload(connection, Side::Server, Payload::Response(response));
+            }
+        }
+    }
+
+    fn dispatch_output(&mut self, context: &mut Context, now: Time, output: Output) {
+        match output {
+            Output::Publish(view) => {
+                context.checker.check_view(context.now, &view, &mut context.counters);
+                let waiting = self.sessions.iter().filter(|(_, session)| session.needs_view());
+                self.runnable_sessions.extend(waiting.map(|(connection, _)| connection));
+            }
+            Output::Respond { connection, response } => {
+                if let Some(session) = self.sessions.get_mut(&connection) {
+                    session.handle_response(response);
+                    self.runnable_sessions.push(connection);
+                }
+            }
+            Output::Propose { term, data } => {
+                context.checker.record_seal(context.now, term, &data);
+                self.consensus.propose(now, term, data);
+            }
+            Output::WriteSnapshot { position, state } => {
+                let mut contents = Vec::new();
+                state.write_snapshot(&mut contents).expect("a vector accepts every write");
+                let snapshot = SnapshotFile { position, contents: contents.into() };
+                self.schedule_task(context, 0..3_000_000, NodeTask::WriteSnapshot(snapshot));
+            }
+            Output::SetRestartPoint(position) => {
+                self.consensus.set_restart_point(self.snapshots[&position].get_metadata());
+            }
+        }
+    }
+
+    fn dispatch_action(&mut self, context: &mut Context, action: Action) {
+        match action {
+            Action::Send { to, message } => {
+                if matches!(message.body, leasehold_consensus::Body::Minimum(_)) {
+                    context.increment_counter("ledger.minimum_from_leader");
+                }
+                context.send_datagram(self.process, to.into(), message);
+            }
+            Action::Write(write) => {
+                if write.compact_through.is_some() {
+                    context.increment_counter("ledger.log_compacted");
+                }
+                context.checker.record_appended(&write.entries);
+                self.unsynced_writes.push_back(write);
+                if self.unsynced_writes.len() == 1 {
+                    self.schedule_sync(context);
+                }
+            }
+            Action::Load { first, last } => {
+                context.increment_counter("ledger.log_loaded");
+                self.schedule_task(context, 0..2_000, NodeTask::Load(first, last));
+            }
+            Action::FetchSnapshot { from } => {
+                self.schedule_task(context, 0..2_000_000, NodeTask::FetchSnapshot(from.into()));
+            }
+            Action::ReadReady { id, index } => {
+                while let Some(read) = self.waiting_reads.pop_front_if(|read| read.id <= id) {
+                    self.finish_read(&read, Some(index));
+                }
+            }
+            Action::Restore(position) => {
+                self.queue_delivery(context, Delivery::Restore(self.snapshots[&position].clone()));
+            }
+            Action::Deliver(event) => {
+                context.checker.check_event(self.process, &event);
+                self.queue_delivery(context, Delivery::Event(event));
+            }
+        }
+    }
+}
+
+fn count_response(context: &mut Context, response: &LedgerResponse) {
+    context.increment_counter(match response {
+        LedgerResponse::Undecided { .. } => "ledger.undecided",
+        LedgerResponse::Refused { error, .. } => match error {
+            Error::Overloaded { .. } => "ledger.refused_overloaded",
+            Error::Delegated { .. } => "ledger.refused_delegated",
+            Error::LeaseEnded(_) => "ledger.refused_lease_ended",
+            Error::Expired { .. } => "ledger.refused_expired",
+            Error::Gap { .. } => "ledger.refused_gap",
+            _ => return,
+        },
+        _ => return,
+    });
+}

@@ -1,0 +1,19 @@
+//! Runs the real consensus, ledger, executor and SDK logic in one thread, from a seed, under
+//! faults, and checks the promises. Only sockets, disks, clocks and threads are simulated.
+
+mod checker;
+mod client_node;
+mod context;
+mod executor_node;
+mod faults;
+mod genesis;
+mod ledger_node;
+mod network;
+mod run;
+mod suite;
+mod workload;
+mod world;
+
+pub use context::Counters;
+pub use run::{RunSummary, run_simulation};
+pub use suite::{Failure, SuiteReport, run_seeds};

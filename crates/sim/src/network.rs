@@ -1,0 +1,243 @@
+//! The simulated network.
+//!
+//! Ledger nodes exchange datagrams, which are lost, delayed, duplicated and reordered. All other
+//! traffic is on ordered connections, which a partition stalls and a reset cuts, as with TCP.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use leasehold_consensus::Message;
+use leasehold_protocol::Time;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+
+use crate::context::{Context, Input, PROCESS_COUNT, ProcessIndex};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub type ConnectionId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Client,
+    Server,
+}
+
+impl Side {
+    pub fn get_opposite(self) -> Self {
+        if self == Self::Client { Self::Server } else { Self::Client }
+    }
+}
+
+#[derive(Debug)]
+pub enum Payload {
+    Connect,
+    /// The server's handshake, with its nonce.
+    Accept([u8; 16]),
+    Request(LedgerRequest),
+    Response(LedgerResponse),
+    /// Encoded messages between a client and an executor.
+    Frame(Vec<u8>),
+    Close,
+}
+
+struct Endpoint {
+    process: ProcessIndex,
+    is_open: bool,
+    /// Payloads on their way to this endpoint, with their arrival times.
+    inbox: VecDeque<(Time, Payload)>,
+}
+
+struct Connection {
+    /// Indexed by `Side`.
+    endpoints: [Endpoint; 2],
+    is_established: bool,
+    is_reset: bool,
+}
+
+pub struct Network {
+    /// The number of faults that block the link from the first process to the second.
+    block_counts: [[u32; PROCESS_COUNT]; PROCESS_COUNT],
+    latency_us: Range<u64>,
+    /// The number of faults that make datagrams unreliable.
+    pub loss_fault_count: u32,
+    /// The number of faults that delay the connections of each process.
+    pub delay_fault_counts: [u32; PROCESS_COUNT],
+    connections: BTreeMap<ConnectionId, Connection>,
+    connection_count: u64,
+}
+
+impl Network {
+    pub fn new(rng: &mut SmallRng) -> Self {
+        let latency_us = [50..300, 200..3_000, 15_000..25_000][rng.random_range(0..3)].clone();
+        Self {
+            block_counts: Default::default(),
+            latency_us,
+            loss_fault_count: 0,
+            delay_fault_counts: Default::default(),
+            connections: BTreeMap::new(),
+            connection_count: 0,
+        }
+    }
+
+    pub fn is_blocked(&self, from: ProcessIndex, to: ProcessIndex) -> bool {
+        self.block_counts[from][to] > 0
+    }
+
+    pub fn are_connected(&self, first: ProcessIndex, second: ProcessIndex) -> bool {
+        !self.is_blocked(first, second) && !self.is_blocked(second, first)
+    }
+
+    pub fn block_link(&mut self, from: ProcessIndex, to: ProcessIndex) {
+        self.block_counts[from][to] += 1;
+    }
+
+    /// Lists the endpoints that `process` has open.
+    fn list_endpoints(&self, process: ProcessIndex) -> Vec<(ConnectionId, Side)> {
+        let endpoints = self.connections.iter().flat_map(|(id, connection)| {
+            [Side::Client, Side::Server]
+                .map(|side| (*id, side, &connection.endpoints[side as usize]))
+        });
+        endpoints
+            .filter(|(.., endpoint)| endpoint.process == process && endpoint.is_open)
+            .map(|(id, side, _)| (id, side))
+            .collect()
+    }
+}
+
+impl Context {
+    pub fn unblock_link(&mut self, from: ProcessIndex, to: ProcessIndex) {
+        self.network.block_counts[from][to] -= 1;
+        if !self.network.is_blocked(from, to) {
+            for (id, side) in self.network.list_endpoints(to) {
+                let time = self.now + self.draw_duration(0..100_000);
+                self.schedule_input(time, to, Input::Stream(id, side));
+            }
+        }
+    }
+
+    fn draw_latency(&mut self) -> Duration {
+        self.draw_duration(self.network.latency_us.clone())
+    }
+
+    pub fn send_datagram(&mut self, from: ProcessIndex, to: ProcessIndex, message: Message) {
+        if self.network.is_blocked(from, to) {
+            return;
+        }
+        let mut time = self.now + self.draw_latency();
+        if self.network.loss_fault_count > 0 {
+            match self.rng.random_range(0..10) {
+                0 | 1 => return self.increment_counter("network.loss"),
+                2 => {
+                    self.increment_counter("network.duplicate");
+                    let copy_time = time + self.draw_duration(0..5_000_000);
+                    let message = Box::new(message.clone());
+                    self.schedule_input(copy_time, to, Input::Datagram { from, message });
+                }
+                3 => {
+                    self.increment_counter("network.reorder");
+                    let max_us = if self.rng.random_ratio(1, 4) { 8_000_000 } else { 300_000 };
+                    time += self.draw_duration(0..max_us);
+                }
+                _ => {}
+            }
+        }
+        self.schedule_input(time, to, Input::Datagram { from, message: Box::new(message) });
+    }
+
+    pub fn open_connection(&mut self, client: ProcessIndex, server: ProcessIndex) -> ConnectionId {
+        self.network.connection_count += 1;
+        let id = self.network.connection_count;
+        let endpoints = [client, server].map(|process| Endpoint {
+            process,
+            is_open: true,
+            inbox: VecDeque::new(),
+        });
+        let connection = Connection { endpoints, is_established: false, is_reset: false };
+        self.network.connections.insert(id, connection);
+        self.send_payload(id, Side::Client, Payload::Connect);
+        self.schedule_input(self.now + CONNECT_TIMEOUT, client, Input::ConnectTimeout(id));
+        id
+    }
+
+    /// Returns whether the client is still waiting for the server's handshake.
+    pub fn is_connecting(&self, id: ConnectionId) -> bool {
+        (self.network.connections.get(&id))
+            .is_some_and(|it| !it.is_established && it.endpoints[Side::Client as usize].is_open)
+    }
+
+    pub fn send_payload(&mut self, id: ConnectionId, sender: Side, payload: Payload) {
+        let Some(connection) = self.network.connections.get(&id).filter(|it| !it.is_reset) else {
+            return;
+        };
+        let delay_fault_counts = &self.network.delay_fault_counts;
+        let is_delayed = connection.endpoints.iter().any(|end| delay_fault_counts[end.process] > 0);
+        let mut time = self.now + self.draw_latency();
+        if is_delayed && self.rng.random_ratio(1, 4) {
+            self.increment_counter("network.stream_delay");
+            time += self.draw_duration(0..2_500_000);
+        }
+        self.push_payload(id, sender.get_opposite(), time, payload);
+    }
+
+    fn push_payload(&mut self, id: ConnectionId, receiver: Side, time: Time, payload: Payload) {
+        let Some(connection) = self.network.connections.get_mut(&id) else { return };
+        let endpoint = &mut connection.endpoints[receiver as usize];
+        if endpoint.is_open {
+            let time = endpoint.inbox.back().map_or(time, |last| last.0.max(time));
+            endpoint.inbox.push_back((time, payload));
+            let process = endpoint.process;
+            self.schedule_input(time, process, Input::Stream(id, receiver));
+        }
+    }
+
+    pub fn receive_payload(&mut self, id: ConnectionId, side: Side) -> Option<Payload> {
+        let connection = self.network.connections.get_mut(&id)?;
+        let from = connection.endpoints[side.get_opposite() as usize].process;
+        let endpoint = &mut connection.endpoints[side as usize];
+        if self.network.block_counts[from][endpoint.process] > 0 {
+            return None;
+        }
+        let (_, payload) = endpoint.inbox.pop_front_if(|(time, _)| *time <= self.now)?;
+        connection.is_established |= matches!(payload, Payload::Accept(_));
+        if matches!(payload, Payload::Close) {
+            self.close_connection(id, side);
+        }
+        Some(payload)
+    }
+
+    /// What `side` has already sent still arrives.
+    pub fn close_connection(&mut self, id: ConnectionId, side: Side) {
+        let Some(connection) = self.network.connections.get_mut(&id) else { return };
+        let endpoint = &mut connection.endpoints[side as usize];
+        let was_open = std::mem::replace(&mut endpoint.is_open, false);
+        endpoint.inbox.clear();
+        if connection.endpoints.iter().all(|endpoint| !endpoint.is_open) {
+            self.network.connections.remove(&id);
+        } else if was_open {
+            self.send_payload(id, side, Payload::Close);
+        }
+    }
+
+    pub fn close_all_connections(&mut self, process: ProcessIndex) {
+        for (id, side) in self.network.list_endpoints(process) {
+            self.close_connection(id, side);
+        }
+    }
+
+    /// Cuts one connection of `process`, and loses what is in flight.
+    pub fn reset_connection(&mut self, process: ProcessIndex) {
+        let endpoints = self.network.list_endpoints(process);
+        let Some((id, _)) = endpoints.into_iter().choose(&mut self.rng) else { return };
+        let connection = self.network.connections.get_mut(&id).expect("it was just listed");
+        connection.is_reset = true;
+        connection.endpoints.iter_mut().for_each(|endpoint| endpoint.inbox.clear());
+        for side in [Side::Client, Side::Server] {
+            let time = self.now + self.draw_duration(0..200_000);
+            self.push_payload(id, side, time, Payload::Close);
+        }
+    }
+}

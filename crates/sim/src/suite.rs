@@ -1,0 +1,107 @@
+//! Runs a range of seeds on all cores.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::panic;
+use std::sync::Once;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::context::Counters;
+use crate::faults::FAULTS;
+use crate::run_simulation;
+
+/// Besides every fault, a suite is expected to reach these.
+const RARE_PATHS: &[&str] = &["delegation.finished", "delegation.lease_expired"];
+
+thread_local! {
+    static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub seed: u64,
+    pub message: String,
+}
+
+#[derive(Debug, Default)]
+pub struct SuiteReport {
+    pub passed_count: u64,
+    /// Summed over the runs that passed.
+    pub counters: Counters,
+    pub failures: Vec<Failure>,
+}
+
+impl SuiteReport {
+    pub fn list_unreached_paths(&self) -> Vec<&'static str> {
+        let paths = FAULTS.iter().map(|(name, _)| name).chain(RARE_PATHS).copied();
+        paths.filter(|path| self.counters.get(path).is_none_or(|count| *count == 0)).collect()
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.passed_count += other.passed_count;
+        self.failures.extend(other.failures);
+        for (name, count) in other.counters {
+            *self.counters.entry(name).or_default() += count;
+        }
+        self
+    }
+}
+
+/// A hook, because a build that aborts on a panic runs nothing after it.
+fn install_panic_hook() {
+    let default_hook = panic::take_hook();
+    panic::set_hook(Box::new(move |information| {
+        default_hook(information);
+        if let Some(seed) = CURRENT_SEED.get() {
+            eprintln!(
+                "reproduce with: cargo run --profile simulation -p leasehold-sim -- \
+                 --first-seed {seed} --count 1 --trace"
+            );
+        }
+    }));
+}
+
+fn run_seed(seed: u64, is_tracing: bool) -> SuiteReport {
+    CURRENT_SEED.set(Some(seed));
+    let result = panic::catch_unwind(|| run_simulation(seed, is_tracing));
+    CURRENT_SEED.set(None);
+    match result {
+        Ok(summary) => {
+            SuiteReport { passed_count: 1, counters: summary.counters, failures: Vec::new() }
+        }
+        Err(payload) => {
+            let literal = || payload.downcast_ref::<&str>().map(ToString::to_string);
+            let message = payload.downcast_ref().cloned().or_else(literal).unwrap_or_default();
+            SuiteReport { failures: vec![Failure { seed, message }], ..Default::default() }
+        }
+    }
+}
+
+/// Starts no further run after `max_failures`.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: usize,
+    max_failures: usize,
+    is_tracing: bool,
+) -> SuiteReport {
+    static INSTALL_HOOK: Once = Once::new();
+    INSTALL_HOOK.call_once(install_panic_hook);
+    let seeds = std::sync::Mutex::new(seeds);
+    let failure_count = AtomicUsize::new(0);
+    let take_seed = || {
+        let seed = seeds.lock().expect("no holder of the lock panics").next();
+        seed.filter(|_| failure_count.load(Ordering::Relaxed) < max_failures)
+    };
+    let run_worker = || {
+        (std::iter::from_fn(take_seed).map(|seed| run_seed(seed, is_tracing)))
+            .inspect(|report| _ = failure_count.fetch_add(report.failures.len(), Ordering::Relaxed))
+            .fold(SuiteReport::default(), SuiteReport::merge)
+    };
+    let mut report = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_worker)).collect();
+        (workers.into_iter().map(|worker| worker.join().expect("a worker catches its panics")))
+            .fold(SuiteReport::default(), SuiteReport::merge)
+    });
+    report.failures.sort_by_key(|failure| failure.seed);
+    report
+}

@@ -1,0 +1,339 @@
+//! The workload's matches, and the checks of P1 on the events of their handles.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use leasehold_client::core::{Credential, HandleId, Target};
+use leasehold_client::{Error, Event, HandleOptions, Rollback, Transaction, TransactionNumber};
+use leasehold_protocol::{
+    Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, Height, KeyList,
+    Placement, Query, Scope, Time, Token,
+};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::{Match, Request, Workload, draw_transfer};
+use crate::checker::{MARKS_BYTES, TransferId};
+use crate::context::Context;
+use crate::genesis::{ACCOUNT_COUNT, CHAIN_ID, get_balance_key, get_item_key, get_key};
+
+struct PendingTransaction {
+    transfer: Option<TransferId>,
+    send_time: Time,
+    is_applied: bool,
+}
+
+pub struct Handle {
+    target: Match,
+    is_owner: bool,
+    is_writer: bool,
+    resumes_automatically: bool,
+    /// The match began after the faults stopped.
+    is_last_match: bool,
+    has_opened: bool,
+    pending: BTreeMap<TransactionNumber, PendingTransaction>,
+    committed: Vec<TransferId>,
+}
+
+impl Handle {
+    pub fn get_name(&self) -> &str {
+        &self.target.name
+    }
+
+    fn resolve_transactions(
+        &mut self,
+        context: &mut Context,
+        numbers: RangeInclusive<TransactionNumber>,
+        is_committed: bool,
+    ) -> Vec<TransferId> {
+        let mut transfers = Vec::new();
+        for (number, pending) in self.pending.extract_if(.., |number, _| numbers.contains(number)) {
+            assert!(pending.is_applied || !is_committed, "P1: {number} commits before `Applied`");
+            if let Some(transfer) = pending.transfer {
+                context.checker.model.check_outcome(transfer, is_committed);
+                transfers.push(transfer);
+            }
+        }
+        transfers
+    }
+
+    fn check_rollback(&self, context: &Context, rollback: &Rollback, lost: &[TransferId]) {
+        let (name, state) = (self.get_name(), &rollback.state);
+        let kept =
+            context.checker.model.list_marked(name, state.get_value(name).unwrap_or_default());
+        assert!(
+            self.committed.iter().all(|id| kept.contains(id))
+                && !lost.iter().any(|id| kept.contains(id)),
+            "P1: the state after a rollback of {name} contradicts the outcomes"
+        );
+        // The ledger keeps no checkpoint of a delegation that finished or timed out.
+        let answer = context.checker.get_state().answer_query(&Query::Checkpoint(state.delegation));
+        if state.delegation == rollback.delegation
+            && let Ok(Answer::Checkpoint(Some(checkpoint))) = answer
+        {
+            assert!(
+                checkpoint.sequence == state.sequence && *checkpoint.records == state.values,
+                "P1: a rollback of {name} is not to the last committed checkpoint"
+            );
+        }
+    }
+}
+
+fn find_latest_delegation(context: &Context, target: &Match) -> Option<DelegationInfo> {
+    let state = context.checker.get_state();
+    let owner = crate::genesis::get_principal_id(target.owner);
+    match state.answer_query(&Query::DelegationByName { owner, name: target.name.clone() }) {
+        Ok(Answer::Delegations(mut found)) => found.pop().flatten(),
+        _ => None,
+    }
+}
+
+impl Workload {
+    fn open_handle(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        (target, subject): (Match, Target),
+        credential: Credential,
+        slot: Option<u8>,
+    ) {
+        let is_owner = matches!(credential, Credential::Owner(_));
+        let is_last_match = !context.accepts_new_work;
+        let replays = is_owner && slot.is_some() && context.rng.random();
+        let options = HandleOptions {
+            slot,
+            is_subscribed: context.rng.random_ratio(1, 4),
+            has_dedicated_connection: context.rng.random_ratio(1, 4),
+            resumes_automatically: replays || (is_owner && context.rng.random()),
+            replays,
+            replay_timeout: Duration::from_secs(if context.rng.random() { 2 } else { 60 }),
+            buffer_bytes: if context.rng.random_ratio(1, 4) { 600 } else { 1 << 20 },
+            ..HandleOptions::default()
+        };
+        let handle = Handle {
+            target,
+            is_owner,
+            is_writer: slot.is_some(),
+            resumes_automatically: options.resumes_automatically,
+            is_last_match,
+            has_opened: false,
+            pending: BTreeMap::new(),
+            committed: Vec::new(),
+        };
+        let description = format!("{} {options:?}", handle.get_name());
+        let id = self.core.open_handle(now, subject, credential, options);
+        context.write_trace(self.process, format_args!("{id:?} opens {description}"));
+        self.handles.insert(id, handle);
+    }
+
+    /// Some requests overlap a live match, and are refused.
+    pub(super) fn start_match(&mut self, context: &mut Context, now: Time) {
+        let count = context.rng.random_range(2..=3);
+        let accounts = (0..ACCOUNT_COUNT).choose_multiple(&mut context.rng, count);
+        let name = format!("marks/match-{}", context.matches.len());
+        let account_keys = accounts.iter().flat_map(|it| [get_balance_key(*it), get_item_key(*it)]);
+        let keys = KeyList::new(account_keys.chain([name.clone()])).expect("the keys are valid");
+        let create_marks = Transaction::new().put(&name, [0; MARKS_BYTES]);
+        let (_, entry_fee) = draw_transfer(context, &name, &accounts, false, create_marks)
+            .expect("the marks record is new");
+        let operations = entry_fee.resolve_keys(&keys).expect("the transfer is within the match");
+        let delegate = Delegate {
+            name: name.clone(),
+            keys: keys.clone(),
+            operations: operations.as_bytes().to_vec().into(),
+            placement: Placement::default(),
+            duration_blocks: context.rng.random_range(20..100),
+            checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
+            weight: context.rng.random_range(1..=8),
+        };
+        let target = Match { owner: self.process, name, accounts, keys };
+        context.matches.push(target.clone());
+        let credential = Credential::Owner(self.key.clone());
+        self.open_handle(context, now, (target, Target::New(delegate)), credential, Some(0));
+    }
+
+    /// An owner attaches, which displaces its own holder of slot 0. Others use a token.
+    pub(super) fn join_match(&mut self, context: &mut Context, now: Time) {
+        let recent = context.matches.iter().rev().take(16);
+        let Some(target) = recent.choose(&mut context.rng).cloned() else { return };
+        let Some(delegation) = find_latest_delegation(context, &target) else { return };
+        let origin = delegation.assignment.origin;
+        let (credential, slot) = if target.owner == self.process {
+            (Credential::Owner(self.key.clone()), Some(0))
+        } else {
+            let slot = Some(context.rng.random_range(0..3)).filter(|slot| *slot > 0);
+            let access = match slot {
+                Some(slot) => Access::Writer { origin, slot, scope: Scope::new(None, None, true) },
+                None => Access::Observer { origin },
+            };
+            let key = get_key(target.owner);
+            let lifetime = if context.rng.random_ratio(1, 4) { 20 } else { Height::MAX / 2 };
+            let valid_until_height = context.checker.get_height() + lifetime;
+            let token = Token {
+                chain_id: CHAIN_ID,
+                signer: key.get_public_key(),
+                valid_until_height,
+                access,
+            };
+            (Credential::Token(token.sign(&key)), slot)
+        };
+        self.open_handle(context, now, (target, Target::Latest(origin)), credential, slot);
+    }
+
+    pub(super) fn play_matches(&mut self, context: &mut Context, now: Time) {
+        let opened = self.handles.iter().filter(|(_, handle)| handle.has_opened);
+        for id in opened.map(|(id, _)| *id).collect::<Vec<_>>() {
+            let Handle { is_owner, is_writer, .. } = self.handles[&id];
+            let Some(started) = self.core.get_started(id) else { continue };
+            let number = started.assignment.number;
+            match context.rng.random_range(0..2000) {
+                ..200 if !context.accepts_new_work => self.submit_transfer(context, id, true),
+                _ if !context.accepts_new_work => drop(self.core.acknowledge_rollback(id)),
+                ..250 if is_writer => {
+                    let count = context.rng.random_range(1..=3);
+                    (0..count).for_each(|_| self.submit_transfer(context, id, false));
+                }
+                250..600 => drop(self.core.acknowledge_rollback(id)),
+                600..603 if is_writer => self.submit_transfer(context, id, true),
+                610..620 => self.core.request_checkpoint(id),
+                620..630 => drop(self.core.request_read(id)),
+                630..632 if is_owner => {
+                    self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
+                    context.write_trace(self.process, format_args!("{id:?} revokes"));
+                    self.core.request_revoke(now, id);
+                }
+                640..660 if is_owner => self.core.request_resume(now, id),
+                660..662 if is_owner => {
+                    let end_height = context.checker.get_height() + context.rng.random_range(1..60);
+                    self.submit_body(
+                        context,
+                        now,
+                        Body::Extend(vec![(number, end_height)]),
+                        Request::Control,
+                    );
+                }
+                662..666 if is_owner => {
+                    self.submit_body(context, now, Body::Close(vec![number]), Request::Control);
+                }
+                666 if is_owner => {
+                    let body = Body::CloseSlots { delegation: number, slots: 0b100 };
+                    self.submit_body(context, now, body, Request::Control);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn submit_transfer(&mut self, context: &mut Context, id: HandleId, is_finish: bool) {
+        let handle = self.handles.get_mut(&id).expect("the handle is open");
+        let Match { name, accounts, keys, .. } = &handle.target;
+        // A finish that always passes lets a match end whatever its balances are.
+        let has_transfer = !is_finish || context.rng.random();
+        let drawn =
+            has_transfer.then(|| draw_transfer(context, name, accounts, false, Transaction::new()));
+        let (transfer, transaction) = drawn.flatten().unzip();
+        let buffer = transaction.unwrap_or_default().resolve_keys(keys).expect("the keys match");
+        match self.core.submit_transaction(id, &buffer, is_finish.then_some(b"result")) {
+            Ok(number) => {
+                let trace = format_args!("{id:?} submits {number} {transfer:?} finish={is_finish}");
+                context.write_trace(self.process, trace);
+                let pending =
+                    PendingTransaction { transfer, send_time: context.now, is_applied: false };
+                handle.pending.insert(number, pending);
+            }
+            Err(error) => {
+                if matches!(error, Error::BufferFull { .. }) {
+                    context.increment_counter("client.buffer_full");
+                }
+                transfer.into_iter().for_each(|id| context.checker.model.check_outcome(id, false));
+            }
+        }
+    }
+
+    /// Closes this owner's resumable matches that nothing will resume, and plays a last match.
+    pub(super) fn finish_work(&mut self, context: &mut Context, now: Time) {
+        if !self.has_finished_last_match && !self.handles.values().any(|it| it.is_last_match) {
+            self.start_match(context, now);
+        }
+        if !context.rng.random_ratio(1, 20) {
+            return;
+        }
+        let will_resume = |target: &Match| {
+            self.handles.values().any(|it| it.resumes_automatically && it.get_name() == target.name)
+        };
+        let numbers: Vec<_> = (context.matches.iter())
+            .filter(|target| target.owner == self.process && !will_resume(target))
+            .filter_map(|target| find_latest_delegation(context, target))
+            .filter(|it| {
+                it.end.as_ref().is_some_and(|end| end.continuation == Continuation::Resumable)
+            })
+            .map(|delegation| delegation.assignment.number)
+            .collect();
+        if !numbers.is_empty() {
+            self.submit_body(context, now, Body::Close(numbers), Request::Control);
+        }
+    }
+
+    pub(super) fn handle_event(&mut self, context: &mut Context, id: HandleId, event: Event) {
+        context.write_trace(self.process, format_args!("{id:?} {event:?}"));
+        let handle = self.handles.get_mut(&id).expect("P1: a handle has an event after `Closed`");
+        let counter = match event {
+            Event::Opened(_) => {
+                handle.has_opened = true;
+                "client.opened"
+            }
+            Event::Applied { first, count, delegation, is_sequence_exact, .. } => {
+                for number in first..first + u64::from(count) {
+                    let pending = handle.pending.get_mut(&number);
+                    let pending = pending.expect("P1: `Applied` follows a transaction's outcome");
+                    context.checker.check_applied(delegation, pending.send_time);
+                    pending.is_applied = true;
+                }
+                if is_sequence_exact { "client.applied" } else { "client.applied_without_ack" }
+            }
+            Event::Committed { through, .. } => {
+                let transfers = handle.resolve_transactions(context, 0..=through, true);
+                handle.committed.extend(transfers);
+                "client.committed"
+            }
+            Event::Rejected { number, .. } => {
+                let pending = handle.pending.get(&number).expect("P1: a second outcome");
+                assert!(!pending.is_applied, "P1: applied transaction {number} is rejected");
+                handle.resolve_transactions(context, number..=number, false);
+                "client.rejected"
+            }
+            Event::RolledBack { first, last, rollback } => {
+                let lost = handle.resolve_transactions(context, first..=last, false);
+                handle.check_rollback(context, &rollback, &lost);
+                if rollback.state.is_committed {
+                    "client.rolled_back"
+                } else {
+                    "client.replay_failed"
+                }
+            }
+            Event::Replayed { .. } => "client.replayed",
+            Event::Ended(delegation) => {
+                let reason = delegation.end.as_ref().map(|end| end.reason);
+                self.has_finished_last_match |=
+                    handle.is_last_match && reason == Some(EndReason::Finished);
+                return;
+            }
+            Event::Closed(reason) => {
+                let numbers: Vec<_> = handle.pending.keys().collect();
+                assert!(numbers.is_empty(), "P1: transactions {numbers:?} never get an outcome");
+                self.handles.remove(&id);
+                self.core.release_handle(id);
+                match *reason {
+                    Error::Conflict(_) => "client.resume_conflict",
+                    Error::Refused(leasehold_protocol::Error::Displaced) => "client.displaced",
+                    _ => "client.closed",
+                }
+            }
+            Event::Started(_) | Event::Update(_) | Event::UpdatesDropped | Event::Snapshot(_) => {
+                return;
+            }
+        };
+        context.increment_counter(counter);
+    }
+}

@@ -1,0 +1,236 @@
+//! What a client does: it plays matches, joins those of others, writes directly, reads and watches.
+
+mod handles;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_client::core::{Core, HandleId, Reply};
+use leasehold_client::{Error, ReadOptions, RequestOptions, Transaction};
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{
+    Body, Consistency, Height, KeyList, Query, SigningKey, Time, WatchFilter,
+};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use self::handles::Handle;
+use crate::checker::{Transfer, TransferId};
+use crate::context::{Context, ProcessIndex};
+use crate::genesis::{ACCOUNT_COUNT, ITEM_VALUE, get_balance_key, get_item_key, get_key};
+
+#[derive(Clone)]
+pub struct Match {
+    owner: ProcessIndex,
+    /// It is also the key of the match's marks record.
+    name: String,
+    accounts: Vec<usize>,
+    keys: KeyList,
+}
+
+enum Request {
+    Read {
+        query: Query,
+        min_height: Height,
+    },
+    DirectWrite(TransferId),
+    Watch {
+        filter: WatchFilter,
+        height: Height,
+    },
+    /// Its effect shows in the events of handles.
+    Control,
+}
+
+pub struct Workload {
+    process: ProcessIndex,
+    key: Arc<SigningKey>,
+    pub core: Core,
+    handles: BTreeMap<HandleId, Handle>,
+    requests: BTreeMap<RequestId, Request>,
+    max_handles: usize,
+    is_watching: bool,
+    /// Whether a match that began after the faults stopped has finished.
+    has_finished_last_match: bool,
+}
+
+/// Returns a random transfer between two of `accounts`, or `None` if `marks_key` is full.
+fn draw_transfer(
+    context: &mut Context,
+    marks_key: &str,
+    accounts: &[usize],
+    is_direct: bool,
+    base: Transaction,
+) -> Option<(TransferId, Transaction)> {
+    let [source, target] = accounts.choose_multiple_array(&mut context.rng)?;
+    let (amount, moves_item) = (context.rng.random_range(1..12), context.rng.random_ratio(1, 8));
+    let transfer = Transfer { source, target, amount, moves_item };
+    let (id, offset, addend) =
+        context.checker.model.add_transfer(marks_key, transfer, is_direct)?;
+    // The mark comes first, so that a failed guard must undo it.
+    let mut transaction = base.add_at(marks_key, offset, addend);
+    if moves_item {
+        transaction = transaction
+            .expect_value(get_item_key(source), ITEM_VALUE)
+            .expect_absent(get_item_key(target))
+            .delete(get_item_key(source))
+            .put(get_item_key(target), ITEM_VALUE);
+    }
+    Some((id, transaction.transfer(get_balance_key(source), get_balance_key(target), amount)))
+}
+
+impl Workload {
+    pub fn new(context: &mut Context, process: ProcessIndex, core: Core) -> Self {
+        Self {
+            process,
+            key: Arc::new(get_key(process)),
+            core,
+            handles: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            max_handles: context.rng.random_range(1..=5),
+            is_watching: false,
+            has_finished_last_match: false,
+        }
+    }
+
+    /// Runs on each tick of the SDK.
+    pub fn take_step(&mut self, context: &mut Context, now: Time) {
+        self.play_matches(context, now);
+        if !context.accepts_new_work {
+            return self.finish_work(context, now);
+        }
+        match context.rng.random_range(0..1000) {
+            0..40 if self.handles.len() < self.max_handles => self.start_match(context, now),
+            40..47 if self.handles.len() < self.max_handles + 2 => self.join_match(context, now),
+            50..65 => self.write_directly(context, now),
+            65 if context.rng.random_ratio(1, 4) => {
+                (0..40).for_each(|_| self.write_directly(context, now));
+            }
+            70..200 if self.requests.len() < 50 => self.start_read(context, now),
+            200..203 if !self.is_watching => self.start_watch(context, now),
+            _ => {}
+        }
+    }
+
+    fn draw_request_options(context: &mut Context) -> RequestOptions {
+        let timeout = Duration::from_secs(if context.rng.random_ratio(1, 4) { 2 } else { 30 });
+        RequestOptions { timeout, retries_overloaded: context.rng.random() }
+    }
+
+    fn submit_body(&mut self, context: &mut Context, now: Time, body: Body, request: Request) {
+        let options = Self::draw_request_options(context);
+        let id = self.core.start_submission(now, self.key.clone(), body, options);
+        self.requests.insert(id, request);
+    }
+
+    /// Half of the writes aim at a recent match, whose records are delegated or resumable.
+    fn write_directly(&mut self, context: &mut Context, now: Time) {
+        let recent = &context.matches[context.matches.len().saturating_sub(12)..];
+        let accounts = match recent.choose(&mut context.rng).filter(|_| context.rng.random()) {
+            Some(target) => target.accounts.clone(),
+            None => (0..ACCOUNT_COUNT).collect(),
+        };
+        let marks_key = format!("marks/direct-{}", context.checker.model.get_transfer_count());
+        let (id, transaction) =
+            draw_transfer(context, &marks_key, &accounts, true, Transaction::new())
+                .expect("the marks record is new");
+        let (keys, operations) = transaction.to_keys_and_operations().expect("the keys are valid");
+        let body = Body::Write { keys, operations: operations.to_vec().into() };
+        self.submit_body(context, now, body, Request::DirectWrite(id));
+    }
+
+    fn start_read(&mut self, context: &mut Context, now: Time) {
+        let Some(target) = context.matches.choose(&mut context.rng) else { return };
+        let query = Query::Records(target.keys.clone());
+        let mut min_height = context.checker.get_height();
+        let mut read = ReadOptions::default();
+        if context.rng.random_ratio(1, 8) {
+            min_height = (min_height + 2).saturating_sub(context.rng.random_range(0..5));
+            read.consistency = Consistency::MinHeight(min_height);
+        }
+        // Otherwise the SDK would avoid a node that is cut off, which is the one to test.
+        if context.rng.random() {
+            let node = context.rng.random_range(crate::context::LEDGER_NODES) as u16;
+            read.node = leasehold_client::NodeChoice::Only(node);
+        }
+        let id =
+            self.core.start_query(now, query.clone(), read, Self::draw_request_options(context));
+        self.requests.insert(id, Request::Read { query, min_height });
+    }
+
+    fn start_watch(&mut self, context: &mut Context, now: Time) {
+        let height = context.checker.get_height().saturating_sub(context.rng.random_range(0..45));
+        let filter = WatchFilter::Prefix(format!("balance/{}", context.rng.random_range(0..4)));
+        let id = self.core.start_watch(now, filter.clone(), height);
+        self.requests.insert(id, Request::Watch { filter, height });
+        self.is_watching = true;
+    }
+
+    /// Passes everything that the SDK reports to the checker.
+    pub fn handle_results(&mut self, context: &mut Context) {
+        for (id, event) in self.core.drain_events().collect::<Vec<_>>() {
+            self.handle_event(context, id, event);
+        }
+        while let Some((id, reply)) = self.core.poll_reply() {
+            let request = self.requests.remove(&id).expect("a request has one result");
+            self.handle_reply(context, id, request, reply);
+        }
+        while self.core.poll_revoke_result().is_some() {
+            context.increment_counter("client.revoke_completed");
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        request: Request,
+        reply: Result<Reply, Error>,
+    ) {
+        let checker = &mut context.checker;
+        let counter = match (request, reply) {
+            (Request::Read { query, min_height }, Ok(Reply::Answer(height, answer))) => {
+                checker.check_answer(&query, min_height, height, &answer);
+                "client.read"
+            }
+            (Request::DirectWrite(transfer), Ok(Reply::Submitted(_))) => {
+                checker.model.check_outcome(transfer, true);
+                "client.write_committed"
+            }
+            (Request::DirectWrite(_), Err(Error::OutcomeUnknown { .. } | Error::Timeout(_))) => {
+                "client.write_outcome_unknown"
+            }
+            (Request::DirectWrite(transfer), Err(_)) => {
+                checker.model.check_outcome(transfer, false);
+                "client.write_refused"
+            }
+            (Request::Watch { filter, height }, Ok(Reply::Block(block))) => {
+                assert_eq!(block.height, height + 1, "P3: a watch skips or repeats a block");
+                checker.check_watch_block(&filter, &block);
+                self.requests.insert(id, Request::Watch { filter, height: block.height });
+                "client.watch_block"
+            }
+            (Request::Watch { .. }, Err(_)) => {
+                self.is_watching = false;
+                "client.watch_ended"
+            }
+            (Request::Read { .. }, Err(_)) => "client.read_failed",
+            (Request::Control, _) => "client.control",
+            (_, Ok(reply)) => panic!("request {id} gets the unexpected reply {reply:?}"),
+        };
+        context.increment_counter(counter);
+    }
+
+    pub fn describe_unfinished_work(&self) -> Option<String> {
+        let process = self.process;
+        let mut requests = self.requests.iter();
+        if let Some(handle) = self.handles.values().next() {
+            Some(format!("client {process} has an open handle of {}", handle.get_name()))
+        } else if let Some((id, _)) = requests.find(|it| !matches!(it.1, Request::Watch { .. })) {
+            Some(format!("request {id} of client {process} has no result"))
+        } else {
+            (!self.has_finished_last_match).then(|| format!("client {process} finishes no match"))
+        }
+    }
+}
