@@ -1,6 +1,8 @@
 //! The `leasehold` binary.
 
 mod bench;
+mod client;
+mod demo;
 mod dev;
 mod init;
 mod logging;
@@ -26,6 +28,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Play matches on a temporary cluster, kill an executor, and show each step.
+    Demo,
     /// Run five ledger nodes and some executors on this machine.
     Dev(dev::DevArguments),
     /// Generate a deployment's keys, certificates and configuration from a host list.
@@ -34,6 +38,8 @@ enum Command {
     Ledger(node::LedgerArguments),
     /// Run an executor, or one per core.
     Executor(node::ExecutorArguments),
+    #[command(flatten)]
+    Client(client::ClientCommand),
     #[command(flatten)]
     Operator(operator::OperatorCommand),
     /// Run a scenario, check every answer, and write a report.
@@ -45,7 +51,13 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return client::report_usage_error(error),
+    };
+    let result = match arguments.command {
+        Command::Demo => demo::run_demo(),
+        Command::Client(command) => return command.run(),
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Init(arguments) => init::run_init(arguments),
         Command::Ledger(arguments) => node::run_ledger(arguments),

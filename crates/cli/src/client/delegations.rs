@@ -1,0 +1,184 @@
+//! The owner's ledger transactions on delegations, and their display.
+
+use std::time::Duration;
+
+use clap::Args;
+use leasehold_api::{Delegation, DelegationResponse, DelegationState};
+use leasehold_client::ReadOptions;
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Placement, Query};
+use serde_json::json;
+
+use super::output::{Result, format_outcome, format_rows, format_table, format_variant};
+use super::{Context, NoArguments};
+
+#[derive(Args)]
+pub struct DelegateArguments {
+    /// The keys to lock. They need not exist yet.
+    #[arg(required = true, value_name = "KEY")]
+    keys: Vec<String>,
+    /// Repeating a name changes nothing, and prints its delegation [default: a random name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Use this executor, or fail [default: the least loaded]
+    #[arg(long, value_name = "NAME")]
+    executor: Option<String>,
+    /// The time after which the records are handed back.
+    #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The time between checkpoints, while the ledger has room for them.
+    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    interval: Duration,
+    /// From 1 to 8: the multiple of the checkpoint rate under overload.
+    #[arg(long, default_value_t = 1)]
+    weight: u8,
+}
+
+#[derive(Args)]
+pub struct NumberArgument {
+    /// The delegation's number.
+    number: DelegationNumber,
+}
+
+#[derive(Args)]
+pub struct ResumeArguments {
+    /// The delegation's number.
+    number: DelegationNumber,
+    /// Use this executor, or fail [default: the least loaded]
+    #[arg(long, value_name = "NAME")]
+    executor: Option<String>,
+}
+
+#[derive(Args)]
+pub struct ExtendArguments {
+    /// The delegation's number.
+    number: DelegationNumber,
+    /// The time from now after which the records are handed back.
+    #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+}
+
+fn require_executor(executor: Option<String>) -> Placement {
+    Placement { is_required: executor.is_some(), executor, avoid: Vec::new() }
+}
+
+pub(super) async fn delegate_records(context: &Context, arguments: DelegateArguments) -> Result {
+    let name = arguments.name.unwrap_or_else(|| format!("cli/{:016x}", rand::random::<u64>()));
+    let builder = (context.client.delegate(name).keys(arguments.keys))
+        .placement(require_executor(arguments.executor))
+        .duration(arguments.duration)
+        .checkpoint_interval(arguments.interval)
+        .weight(arguments.weight);
+    print_delegation(context, builder.detached().await?.assignment.number).await
+}
+
+pub(super) async fn show_delegation(context: &Context, argument: NumberArgument) -> Result {
+    print_delegation(context, argument.number).await
+}
+
+pub(super) async fn list_delegations(context: &Context, _: NoArguments) -> Result {
+    let infos = context.client.list_delegations().await?;
+    let delegations: Vec<_> = infos.iter().map(Delegation::from).collect();
+    context
+        .output
+        .print(&json!({ "delegations": delegations }), |_| format_delegations(&delegations))
+}
+
+pub(super) async fn revoke_delegation(context: &Context, argument: NumberArgument) -> Result {
+    context.client.revoke(argument.number).await?;
+    let wait_for_end = async {
+        let mut consistency = Consistency::Linearizable;
+        loop {
+            let response = read_delegation(context, argument.number, consistency).await?;
+            if response.delegation.state != DelegationState::Active {
+                return Ok(response);
+            }
+            consistency = Consistency::MinHeight(response.height + 1);
+        }
+    };
+    let response = context.wait_for("the revoked delegation to end", wait_for_end).await?;
+    context.output.print(&response, format_delegation)
+}
+
+pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArguments) -> Result {
+    let placement = require_executor(arguments.executor);
+    print_delegation(context, context.client.resume(arguments.number, placement).await?.number)
+        .await
+}
+
+pub(super) async fn extend_delegation(context: &Context, arguments: ExtendArguments) -> Result {
+    context.client.extend(arguments.number, arguments.duration).await?;
+    print_delegation(context, arguments.number).await
+}
+
+pub(super) async fn close_delegation(context: &Context, argument: NumberArgument) -> Result {
+    context.client.close(argument.number).await?;
+    print_delegation(context, argument.number).await
+}
+
+pub(super) async fn print_delegation(context: &Context, number: DelegationNumber) -> Result {
+    let response = read_delegation(context, number, Consistency::Linearizable).await?;
+    context.output.print(&response, format_delegation)
+}
+
+async fn read_delegation(
+    context: &Context,
+    number: DelegationNumber,
+    consistency: Consistency,
+) -> Result<DelegationResponse> {
+    let query = Query::Delegations { numbers: vec![number], with_keys: true };
+    let options = ReadOptions { consistency, ..ReadOptions::default() };
+    if let (height, Answer::Delegations(found)) = context.client.query(query, options).await?
+        && let [Some(info)] = &found[..]
+    {
+        return Ok(DelegationResponse { height, delegation: info.into() });
+    }
+    Err(Error::NotFound(format!("delegation {number}")).into())
+}
+
+pub fn format_state(delegation: &Delegation) -> String {
+    let details = [
+        Some(format_variant(&delegation.state)),
+        delegation.reason.as_ref().map(format_variant),
+        delegation.resumable.then(|| "resumable".to_owned()),
+        delegation.successor.map(|number| format!("continued by delegation {number}")),
+    ];
+    details.into_iter().flatten().collect::<Vec<_>>().join(", ")
+}
+
+pub fn format_delegations(delegations: &[Delegation]) -> String {
+    let rows = delegations.iter().map(|delegation| {
+        [
+            delegation.number.to_string(),
+            delegation.name.clone(),
+            delegation.executor.clone(),
+            delegation.committed_sequence.to_string(),
+            format_state(delegation),
+        ]
+    });
+    format_table(["NUMBER", "NAME", "EXECUTOR", "SEQUENCE", "STATE"], rows)
+}
+
+fn format_delegation(DelegationResponse { height, delegation }: &DelegationResponse) -> String {
+    let Delegation { committed_sequence, committed_height, end_height, .. } = *delegation;
+    let remaining_blocks = end_height.saturating_sub(*height).try_into().unwrap_or(u32::MAX);
+    let remaining = Duration::from_secs((BLOCK_TIME * remaining_blocks).as_secs());
+    let end = match delegation.ended_height {
+        Some(ended_height) => ("ended", format!("at height {ended_height}")),
+        None => (
+            "ends",
+            format!("at height {end_height}, in {}", humantime::format_duration(remaining)),
+        ),
+    };
+    let fields = [
+        Some(("delegation", delegation.number.to_string())),
+        Some(("name", delegation.name.clone())),
+        Some(("executor", delegation.executor.clone())),
+        Some(("state", format_state(delegation))),
+        Some(("checkpoint", format!("sequence {committed_sequence} at height {committed_height}"))),
+        Some(end),
+        delegation.outcome.as_ref().map(|outcome| ("outcome", format_outcome(outcome))),
+        delegation.keys.as_ref().map(|keys| ("keys", keys.join(" "))),
+    ];
+    format_rows(fields.into_iter().flatten().map(|(name, value)| [name.to_owned(), value]))
+}

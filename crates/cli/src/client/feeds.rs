@@ -1,0 +1,110 @@
+//! The outcome feed and watches. When they follow, `--json` prints one object per line.
+
+use clap::Args;
+use leasehold_api::{OutcomeEntry, OutcomePage, WatchEvent};
+use leasehold_client::ReadOptions;
+use leasehold_protocol::{Answer, DelegationNumber, Error, PrincipalId, Query, WatchFilter};
+
+use super::Context;
+use super::delegations::format_delegations;
+use super::output::{Result, format_outcome, format_records, format_rows, format_table};
+
+const PAGE_LENGTH: u32 = 1000;
+
+#[derive(Args)]
+pub struct OutcomesArguments {
+    /// Show only this principal's outcomes.
+    #[arg(long, value_name = "NAME")]
+    owner: Option<String>,
+    /// Start after this cursor. 0 starts at the oldest outcome that is retained.
+    #[arg(long, value_name = "CURSOR", default_value_t = 0)]
+    after: u64,
+    /// Show at most this many outcomes.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    /// Print each outcome as it happens, until interrupted.
+    #[arg(long, conflicts_with = "limit")]
+    follow: bool,
+}
+
+#[derive(Args)]
+pub struct WatchArguments {
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Watch this delegation and its successors instead of a prefix.
+    #[arg(long, value_name = "NUMBER", conflicts_with = "prefix")]
+    delegation: Option<DelegationNumber>,
+    /// Start after this height [default: the latest]
+    #[arg(long, value_name = "HEIGHT")]
+    after: Option<u64>,
+}
+
+pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArguments) -> Result {
+    let owner = match &arguments.owner {
+        Some(name) => Some(find_principal(context, name).await?),
+        None => None,
+    };
+    if arguments.follow {
+        let mut feed = context.client.follow_outcomes(owner, arguments.after);
+        loop {
+            let entry = OutcomeEntry::from(&feed.next_outcome().await?);
+            context.output.print(&entry, |entry| format_rows([to_row(entry)]))?;
+        }
+    }
+    let mut page = OutcomePage { height: 0, outcomes: Vec::new(), next_cursor: arguments.after };
+    while let limit @ 1.. = (arguments.limit - page.outcomes.len() as u32).min(PAGE_LENGTH) {
+        let after_cursor = page.next_cursor;
+        let query = Query::Outcomes { owner, after_cursor, limit };
+        let (height, answer) = context.client.query(query, ReadOptions::default()).await?;
+        let Answer::Outcomes { entries, next_cursor } = answer else {
+            unreachable!("each query has one kind of answer")
+        };
+        page.outcomes.extend(entries.iter().map(OutcomeEntry::from));
+        (page.height, page.next_cursor) = (height, next_cursor);
+        if next_cursor <= after_cursor {
+            break;
+        }
+    }
+    context.output.print(&page, |page| {
+        let headings = ["CURSOR", "HEIGHT", "DELEGATION", "NAME", "OUTCOME"];
+        format_table(headings, page.outcomes.iter().map(to_row))
+    })
+}
+
+fn to_row(entry: &OutcomeEntry) -> [String; 5] {
+    let [cursor, height, number] =
+        [entry.cursor, entry.height, entry.number].map(|n| n.to_string());
+    [cursor, height, number, entry.name.clone(), format_outcome(&entry.outcome)]
+}
+
+async fn find_principal(context: &Context, name: &str) -> Result<PrincipalId> {
+    let principals = context.client.list_principals().await?;
+    let found = principals.iter().find(|info| info.principal.name == name);
+    Ok(found.ok_or_else(|| Error::NotFound(format!("principal {name:?}")))?.id)
+}
+
+pub(super) async fn watch_changes(context: &Context, arguments: WatchArguments) -> Result {
+    let filter = match arguments.delegation {
+        Some(number) => {
+            context.client.get_delegation(number).await?;
+            WatchFilter::Delegation(number)
+        }
+        None => WatchFilter::Prefix(arguments.prefix),
+    };
+    let mut watch = context.client.watch(filter, arguments.after).await?;
+    loop {
+        let event = WatchEvent::from(&watch.next_block().await?);
+        if !event.records.is_empty() || !event.delegations.is_empty() {
+            context.output.print(&event, format_event)?;
+        }
+    }
+}
+
+fn format_event(event: &WatchEvent) -> String {
+    let sections = [
+        Some(format!("height {}", event.height)),
+        (!event.delegations.is_empty()).then(|| format_delegations(&event.delegations)),
+        (!event.records.is_empty()).then(|| format_records(&event.records)),
+    ];
+    sections.into_iter().flatten().map(|section| section + "\n").collect()
+}

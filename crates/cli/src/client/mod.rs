@@ -1,0 +1,147 @@
+//! The commands that act as a client of a running cluster.
+
+mod delegations;
+mod feeds;
+mod output;
+mod records;
+mod status;
+mod writer;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+use leasehold_client::{Client, Profile};
+
+pub use self::output::report_usage_error;
+use self::output::{Failure, Output, Result};
+
+/// Where `leasehold dev` writes its profile by default.
+const DEV_PROFILE: &str = "leasehold-dev/client.toml";
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Write records on the ledger atomically, and wait for finality.
+    Put(Invocation<records::PutArguments>),
+    /// Read records from the ledger atomically.
+    Get(Invocation<records::GetArguments>),
+    /// List the records with a key prefix.
+    List(Invocation<records::ListArguments>),
+    /// Lock records on the ledger, and hand them to an executor.
+    Delegate(Invocation<delegations::DelegateArguments>),
+    /// Apply one atomic transaction to a delegation, on its executor.
+    Apply(Invocation<writer::ApplyArguments>),
+    /// Finish a delegation, and wait until its records are writable.
+    Undelegate(Invocation<writer::UndelegateArguments>),
+    /// Show a delegation.
+    Delegation(Invocation<delegations::NumberArgument>),
+    /// List the active and resumable delegations of the profile's principal.
+    Delegations(Invocation<NoArguments>),
+    /// Take a delegation's records back, and wait until they are writable. It stays resumable.
+    Revoke(Invocation<delegations::NumberArgument>),
+    /// Continue a resumable delegation under a new number.
+    Resume(Invocation<delegations::ResumeArguments>),
+    /// Move the time at which a delegation's records are handed back.
+    Extend(Invocation<delegations::ExtendArguments>),
+    /// Abandon a resumable delegation.
+    Close(Invocation<delegations::NumberArgument>),
+    /// Show how delegations ended.
+    Outcomes(Invocation<feeds::OutcomesArguments>),
+    /// Print the changes to a key prefix or a delegation, until interrupted.
+    Watch(Invocation<feeds::WatchArguments>),
+    /// Show the ledger nodes and the executors, and which are safe to restart.
+    Status(Invocation<status::StatusArguments>),
+}
+
+#[derive(Args)]
+pub struct NoArguments {}
+
+/// One command's own arguments, and those that all client commands take.
+#[derive(Args)]
+pub struct Invocation<T: Args> {
+    #[command(flatten)]
+    arguments: T,
+    /// The client profile [default: leasehold-dev/client.toml, if it exists]
+    #[arg(long, value_name = "FILE", env = "LEASEHOLD_PROFILE", help_heading = "Client options")]
+    profile: Option<PathBuf>,
+    /// Print JSON, also for a failure.
+    #[arg(long, help_heading = "Client options")]
+    json: bool,
+    /// The longest wait for a request, retries included.
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(help_heading = "Client options")]
+    timeout: Duration,
+}
+
+struct Context {
+    client: Client,
+    profile: Profile,
+    output: Output,
+    timeout: Duration,
+}
+
+impl ClientCommand {
+    pub fn run(self) -> ExitCode {
+        match self {
+            Self::Put(invocation) => invocation.run(records::put_records),
+            Self::Get(invocation) => invocation.run(records::get_records),
+            Self::List(invocation) => invocation.run(records::list_records),
+            Self::Delegate(invocation) => invocation.run(delegations::delegate_records),
+            Self::Apply(invocation) => invocation.run(writer::apply_transaction),
+            Self::Undelegate(invocation) => invocation.run(writer::finish_delegation),
+            Self::Delegation(invocation) => invocation.run(delegations::show_delegation),
+            Self::Delegations(invocation) => invocation.run(delegations::list_delegations),
+            Self::Revoke(invocation) => invocation.run(delegations::revoke_delegation),
+            Self::Resume(invocation) => invocation.run(delegations::resume_delegation),
+            Self::Extend(invocation) => invocation.run(delegations::extend_delegation),
+            Self::Close(invocation) => invocation.run(delegations::close_delegation),
+            Self::Outcomes(invocation) => invocation.run(feeds::show_outcomes),
+            Self::Watch(invocation) => invocation.run(feeds::watch_changes),
+            Self::Status(invocation) => invocation.run(status::show_status),
+        }
+    }
+}
+
+impl<T: Args> Invocation<T> {
+    fn run(self, command: impl AsyncFnOnce(&Context, T) -> Result) -> ExitCode {
+        let output = Output { is_json: self.json };
+        let execute = async {
+            let profile = load_profile(self.profile.as_deref())?;
+            let client = Client::new(&profile)?.with_timeout(self.timeout);
+            let context = Context { client, profile, output, timeout: self.timeout };
+            command(&context, self.arguments).await
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let result = runtime.map_err(Failure::invalid).and_then(|runtime| {
+            let result = runtime.block_on(execute);
+            // A pending name resolution must not delay the exit.
+            runtime.shutdown_background();
+            result
+        });
+        result.map_or_else(|failure| output.report_failure(failure), |()| ExitCode::SUCCESS)
+    }
+}
+
+fn load_profile(path: Option<&Path>) -> Result<Profile> {
+    let path = path.or(Some(Path::new(DEV_PROFILE)).filter(|path| path.exists()));
+    let path = path.ok_or_else(|| {
+        Failure::invalid("no profile was given: pass --profile FILE, or set LEASEHOLD_PROFILE")
+    })?;
+    Profile::load(path).map_err(Failure::invalid)
+}
+
+impl Context {
+    /// Limits a wait that follows a request, whose effect a timeout therefore leaves open.
+    async fn wait_for<T>(
+        &self,
+        subject: &str,
+        future: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::time::timeout(self.timeout, future).await.unwrap_or_else(|_| {
+            let message =
+                format!("waited {:?} for {subject}, which may still happen", self.timeout);
+            Err(Failure::new("outcome_unknown", message))
+        })
+    }
+}

@@ -1,0 +1,189 @@
+//! The state of the whole cluster.
+
+use std::time::{Duration, Instant};
+
+use clap::Args;
+use futures_util::future::join_all;
+use leasehold_api::{Lease, Role, Status};
+use leasehold_client::{NodeChoice, ReadOptions};
+use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
+use leasehold_protocol::{Answer, Consistency, NodeIndex, Query};
+use serde::Serialize;
+
+use super::Context;
+use super::output::{Failure, Result, format_optional, format_table, format_variant};
+
+/// A node that takes longer is shown as unreachable.
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A voter that is further behind the leader does not count as current.
+const MAX_LAG_BLOCKS: u64 = 3;
+
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Wait until this ledger node or executor is safe to restart, at most for --timeout.
+    #[arg(long, value_name = "NAME")]
+    wait_until_safe: Option<String>,
+}
+
+#[derive(Serialize)]
+struct ClusterStatus {
+    chain_id: String,
+    height: u64,
+    /// The name of the leader.
+    leader: Option<String>,
+    nodes: Vec<LedgerNode>,
+    executors: Vec<Executor>,
+}
+
+#[derive(Serialize)]
+struct LedgerNode {
+    address: String,
+    reachable: bool,
+    safe_to_restart: bool,
+    #[serde(flatten)]
+    status: Option<Status>,
+}
+
+#[derive(Serialize)]
+struct Executor {
+    name: String,
+    safe_to_restart: bool,
+    #[serde(flatten)]
+    lease: Lease,
+}
+
+pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -> Result {
+    let start_time = Instant::now();
+    loop {
+        let status = read_cluster_status(context).await?;
+        match &arguments.wait_until_safe {
+            Some(name) if status.find_safety(name) != Some(true) => {
+                if start_time.elapsed() >= context.timeout {
+                    let problem = match status.find_safety(name) {
+                        Some(_) => format!("{name:?} is not safe to restart"),
+                        None => format!("no reachable node has the name {name:?}"),
+                    };
+                    let message = format!("{problem} after {:?}", context.timeout);
+                    return Err(Failure::new("unavailable", message));
+                }
+                tokio::time::sleep(BLOCK_TIME).await;
+            }
+            _ => return context.output.print(&status, format_status),
+        }
+    }
+}
+
+async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
+    let client = context.client.with_timeout(NODE_TIMEOUT.min(context.timeout));
+    let addresses = context.profile.list_ledger_addresses();
+    let results =
+        join_all((0..addresses.len() as NodeIndex).map(|node| client.get_status(node))).await;
+    if let (true, Err(error)) = (results.iter().all(|result| result.is_err()), &results[0]) {
+        return Err(Failure::new("unavailable", format!("no ledger node answers: {error}")));
+    }
+    let statuses: Vec<_> =
+        results.iter().map(|result| result.as_ref().ok().map(Status::from)).collect();
+    let serving = statuses.iter().flatten().filter(|status| status.role != Role::Recovering);
+    let latest = serving.clone().max_by_key(|status| status.height);
+    let leader =
+        serving.filter(|status| status.role == Role::Leader).max_by_key(|status| status.term);
+    let mut leases = Vec::new();
+    if let Some(latest) = latest {
+        // A local read also works without a quorum, when this command matters most.
+        let (consistency, node) = (Consistency::MinHeight(0), NodeChoice::Only(latest.index));
+        let answer = client.query(Query::Leases(None), ReadOptions { consistency, node }).await?;
+        if let (_, Answer::Leases(infos)) = answer {
+            leases = infos.iter().map(Lease::from).collect();
+        }
+    }
+    let nodes = addresses.into_iter().enumerate().map(|(index, address)| LedgerNode {
+        address,
+        reachable: statuses[index].is_some(),
+        safe_to_restart: index >= VOTER_COUNT
+            || leader.is_some_and(|leader| are_other_voters_current(index, &statuses, leader)),
+        status: statuses[index].clone(),
+    });
+    let executors = leases.iter().map(|lease| Executor {
+        name: lease.executor.clone(),
+        safe_to_restart: leader.is_some() && can_move_delegations(lease, &leases),
+        lease: lease.clone(),
+    });
+    Ok(ClusterStatus {
+        chain_id: context.profile.chain_id.to_string(),
+        height: latest.map_or(0, |status| status.height),
+        leader: leader.map(|status| status.name.clone()),
+        nodes: nodes.collect(),
+        executors: executors.collect(),
+    })
+}
+
+/// With all four, the ledger survives one more failure during the restart.
+fn are_other_voters_current(index: usize, statuses: &[Option<Status>], leader: &Status) -> bool {
+    let is_current = |status: &Status| {
+        status.role != Role::Recovering
+            && status.leader == Some(leader.index)
+            && status.height + MAX_LAG_BLOCKS >= leader.height
+    };
+    (0..VOTER_COUNT).all(|other| other == index || statuses[other].as_ref().is_some_and(is_current))
+}
+
+fn can_move_delegations(lease: &Lease, leases: &[Lease]) -> bool {
+    let free_capacity: u64 = (leases.iter())
+        .filter(|other| {
+            other.executor != lease.executor && !other.is_draining && !other.is_cordoned
+        })
+        .map(|other| u64::from(other.capacity.saturating_sub(other.delegation_count)))
+        .sum();
+    free_capacity >= lease.delegation_count.into()
+}
+
+impl ClusterStatus {
+    /// Returns whether the node with this name is safe to restart, if there is one.
+    fn find_safety(&self, name: &str) -> Option<bool> {
+        let ledgers = (self.nodes.iter())
+            .filter_map(|node| Some((&node.status.as_ref()?.name, node.safe_to_restart)));
+        let executors = self.executors.iter().map(|node| (&node.name, node.safe_to_restart));
+        let matches = ledgers.chain(executors).filter(|(other, _)| *other == name);
+        matches.map(|(_, is_safe)| is_safe).min()
+    }
+}
+
+fn format_status(cluster: &ClusterStatus) -> String {
+    let format_safety = |is_safe| if is_safe { "yes" } else { "no" }.to_owned();
+    let nodes = cluster.nodes.iter().map(|node| {
+        let status = node.status.as_ref();
+        [
+            format_optional(status.map(|status| &status.name)),
+            node.address.clone(),
+            status.map_or("unreachable".to_owned(), |status| format_variant(&status.role)),
+            format_optional(status.map(|status| status.height)),
+            format_safety(node.safe_to_restart),
+        ]
+    });
+    let executors = cluster.executors.iter().map(|Executor { safe_to_restart, lease, .. }| {
+        let margin_blocks = lease.expiry_height.saturating_sub(cluster.height);
+        let state = match (lease.is_draining, lease.is_cordoned) {
+            (true, _) => "draining",
+            (false, true) => "cordoned",
+            (false, false) => "serving",
+        };
+        [
+            lease.executor.clone(),
+            lease.address.clone(),
+            state.to_owned(),
+            format!("{} of {}", lease.delegation_count, lease.capacity),
+            format!("{:.1} s", margin_blocks as f64 * BLOCK_TIME.as_secs_f64()),
+            format_safety(*safe_to_restart),
+        ]
+    });
+    let executor_headings =
+        ["EXECUTOR", "ADDRESS", "STATE", "DELEGATIONS", "LEASE MARGIN", "SAFE TO RESTART"];
+    format!(
+        "chain {} at height {}, led by {}\n\n{}\n\n{}",
+        cluster.chain_id,
+        cluster.height,
+        cluster.leader.as_deref().unwrap_or("no node"),
+        format_table(["LEDGER NODE", "ADDRESS", "ROLE", "HEIGHT", "SAFE TO RESTART"], nodes),
+        format_table(executor_headings, executors),
+    )
+}

@@ -1,0 +1,133 @@
+//! The commands that open a writer slot on an executor.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
+
+use clap::{Args, ValueEnum};
+use leasehold_client::{Applied, Delegation, Error};
+use leasehold_protocol::limits::MAX_SLOTS;
+use leasehold_protocol::{self as protocol, DelegationNumber, SlotIndex};
+use serde_json::json;
+
+use super::Context;
+use super::delegations::{format_state, print_delegation};
+use super::output::{Failure, Result};
+use super::records::{TransactionOptions, split_assignments};
+
+/// The SDK's default is slot 0, so a command does not fence a game server.
+const DEFAULT_SLOT: SlotIndex = MAX_SLOTS as SlotIndex - 1;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Args)]
+struct WriterArguments {
+    /// The delegation's number.
+    number: DelegationNumber,
+    /// Set this record. The key ends at the first `=`.
+    #[arg(long = "put", value_name = "KEY=VALUE", num_args = 1..)]
+    puts: Vec<OsString>,
+    #[command(flatten)]
+    options: TransactionOptions,
+    /// The writer slot to open. Its present holder is fenced.
+    #[arg(long, default_value_t = DEFAULT_SLOT)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SLOTS as i64))]
+    slot: SlotIndex,
+}
+
+#[derive(Args)]
+pub struct ApplyArguments {
+    #[command(flatten)]
+    writer: WriterArguments,
+    #[arg(long, value_enum, default_value_t = Stage::Applied)]
+    wait: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Stage {
+    /// The executor has the transaction. A revert can still roll it back.
+    Applied,
+    /// The ledger has the transaction.
+    Committed,
+}
+
+#[derive(Args)]
+pub struct UndelegateArguments {
+    #[command(flatten)]
+    writer: WriterArguments,
+    /// Up to 256 bytes, which the outcome feed reports.
+    #[arg(long, value_name = "VALUE")]
+    result: Option<OsString>,
+}
+
+pub(super) async fn apply_transaction(context: &Context, arguments: ApplyArguments) -> Result {
+    let ApplyArguments { writer, wait } = arguments;
+    let transaction = writer.options.build_transaction(split_assignments(&writer.puts)?)?;
+    if transaction.to_keys_and_operations()?.0.is_empty() {
+        return Err(Failure::invalid("the transaction is empty: pass --put KEY=VALUE"));
+    }
+    let apply = async |handle: &Delegation| {
+        let applied = handle.apply(transaction.clone()).await?;
+        let Applied { delegation, sequence, .. } = applied;
+        if wait == Stage::Applied {
+            return Ok((delegation, sequence, None));
+        }
+        handle.request_checkpoint();
+        Ok((delegation, sequence, Some(applied.committed().await?.height)))
+    };
+    let (number, sequence, height) =
+        context.wait_for("the transaction's outcome", run_in_slot(context, &writer, apply)).await?;
+    let state = if height.is_some() { "committed" } else { "applied" };
+    let result =
+        json!({ "delegation": number, "sequence": sequence, "state": state, "height": height });
+    context.output.print(&result, |_| {
+        let suffix = height.map(|height| format!(", at height {height}")).unwrap_or_default();
+        format!("{state} as sequence {sequence} of delegation {number}{suffix}")
+    })
+}
+
+pub(super) async fn finish_delegation(context: &Context, arguments: UndelegateArguments) -> Result {
+    let UndelegateArguments { writer, result } = arguments;
+    let transaction = writer.options.build_transaction(split_assignments(&writer.puts)?)?;
+    let result = writer.options.decode_value(result.unwrap_or_default().as_bytes())?;
+    let finish =
+        async |handle: &Delegation| handle.finish_with_result(transaction.clone(), &result).await;
+    let committed =
+        context.wait_for("the final checkpoint", run_in_slot(context, &writer, finish)).await?;
+    print_delegation(context, committed.delegation).await
+}
+
+/// Opens the slot and runs `action`. Concurrent commands displace each other, which refuses a
+/// transaction without any effect, so it is sent again after a random delay.
+async fn run_in_slot<T>(
+    context: &Context,
+    writer: &WriterArguments,
+    action: impl AsyncFn(&Delegation) -> leasehold_client::Result<T>,
+) -> Result<T> {
+    // Shorter than the command's timeout, so that a failure to open is not `outcome_unknown`.
+    let client = context.client.with_timeout(context.timeout.mul_f32(0.9));
+    let mut backoff = INITIAL_BACKOFF;
+    loop {
+        // That this machine cannot reach an executor is no reason to interrupt a running match.
+        let builder = client.attach_by_number(writer.number).slot(writer.slot).auto_revoke(false);
+        let result = match builder.await {
+            Ok(handle) => action(&handle).await,
+            // No transaction was sent.
+            Err(Error::Timeout(cause)) => Err(protocol::Error::Unavailable(cause).into()),
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(value) => return Ok(value),
+            Err(Error::Refused(protocol::Error::Displaced)) => {
+                tokio::time::sleep(backoff.mul_f32(rand::random())).await;
+                backoff = MAX_BACKOFF.min(backoff * 2);
+            }
+            Err(Error::Ended(info)) => {
+                let (number, state) = (info.assignment.number, format_state(&info.as_ref().into()));
+                let message = format!("delegation {number} has ended: {state}");
+                return Err(Failure::new("stale_delegation", message));
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! A narrated match on a temporary cluster, through the death of its executor.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use leasehold_client::{Client, Delegation, Error, Transaction};
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{interval, sleep};
+
+const OTHER_MATCH_COUNT: usize = 200;
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const INITIAL_COINS: i64 = 100;
+const ENTRY_FEE: u64 = 10;
+const ANN: &str = "wallet/ann";
+const BOB: &str = "wallet/bob";
+const POOL: &str = "match/42/pool";
+const TICK: &str = "match/42/tick";
+const SWORD: &str = "item/sword";
+
+pub fn run_demo() -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let _context = runtime.enter();
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let directory = tempfile::Builder::new().prefix("leasehold-demo-").tempdir()?;
+    print_step(1, "Start five ledger nodes and two executors, each in its own process");
+    let cluster = Cluster::start(ClusterOptions::new(std::env::current_exe()?, directory.path()))?;
+    println!("   dashboard: {}", cluster.get_node(NodeId::Ledger(0)).http);
+    runtime.block_on(async {
+        tokio::select! {
+            result = play_demo(&cluster) => result,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    })?;
+    println!("\nTo keep a cluster running, use `leasehold dev`.");
+    Ok(())
+}
+
+fn print_step(number: u8, title: &str) {
+    println!("\n{number}. {title}");
+}
+
+async fn play_demo(cluster: &Cluster) -> Result<()> {
+    let client = Client::new(&cluster.get_profile())?;
+    let (game, other_matches) = start_matches(&client).await?;
+    play_ticks(&client, &game).await?;
+    print_step(5, "A marketplace tries to sell the sword while it is in play");
+    match client.write(Transaction::new().put(SWORD, "carol")).await {
+        Err(error) if error.get_code() == "delegated" => println!("   refused: {error}"),
+        result => bail!("expected the direct write to be refused, but it returned {result:?}"),
+    }
+    kill_executor(cluster, &client, &game).await?;
+    finish_matches(&client, &game, other_matches).await
+}
+
+async fn start_matches(client: &Client) -> Result<(Delegation, Vec<OtherMatch>)> {
+    print_step(2, "Write two wallets and a sword directly on the ledger");
+    let start_time = Instant::now();
+    let wallets = Transaction::new().add(ANN, INITIAL_COINS).add(BOB, INITIAL_COINS);
+    client.write(wallets.put(SWORD, "ann")).await?;
+    println!("   final after {:.0?}: the ledger seals one block per 400 ms", start_time.elapsed());
+
+    print_step(3, "Delegate the records of match/42, with its entry fees in the same transaction");
+    let game = (client.delegate("match/42").keys([ANN, BOB, POOL, TICK, SWORD]))
+        .transfer(ANN, POOL, ENTRY_FEE)
+        .transfer(BOB, POOL, ENTRY_FEE);
+    let others = try_join_all((0..OTHER_MATCH_COUNT).map(|index| OtherMatch::start(client, index)));
+    let (game, others) = tokio::try_join!(game.into_future(), others)?;
+    println!("   delegation {} runs on {}", game.get_number(), game.get_placement().executor);
+    println!("   {OTHER_MATCH_COUNT} other matches play at 10 ticks a second, with replay enabled");
+    Ok((game, others))
+}
+
+async fn play_ticks(client: &Client, game: &Delegation) -> Result<()> {
+    print_step(4, "Play: the executor applies each tick, and the ledger follows by checkpoints");
+    let mut ticker = interval(TICK_INTERVAL);
+    for tick in 1..=30 {
+        ticker.tick().await;
+        let start_time = Instant::now();
+        let applied = game.apply(Transaction::new().add(TICK, 1)).await?;
+        let latency = start_time.elapsed();
+        if tick % 10 == 0 {
+            let visible = client.read([TICK]).await?.get_integer(TICK).unwrap_or(0);
+            println!("   tick {tick} applied in {latency:.0?}; spectators see tick {visible}");
+        }
+        if tick == 30 {
+            let height = applied.committed().await?.height;
+            println!(
+                "   tick {tick} committed at height {height}, after {:.1?}",
+                start_time.elapsed()
+            );
+        }
+    }
+    Ok(())
+}
+
+async fn kill_executor(cluster: &Cluster, client: &Client, game: &Delegation) -> Result<()> {
+    let executor = game.get_placement().executor.clone();
+    print_step(6, &format!("Bob takes the sword, and {executor} is killed before its checkpoint"));
+    let applied = game.apply(Transaction::new().add(TICK, 1).put(SWORD, "bob")).await?;
+    let kill_time = Instant::now();
+    cluster
+        .kill_node(cluster.find_node(&executor).context("the executor is not in the cluster")?)?;
+    println!("   tick 31 was applied; waiting for the lease to expire");
+    match applied.committed().await {
+        Err(Error::RolledBack(rollback)) => println!(
+            "   rolled back after {:.1?}: tick {} was kept, so the sword belongs to {}",
+            kill_time.elapsed(),
+            rollback.state.get_integer(TICK).unwrap_or(0),
+            String::from_utf8_lossy(rollback.state.get_value(SWORD).unwrap_or_default()),
+        ),
+        Ok(_) => println!("   its checkpoint had just been sent, so tick 31 was committed"),
+        Err(error) => return Err(error.into()),
+    }
+
+    print_step(7, "The records are writable again: sell the sword, and refund the entry fees");
+    let records = client.wait_until_writable([SWORD, POOL]).await?;
+    let sale = Transaction::new().expect_unchanged(&records).put(SWORD, "carol");
+    client.write(sale.transfer(POOL, ANN, ENTRY_FEE).transfer(POOL, BOB, ENTRY_FEE)).await?;
+    println!("   written {:.1?} after the kill", kill_time.elapsed());
+    Ok(())
+}
+
+async fn finish_matches(client: &Client, game: &Delegation, others: Vec<OtherMatch>) -> Result<()> {
+    print_step(8, "Finish the other matches, and check the ledger");
+    sleep(Duration::from_secs(1)).await;
+    let moved_count = others.iter().filter(|other| other.has_moved()).count();
+    let counts = try_join_all(others.into_iter().map(|other| other.finish(client))).await?;
+    let (played, stored) = counts.iter().fold((0, 0), |sums, (p, s)| (sums.0 + p, sums.1 + s));
+    println!(
+        "   {moved_count} matches resumed on the surviving executor, and replayed their ticks"
+    );
+    println!("   {played} ticks were played, and the ledger has {stored}");
+    let records = client.read([ANN, BOB, POOL]).await?;
+    let coins: u64 = [ANN, BOB, POOL].iter().filter_map(|key| records.get_integer(key)).sum();
+    println!("   {} coins were minted, and the ledger has {coins}", 2 * INITIAL_COINS);
+    ensure!(played == stored && coins == 2 * INITIAL_COINS as u64, "the ledger's totals are wrong");
+    let outcome = client.get_delegation(game.get_number()).await?;
+    ensure!(outcome.end.is_some_and(|end| end.is_reverted), "match/42 did not revert");
+    Ok(())
+}
+
+/// A match that counts its ticks in one record.
+struct OtherMatch {
+    handle: Delegation,
+    tick_count: Arc<AtomicU64>,
+    task: tokio::task::JoinHandle<leasehold_client::Result<()>>,
+}
+
+impl OtherMatch {
+    async fn start(client: &Client, index: usize) -> leasehold_client::Result<Self> {
+        let key = format!("arena/{index}/tick");
+        let handle = client.delegate(format!("arena/{index}")).keys([&key]).replay(true).await?;
+        let tick_count = Arc::new(AtomicU64::new(0));
+        let (player, counter) = (handle.clone(), tick_count.clone());
+        let task = tokio::spawn(async move {
+            loop {
+                counter.fetch_add(1, Ordering::Relaxed);
+                player.apply(Transaction::new().add(&key, 1)).await?;
+                sleep(TICK_INTERVAL).await;
+            }
+        });
+        Ok(Self { handle, tick_count, task })
+    }
+
+    fn has_moved(&self) -> bool {
+        self.handle.get_number() != self.handle.get_snapshot().delegation
+    }
+
+    /// Returns the number of ticks that were submitted, and the number on the ledger.
+    async fn finish(self, client: &Client) -> Result<(u64, u64)> {
+        self.task.abort();
+        self.task.await.unwrap_or(Ok(()))?;
+        self.handle.finish(Transaction::new()).await?;
+        let key = self.handle.get_keys().get_key(0);
+        let stored = client.read([key]).await?.get_integer(key).unwrap_or(0);
+        Ok((self.tick_count.load(Ordering::Relaxed), stored))
+    }
+}
