@@ -266,6 +266,9 @@ impl Faults {
     fn cut_power(&mut self, count: usize, world: &mut World) -> Option<()> {
         let end_time = self.end_time;
         for index in shuffle_voters(world).into_iter().take(count) {
+            if world.processes[index].get_ledger().is_none() {
+                continue;
+            }
             self.end_time = end_time + world.context.draw_duration(0..1_000_000);
             let others: Vec<_> = (LEDGER_NODES.end..PROCESS_COUNT).collect();
             self.separate_groups(&[index], &others, world);

@@ -58,6 +58,11 @@ impl Registration {
         Self { request_id: None, transaction: None, retry_at: Time::ZERO, nonce }
     }
 
+    /// Whether a `Register` was sent that may still create a lease, and receive delegations.
+    pub fn is_pending(&self) -> bool {
+        self.transaction.is_some()
+    }
+
     pub fn retry_now(&mut self) {
         self.retry_at = Time::ZERO;
     }
@@ -81,7 +86,8 @@ impl Engine {
 
     pub(super) fn get_lease_deadline(&self) -> Time {
         match &self.lease {
-            None if self.is_draining || !self.voters.has_leader() => Time::MAX,
+            None if self.is_draining && !self.registration.is_pending() => Time::MAX,
+            None if !self.voters.has_leader() => Time::MAX,
             None => self.registration.retry_at,
             Some(lease) => {
                 let renew_at = if self.is_renewal_planned() { Time::MAX } else { lease.renew_at };

@@ -279,6 +279,7 @@ impl Engine {
     pub fn is_drained(&self) -> bool {
         self.is_draining
             && self.delegations.is_empty()
+            && !self.registration.is_pending()
             && !self.feed.has_pending_blocks()
             && self.lease.as_ref().is_none_or(|l| l.is_drain_committed || l.was_suspended)
     }
