@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_consensus::Message;
-use leasehold_protocol::Time;
 use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{Checkpoint, DelegationNumber, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -55,6 +55,8 @@ pub struct Context {
     pub accepts_new_work: bool,
     /// Every match that a client has requested, so that others can join it.
     pub matches: Vec<Match>,
+    /// The last checkpoint that an executor sent for each delegation.
+    pub sent_checkpoints: BTreeMap<DelegationNumber, Checkpoint>,
     is_tracing: bool,
     /// Time, a sequence number that breaks ties, and a slot of `inputs`.
     queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
@@ -77,6 +79,7 @@ impl Context {
             disk_latencies: std::array::from_fn(|_| NORMAL_DISK_LATENCY),
             accepts_new_work: true,
             matches: Vec::new(),
+            sent_checkpoints: BTreeMap::new(),
             is_tracing,
             queue: BinaryHeap::new(),
             inputs: Vec::new(),

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use leasehold_executor::engine::{self, Engine, EngineConfig, LedgerAction};
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{NodeIndex, Time};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
+use leasehold_protocol::{Body, NodeIndex, SignedTransaction, Time};
 use rand::Rng;
 
 use crate::context::{Context, ProcessIndex};
@@ -18,6 +19,7 @@ pub struct ExecutorNode {
     voter_connections: [Option<ConnectionId>; VOTER_COUNT],
     clients: BTreeMap<ConnectionId, engine::ConnectionId>,
     applied_count: u64,
+    pub is_suspended: bool,
 }
 
 impl ExecutorNode {
@@ -37,6 +39,7 @@ impl ExecutorNode {
             voter_connections: [None; VOTER_COUNT],
             clients: BTreeMap::new(),
             applied_count: 0,
+            is_suspended: true,
         }
     }
 
@@ -65,6 +68,8 @@ impl ExecutorNode {
             (Payload::Accept(nonce), Some(voter), _) => {
                 self.engine.handle_ledger_connected(voter, nonce, now);
             }
+            (Payload::Response(LedgerResponse::Credit(_)), ..)
+                if context.network.credit_fault_counts[self.process] > 0 => {}
             (Payload::Response(response), Some(voter), _) => {
                 context.write_trace(self.process, format_args!("<- {voter} {response:?}"));
                 self.engine.handle_ledger_response(voter, response, now);
@@ -97,7 +102,8 @@ impl ExecutorNode {
         if std::mem::replace(&mut self.applied_count, applied_count) < applied_count {
             context.checker.check_lease_is_live(status.lease);
         }
-        if status.lease_margin > Duration::ZERO {
+        self.is_suspended = status.lease_margin == Duration::ZERO;
+        if !self.is_suspended {
             context.checker.record_lease_holder(status.lease);
         }
         while let Some(action) = self.engine.poll_ledger_action() {
@@ -113,7 +119,14 @@ impl ExecutorNode {
                 }
                 LedgerAction::Send(voter, request) => {
                     if let Some(connection) = self.voter_connections[usize::from(voter)] {
-                        context.send_payload(connection, Side::Client, Payload::Request(request));
+                        let stale_commit = self.build_stale_commit(context, &request);
+                        for request in [request].into_iter().chain(stale_commit) {
+                            context.send_payload(
+                                connection,
+                                Side::Client,
+                                Payload::Request(request),
+                            );
+                        }
                     }
                 }
             }
@@ -123,6 +136,35 @@ impl ExecutorNode {
         {
             self.flush_client(context, now, client);
         }
+    }
+
+    /// A delayed commit is refused for its lease or its validity, before the ledger looks at its
+    /// delegation numbers. So the checkpoints that a revert overtook are also sent in a copy of a
+    /// current commit.
+    fn build_stale_commit(
+        &self,
+        context: &mut Context,
+        request: &LedgerRequest,
+    ) -> Option<LedgerRequest> {
+        let LedgerRequest::Commit { transaction, .. } = request else { return None };
+        let mut transaction = SignedTransaction::decode(transaction.clone()).ok()?.transaction;
+        let Body::Commit(commit) = &mut transaction.body else { return None };
+        let sent =
+            commit.checkpoints.drain(..).map(|checkpoint| (checkpoint.delegation, checkpoint));
+        context.sent_checkpoints.extend(sent);
+        let checker = &context.checker;
+        commit.checkpoints = (context.sent_checkpoints)
+            .extract_if(.., |number, _| !checker.list_active_delegations().contains(number))
+            .map(|(_, checkpoint)| checkpoint)
+            .filter(|checkpoint| {
+                let delegation = checker.find_delegation(checkpoint.delegation);
+                delegation.and_then(|it| it.end).is_some_and(|end| end.is_reverted)
+            })
+            .collect();
+        commit.checkpoints.first()?;
+        context.increment_counter("executor.stale_commit");
+        let transaction = transaction.sign(&get_key(self.process)).encoding;
+        Some(LedgerRequest::Commit { id: RequestId::MAX, transaction, is_renewal: false })
     }
 
     fn flush_client(&mut self, context: &mut Context, now: Time, client: engine::ConnectionId) {

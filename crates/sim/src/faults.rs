@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_consensus::LogIndex;
-use leasehold_protocol::Time;
+use leasehold_protocol::{Height, Time};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
@@ -20,10 +20,14 @@ const MAX_LOST_DISKS: usize = 2;
 /// A drain is killed after this long, as a service manager does.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// An executor is still healthy after one such pause, counting the harness's own granularity.
+const MAX_HEALTHY_PAUSE: Duration = Duration::from_millis(2_800);
+const PAUSE_RECOVERY_BLOCKS: Height = 15;
+
 /// Returns `None` if the fault has no target at present.
 type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 24] = [
+pub const FAULTS: [(&str, StartFault); 25] = [
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
@@ -41,6 +45,7 @@ pub const FAULTS: [(&str, StartFault); 24] = [
     ("fault.ledger_leadership_transfer", Faults::transfer_leadership),
     ("fault.executor_kill", |faults, world| faults.kill(pick_running(EXECUTORS, world)?, world)),
     ("fault.executor_pause", |faults, world| faults.pause(pick_running(EXECUTORS, world)?, world)),
+    ("fault.executor_credit_loss", Faults::drop_credits),
     ("fault.executor_drain", Faults::drain_executor),
     ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
     ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
@@ -59,6 +64,7 @@ enum Undo {
     RestoreDiskSpeed(ProcessIndex),
     RestoreDatagrams,
     RestoreConnections(ProcessIndex),
+    RestoreCredits(ProcessIndex),
     EndExecutorFault(ProcessIndex),
     KillDraining(ProcessIndex),
     /// The second step of `isolate_minority_for_disk_loss`, with the voters in this order.
@@ -73,6 +79,7 @@ pub struct Faults {
     undos: Vec<(Time, Undo)>,
     /// The end of the fault that is being started.
     end_time: Time,
+    pause_heights: BTreeMap<ProcessIndex, Height>,
     disk_copies: BTreeMap<ProcessIndex, Disk>,
     /// The commit index when each voter that has not caught up lost its disk.
     lost_disks: BTreeMap<ProcessIndex, LogIndex>,
@@ -107,10 +114,13 @@ impl Faults {
         let count = rng.random_range(2..=FAULTS.len());
         Self {
             enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
-            mean_interval: Duration::from_millis(rng.random_range(1_500..8_000)),
+            mean_interval: Duration::from_millis(
+                [400, 1_500, 3_000, 3_000, 6_000][rng.random_range(0..5)],
+            ),
             next_time: Time::ZERO + world.context.draw_duration(0..6_000_000),
             undos: Vec::new(),
             end_time: Time::ZERO,
+            pause_heights: BTreeMap::new(),
             disk_copies: BTreeMap::new(),
             lost_disks: BTreeMap::new(),
         }
@@ -133,6 +143,7 @@ impl Faults {
         let max_interval_us = self.mean_interval.as_micros() as u64 * 2;
         self.next_time = context.now + context.draw_duration(0..max_interval_us);
         let max_us = [300_000, 3_000_000, 9_000_000, 18_000_000][context.rng.random_range(0..4)];
+        let max_us = max_us.min(max_interval_us * 4);
         self.end_time = context.now + context.draw_duration(0..max_us);
         let (name, start) = *self.enabled.choose(&mut context.rng).expect("a fault is enabled");
         let duration = self.end_time - context.now;
@@ -180,6 +191,7 @@ impl Faults {
             Undo::RestoreDiskSpeed(index) => context.disk_latencies[index] = NORMAL_DISK_LATENCY,
             Undo::RestoreDatagrams => context.network.loss_fault_count -= 1,
             Undo::RestoreConnections(index) => context.network.delay_fault_counts[index] -= 1,
+            Undo::RestoreCredits(index) => context.network.credit_fault_counts[index] -= 1,
             Undo::EndExecutorFault(_) => {}
             Undo::KillDraining(index) => {
                 context.checker.record_executor_fault(index);
@@ -201,8 +213,13 @@ impl Faults {
         for index in EXECUTORS {
             let process = &world.processes[index];
             if process.is_running()
-                && matches!(&process.program, Program::Executor(node) if node.engine.is_drained())
+                && let Program::Executor(node) = &process.program
+                && node.engine.is_drained()
             {
+                // It could not tell the ledger, which may still place delegations on its lease.
+                if node.is_suspended {
+                    world.context.checker.record_executor_fault(index);
+                }
                 self.undos
                     .retain(|(_, undo)| !matches!(undo, Undo::KillDraining(it) if *it == index));
                 world.context.increment_counter("executor.drained");
@@ -240,7 +257,12 @@ impl Faults {
     fn pause(&mut self, index: ProcessIndex, world: &mut World) -> Option<()> {
         world.context.write_trace(index, format_args!("pause"));
         world.pause_process(index);
-        self.mark_executor(index);
+        let height = world.context.checker.get_height();
+        let is_repeated = (self.pause_heights.insert(index, height))
+            .is_some_and(|previous| height < previous + PAUSE_RECOVERY_BLOCKS);
+        if is_repeated || self.end_time - world.context.now > MAX_HEALTHY_PAUSE {
+            self.mark_executor(index);
+        }
         self.add_undo(Undo::Resume(index))
     }
 
@@ -394,6 +416,13 @@ impl Faults {
         });
         self.end_time = world.context.now + DRAIN_TIMEOUT;
         self.add_undo(Undo::KillDraining(index))
+    }
+
+    /// The executor still renews, but cannot send a checkpoint that is larger than one write.
+    fn drop_credits(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(EXECUTORS, world)?;
+        world.context.network.credit_fault_counts[index] += 1;
+        self.add_undo(Undo::RestoreCredits(index))
     }
 
     fn delay_connections(&mut self, world: &mut World) -> Option<()> {

@@ -391,6 +391,7 @@ fn count_response(context: &mut Context, response: &LedgerResponse) {
             Error::Overloaded { .. } => "ledger.refused_overloaded",
             Error::Delegated { .. } => "ledger.refused_delegated",
             Error::LeaseEnded(_) => "ledger.refused_lease_ended",
+            Error::StaleDelegation(_) => "ledger.refused_stale_delegation",
             Error::Expired { .. } => "ledger.refused_expired",
             Error::Gap { .. } => "ledger.refused_gap",
             _ => return,

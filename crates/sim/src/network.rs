@@ -66,6 +66,8 @@ pub struct Network {
     pub loss_fault_count: u32,
     /// The number of faults that delay the connections of each process.
     pub delay_fault_counts: [u32; PROCESS_COUNT],
+    /// The number of faults that drop the credits for each executor.
+    pub credit_fault_counts: [u32; PROCESS_COUNT],
     connections: BTreeMap<ConnectionId, Connection>,
     connection_count: u64,
 }
@@ -78,6 +80,7 @@ impl Network {
             latency_us,
             loss_fault_count: 0,
             delay_fault_counts: Default::default(),
+            credit_fault_counts: Default::default(),
             connections: BTreeMap::new(),
             connection_count: 0,
         }

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_client::core::{Credential, HandleId, Target};
-use leasehold_client::{Error, Event, HandleOptions, Rollback, Transaction, TransactionNumber};
+use leasehold_client::{
+    Error, Event, HandleOptions, Rollback, State, Transaction, TransactionNumber,
+};
 use leasehold_protocol::{
     Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, Height, KeyList,
     Placement, Query, Scope, Time, Token,
@@ -32,6 +35,9 @@ pub struct Handle {
     /// The match began after the faults stopped.
     is_last_match: bool,
     has_opened: bool,
+    is_subscribed: bool,
+    /// The applied state, as the last snapshot and the updates since give it.
+    state: Option<State>,
     pending: BTreeMap<TransactionNumber, PendingTransaction>,
     committed: Vec<TransferId>,
 }
@@ -80,6 +86,10 @@ impl Handle {
     }
 }
 
+fn get_padding_key(name: &str) -> String {
+    format!("padding/{name}")
+}
+
 fn find_latest_delegation(context: &Context, target: &Match) -> Option<DelegationInfo> {
     let state = context.checker.get_state();
     let owner = crate::genesis::get_principal_id(target.owner);
@@ -118,6 +128,8 @@ impl Workload {
             resumes_automatically: options.resumes_automatically,
             is_last_match,
             has_opened: false,
+            is_subscribed: options.is_subscribed,
+            state: None,
             pending: BTreeMap::new(),
             committed: Vec::new(),
         };
@@ -133,7 +145,8 @@ impl Workload {
         let accounts = (0..ACCOUNT_COUNT).choose_multiple(&mut context.rng, count);
         let name = format!("marks/match-{}", context.matches.len());
         let account_keys = accounts.iter().flat_map(|it| [get_balance_key(*it), get_item_key(*it)]);
-        let keys = KeyList::new(account_keys.chain([name.clone()])).expect("the keys are valid");
+        let keys = KeyList::new(account_keys.chain([name.clone(), get_padding_key(&name)]))
+            .expect("the keys are valid");
         let create_marks = Transaction::new().put(&name, [0; MARKS_BYTES]);
         let (_, entry_fee) = draw_transfer(context, &name, &accounts, false, create_marks)
             .expect("the marks record is new");
@@ -147,7 +160,8 @@ impl Workload {
             checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
             weight: context.rng.random_range(1..=8),
         };
-        let target = Match { owner: self.process, name, accounts, keys };
+        let has_padding = context.rng.random_ratio(1, 6);
+        let target = Match { owner: self.process, name, accounts, keys, has_padding };
         context.matches.push(target.clone());
         let credential = Credential::Owner(self.key.clone());
         self.open_handle(context, now, (target, Target::New(delegate)), credential, Some(0));
@@ -227,11 +241,16 @@ impl Workload {
 
     fn submit_transfer(&mut self, context: &mut Context, id: HandleId, is_finish: bool) {
         let handle = self.handles.get_mut(&id).expect("the handle is open");
-        let Match { name, accounts, keys, .. } = &handle.target;
+        let Match { name, accounts, keys, has_padding, .. } = &handle.target;
+        let mut base = Transaction::new();
+        if *has_padding && context.rng.random_ratio(1, 8) {
+            let mut padding = vec![0; context.rng.random_range(0..20_000)];
+            context.rng.fill(&mut padding[..]);
+            base = base.put(get_padding_key(name), padding);
+        }
         // A finish that always passes lets a match end whatever its balances are.
         let has_transfer = !is_finish || context.rng.random();
-        let drawn =
-            has_transfer.then(|| draw_transfer(context, name, accounts, false, Transaction::new()));
+        let drawn = has_transfer.then(|| draw_transfer(context, name, accounts, false, base));
         let (transfer, transaction) = drawn.flatten().unzip();
         let buffer = transaction.unwrap_or_default().resolve_keys(keys).expect("the keys match");
         match self.core.submit_transaction(id, &buffer, is_finish.then_some(b"result")) {
@@ -279,7 +298,8 @@ impl Workload {
         context.write_trace(self.process, format_args!("{id:?} {event:?}"));
         let handle = self.handles.get_mut(&id).expect("P1: a handle has an event after `Closed`");
         let counter = match event {
-            Event::Opened(_) => {
+            Event::Opened(state) => {
+                handle.state = handle.is_subscribed.then(|| Arc::unwrap_or_clone(state));
                 handle.has_opened = true;
                 "client.opened"
             }
@@ -330,9 +350,21 @@ impl Workload {
                     _ => "client.closed",
                 }
             }
-            Event::Started(_) | Event::Update(_) | Event::UpdatesDropped | Event::Snapshot(_) => {
-                return;
+            Event::Update(update) => {
+                let state = handle.state.as_mut().expect("an update follows `Opened`");
+                state.apply_update(&update).expect("subscription: an update is missing or fails");
+                "client.update"
             }
+            Event::Snapshot(snapshot) => {
+                assert!(
+                    handle.state.as_ref().is_none_or(|state| {
+                        (state.sequence, &state.values) == (snapshot.sequence, &snapshot.values)
+                    }),
+                    "subscription: the updates do not add up to a snapshot"
+                );
+                "client.snapshot"
+            }
+            Event::Started(_) | Event::UpdatesDropped => return,
         };
         context.increment_counter(counter);
     }

@@ -27,6 +27,8 @@ pub struct Match {
     name: String,
     accounts: Vec<usize>,
     keys: KeyList,
+    /// Some of its transactions rewrite a large record, so that checkpoints cost several writes.
+    has_padding: bool,
 }
 
 enum Request {
