@@ -1,5 +1,6 @@
 //! The Rust SDK against real processes.
 
+mod documentation;
 mod fixture;
 mod handles;
 mod ledger;

@@ -1,0 +1,101 @@
+//! Runs the examples, and checks that the documentation quotes them.
+
+#[expect(dead_code, reason = "main runs only in the example's own binary")]
+#[path = "../../../client/examples/game_server.rs"]
+mod game_server;
+#[expect(dead_code, reason = "main runs only in the example's own binary")]
+#[path = "../../../client/examples/marketplace.rs"]
+mod marketplace;
+#[expect(dead_code, reason = "main runs only in the example's own binary")]
+#[path = "../../../client/examples/payout_service.rs"]
+mod payout_service;
+#[expect(dead_code, reason = "main runs only in the example's own binary")]
+#[path = "../../../client/examples/tokens.rs"]
+mod tokens;
+#[expect(dead_code, reason = "main runs only in the example's own binary")]
+#[path = "../../../client/examples/tutorial.rs"]
+mod tutorial;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use leasehold_client::Transaction;
+
+use crate::fixture::{Fixture, with_timeout};
+
+fn remove_indentation(text: &str) -> String {
+    text.lines().map(str::trim).collect::<Vec<_>>().join("\n")
+}
+
+#[test]
+fn quotes_only_code_from_the_examples() -> Result<()> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut examples = String::new();
+    for entry in fs::read_dir(root.join("crates/client/examples"))? {
+        examples += &remove_indentation(&fs::read_to_string(entry?.path())?);
+    }
+    for page in ["docs/tutorial.md", "docs/rust-sdk.md"] {
+        let text = fs::read_to_string(root.join(page))?;
+        let blocks: Vec<_> =
+            text.split("```").filter_map(|part| part.strip_prefix("rust\n")).collect();
+        assert!(!blocks.is_empty(), "{page} has no Rust code");
+        for block in blocks {
+            assert!(
+                examples.contains(&remove_indentation(block)),
+                "no example has this code of {page}:\n{block}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn completes_the_tutorial_although_its_executor_is_killed() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let client = &fixture.client;
+    let kill_executor = async {
+        loop {
+            let delegations = client.list_delegations().await?;
+            if let Some(info) = delegations.iter().find(|info| info.committed_sequence > 1) {
+                let executor =
+                    fixture.cluster.find_node(&info.executor).expect("the executor exists");
+                return fixture.cluster.kill_node(executor);
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let (played, killed) =
+        with_timeout(async { tokio::join!(tutorial::play_match(client, 40), kill_executor) }).await;
+    killed.and(played.map_err(Into::into))?;
+    assert_eq!(fixture.read_integer("wallet/ann").await?, 90);
+    assert_eq!(fixture.read_integer("wallet/bob").await?, 10);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn runs_the_game_server_payout_service_marketplace_and_token_examples() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let client = &fixture.client;
+    with_timeout(game_server::run_matches(client, "1")).await?;
+    with_timeout(game_server::run_matches(client, "1")).await?;
+    assert_eq!(fixture.read_integer("match/1/0/clock").await?, 30);
+
+    // Two copies of the service pay the first match once, and the second at most once.
+    let pay = || payout_service::pay_next_match(client);
+    tokio::try_join!(pay(), pay())?;
+    let paid_count = fixture.read_integer("payout/cursor").await?;
+    assert_eq!(fixture.read_integer("prize/ann").await?, 10 * paid_count);
+    assert!((1..=2).contains(&paid_count));
+
+    client.write(Transaction::new().put("sword", "ann").add("bob", 30).add("eve", 30)).await?;
+    let sell = |buyer| marketplace::sell_item(client, "sword", "ann", buyer, 30);
+    let (is_sold_to_bob, is_sold_to_eve) = tokio::try_join!(sell("bob"), sell("eve"))?;
+    assert_ne!(is_sold_to_bob, is_sold_to_eve);
+    assert_eq!(fixture.read_integer("ann").await?, 30);
+
+    with_timeout(tokens::share_match(client, &fixture.create_keyless_client()?)).await?;
+    assert_eq!(fixture.read_integer("duel/ann").await?, 1);
+    Ok(())
+}
