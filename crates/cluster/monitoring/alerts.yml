@@ -1,4 +1,4 @@
-# The `kind` and `node` labels come from the scrape configuration that `leasehold init` writes.
+# The `node` label comes from the scrape configuration that `leasehold init` writes.
 # Every ledger node reports the chain's metrics, so the rules take them from the leader.
 groups:
   - name: leasehold
@@ -7,15 +7,11 @@ groups:
         expr: leasehold_ledger_role{role="leader"} == 1
 
       - alert: LeaseholdCommitLagHigh
-        expr: >-
-          histogram_quantile(0.99, sum by (job, le) (
-            rate(leasehold_ledger_checkpoint_gap_seconds_bucket[2m])
-            and on (job, instance) leasehold:leader
-          )) > 30
+        expr: max by (job) (leasehold_executor_commit_lag_seconds) > 30
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: The p99 time between checkpoints exceeds 30 s, and a crash rolls back as much.
+          summary: Applied transactions wait more than 30 s to commit, and a crash rolls back as much.
 
       - alert: LeaseholdLeaseMarginLow
         expr: >-

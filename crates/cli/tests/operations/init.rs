@@ -1,0 +1,87 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use leasehold_config::{ExecutorConfig, LedgerConfig, Profile};
+use tempfile::TempDir;
+
+use crate::{assert_failure, run_leasehold};
+
+const HOST_LIST: &str = r#"version = 1
+voters = ["a.example", "b.example", "c.example", "192.0.2.4", "2001:db8::5"]
+
+[[executor]]
+name = "games"
+host = "games.example"
+cores = 3
+
+[[application]]
+name = "shop"
+prefixes = ["item/"]
+"#;
+
+fn write_host_list(text: &str) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("hosts.toml"), text).unwrap();
+    directory
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn generates_loadable_files_and_keeps_the_chain_and_keys_when_run_again() -> anyhow::Result<()> {
+    let directory = write_host_list(&format!("\u{feff}{}", HOST_LIST.replace('\n', "\r\n")));
+    let deployment = directory.path().join("deployment");
+    let load_identity = || {
+        let profile = Profile::load(&deployment.join("profiles/shop/profile.toml")).unwrap();
+        let authority = fs::read(profile.ca.as_ref().unwrap()).unwrap();
+        (profile.chain_id, profile.load_key().unwrap().unwrap().get_public_key(), authority)
+    };
+    assert!(run_leasehold(directory.path(), "init").unwrap().starts_with("created"));
+    let identity = load_identity();
+    let mut keys = list_files(&deployment);
+    keys.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
+    assert_eq!(keys.len(), 10, "{keys:?}");
+    for path in keys {
+        assert_eq!(fs::metadata(&path)?.permissions().mode() & 0o777, 0o600, "{path:?}");
+    }
+
+    let ledger = LedgerConfig::load(&deployment.join("nodes/ledger-5/node.toml"))?;
+    assert_eq!((ledger.index, ledger.peers[4].as_str()), (4, "[2001:db8::5]:7200"));
+    assert_eq!(ledger.load_genesis()?.principals.len(), 3);
+    ledger.create_peer_connector()?;
+    let executor = ExecutorConfig::load(&deployment.join("nodes/games/node.toml"))?;
+    let third = executor.derive_instance(3.try_into()?)?;
+    assert_eq!([&third.name, &third.advertised_address], ["games-3", "games.example:7302"]);
+
+    fs::write(directory.path().join("hosts.toml"), HOST_LIST.replace("\"games\"", "\"arena\""))?;
+    let output = run_leasehold(directory.path(), "init").unwrap();
+    assert!(output.contains("principal grant arena 'execute' --key"), "{output}");
+    assert!(output.contains("manage remove games"), "{output}");
+    assert_eq!(load_identity(), identity);
+    Ok(())
+}
+
+#[test]
+fn names_the_line_and_key_of_a_mistake_and_writes_nothing() {
+    let cases = [
+        ("\"a.example\", ", "", "line 2, key `voters`: expected 5 hosts"),
+        ("b.example", "A.example", "line 2, key `voters[1]`: \"A.example\" is listed twice"),
+        ("games.example", "games.example:7300", "line 6, key `executor[0].host`"),
+        ("games.example", "-oProxyCommand=x", "line 6, key `executor[0].host`"),
+        ("\"games\"", "\"../games\"", "line 5, key `executor[0].name`"),
+        ("\"shop\"", "\"admin\"", "line 10, key `application[0].name`"),
+        ("cores = 3", "cores = 0", "line 7, key `executor[0].cores`"),
+        ("cores = 3", "cores = 301", "key `network.executor_http_port`"),
+        ("prefixes", "prefix", "line 11, key `application[0].prefix`: unknown field"),
+        ("cores = 3", "", "line 4, key `executor[0]`: missing field `cores`"),
+    ];
+    for (original, replacement, expected) in cases {
+        let directory = write_host_list(&HOST_LIST.replace(original, replacement));
+        assert_failure(directory.path(), "init", &format!("hosts.toml, {expected}"));
+        assert!(!directory.path().join("deployment").exists());
+    }
+}

@@ -1,0 +1,7 @@
+//! What a running cluster refuses. The tests speak the wire protocol, because the SDK would not
+//! send most of this.
+
+mod bad_input;
+mod fixture;
+mod tokens;
+mod transactions;

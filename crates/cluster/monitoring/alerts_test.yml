@@ -1,0 +1,44 @@
+# Run with `promtool test rules`. The job "healthy" must never alert.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+tests:
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="leasehold", node="ledger-1"}', values: 1x120 }
+      - { series: 'up{job="leasehold", node="ledger-2"}', values: 0x120 }
+      - { series: 'leasehold_ledger_role{job="healthy", instance="a", role="leader"}', values: 1x120 }
+      - { series: 'leasehold_ledger_role{job="healthy", instance="b", role="leader"}', values: 0x120 }
+      - { series: 'leasehold_ledger_role{job="faulty", instance="a", role="leader"}', values: 1x120 }
+      - { series: 'leasehold_ledger_role{job="idle", instance="a", role="leader"}', values: 1x120 }
+      - { series: 'leasehold_ledger_height{job="healthy", instance="a"}', values: 0+12x120 }
+      - { series: 'leasehold_ledger_height{job="healthy", instance="b"}', values: 7x120 }
+      - { series: 'leasehold_ledger_height{job="faulty", instance="a"}', values: 7x120 }
+      - { series: 'leasehold_ledger_current_voters{job="healthy", instance="a"}', values: 5x120 }
+      - { series: 'leasehold_ledger_current_voters{job="healthy", instance="b"}', values: 0x120 }
+      - { series: 'leasehold_ledger_current_voters{job="faulty", instance="a"}', values: 4x120 }
+      - { series: 'leasehold_ledger_leases{job="healthy", instance="a"}', values: 8x120 }
+      - { series: 'leasehold_ledger_leases{job="faulty", instance="a"}', values: 8x120 }
+      - { series: 'leasehold_ledger_leases{job="idle", instance="a"}', values: 0x120 }
+      - { series: 'leasehold_ledger_min_lease_margin_seconds{job="healthy", instance="a"}', values: 4.4x120 }
+      - { series: 'leasehold_ledger_min_lease_margin_seconds{job="faulty", instance="a"}', values: 1.6x120 }
+      - { series: 'leasehold_ledger_min_lease_margin_seconds{job="idle", instance="a"}', values: 0x120 }
+      - { series: 'leasehold_ledger_budget_writes_per_second{job="healthy", instance="a"}', values: 2000x120 }
+      - { series: 'leasehold_ledger_budget_writes_per_second{job="faulty", instance="a"}', values: 2000x120 }
+      - { series: 'leasehold_ledger_writes_total{job="healthy", instance="a", class="periodic"}', values: 0+9000x120 }
+      - { series: 'leasehold_ledger_writes_total{job="healthy", instance="a", class="direct"}', values: 0+1000x120 }
+      - { series: 'leasehold_ledger_writes_total{job="faulty", instance="a", class="direct"}', values: 0+7000x120 }
+      - { series: 'leasehold_ledger_reverts_total{job="healthy", instance="a", reason="revoked"}', values: 3x120 }
+      - { series: 'leasehold_ledger_reverts_total{job="faulty", instance="a", reason="revoked"}', values: 0x100 50x20 }
+      - { series: 'leasehold_executor_commit_lag_seconds{job="healthy", instance="c"}', values: 22x120 }
+      - { series: 'leasehold_executor_commit_lag_seconds{job="faulty", instance="c"}', values: 40x120 }
+    promql_expr_test:
+      - expr: count by (alertname, job, node) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdCommitLagHigh", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdLeaseMarginLow", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdBudgetUseHigh", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdDelegationsReverted", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdVoterMissing", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdLedgerStalled", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdNodeDown", job="leasehold", node="ledger-2"}', value: 1 }
