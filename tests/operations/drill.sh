@@ -51,9 +51,13 @@ expect_failure() {
 start_load() {
     sed "s/^count = .*/count = $match_count/; s/^duration_s = .*/duration_s = $duration_s/" \
         "$drill_directory/scenario.toml" >scenario.toml
-    leasehold bench scenario.toml --profile "$LEASEHOLD_PROFILE" --report report.json &>bench.log &
+    leasehold bench scenario.toml --profile deployment/profiles/game/profile.toml \
+        --key-prefix match/ --report report.json &>bench.log &
     load_pid=$!
-    sleep "$(sed -n 's/^warmup_s = //p' scenario.toml)"
+    until grep -q 'the warm-up has ended' bench.log; do
+        kill -0 "$load_pid" || { cat bench.log && return 1; }
+        sleep 0.2
+    done
     load_end_s=$((SECONDS + duration_s))
 }
 
@@ -68,7 +72,7 @@ create_network
 cp "$binary" bin/leasehold
 PATH=$PWD/bin:$PATH
 unset "${!LEASEHOLD_@}" {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY
-for host in ledger-{1..5} game-{a,b,c} replica-1; do
+for host in ledger-{1..6} game-{a,b,c} replica-1; do
     start_host "$host.example.net"
 done
 
@@ -101,11 +105,13 @@ follow_section "Back up" | tee backup.log
 follow_section "Remove a read replica"
 check_load
 
+destroy_host ledger-4.example.net
+follow_section "Replace a ledger machine under another name"
 cp -a deployment/profiles old-chain-profiles
 leasehold put wallet/ann 0 --profile deployment/profiles/game/profile.toml
 follow_section "Restore"
 state_hash=$(sed -n 's/.*state hash \([0-9a-f]*\).*/\1/p' backup.log)
-for number in {1..5}; do
+for number in 1 2 3 5 6; do
     grep -q "\"state_hash\":\"${state_hash:?}\"" "hosts/ledger-$number.example.net"/state/*.log
 done
 [[ $(leasehold get wallet/ann --json | jq -r '.records[0].value | @base64d') == 100 ]]
