@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2029 # Names are meant to expand on this side of ssh.
 # Simulated hosts. Each has its own processes, address, /etc, /var/lib and /usr/local/bin.
 # The caller runs in its own mount, network and PID namespaces, in a scratch directory.
 
@@ -27,7 +28,7 @@ start_host() {
     local name=$1 number=$((++host_count + 1)) parent pid=
     local directory=$PWD/hosts/$name overlay=$PWD/overlays/$number
     mkdir -p "$directory"/{bin,state} "$overlay"/{upper,work}
-    cp "$drill_directory/systemctl" "$directory/bin/"
+    cp "$(dirname "${BASH_SOURCE[0]}")/systemctl" "$directory/bin/"
     # Hosts pin executors to their first cores, so each starts at another core if there are enough.
     local cores
     cores=$((2 * number + 2 < $(nproc) ? 2 * number : 0))-$(($(nproc --all) - 1))

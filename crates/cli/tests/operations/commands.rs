@@ -1,9 +1,12 @@
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_client::{Client, Transaction};
-use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
-use leasehold_config::{ExecutorConfig, GenesisFile, HashedFile, Profile, save_toml};
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId, create_node_command};
+use leasehold_config::{ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, Profile, save_toml};
 use leasehold_protocol::ChainId;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -114,7 +117,7 @@ fn restarts_a_crashed_executor_of_a_per_core_host() -> Result<()> {
     config.listen.set_port(config.http_listen.port() + 2);
     config.advertised_address = config.listen.to_string();
     save_toml(config_path, &config)?;
-    let mut command = leasehold_cluster::create_node_command(BINARY);
+    let mut command = create_node_command(BINARY);
     let mut supervisor = command
         .args(["executor", "--per-core", "2", "--log", "off", "--config"])
         .arg(config_path)
@@ -135,5 +138,37 @@ fn restarts_a_crashed_executor_of_a_per_core_host() -> Result<()> {
     let supervisor_pid = Pid::from_child(&supervisor);
     kill_process(supervisor_pid, Signal::TERM)?;
     assert!(supervisor.wait()?.success());
+    Ok(())
+}
+
+#[tokio::test]
+async fn three_voters_recover_without_the_others_only_with_the_operators_flag() -> Result<()> {
+    let directory = TempDir::new()?;
+    let cluster = start_cluster(&directory)?;
+    let client = Client::new(&cluster.get_profile())?.with_timeout(TIMEOUT);
+    client.write(Transaction::new().put("key", b"saved")).await?;
+    cluster.kill_nodes(&cluster.list_ledgers().collect::<Vec<_>>())?;
+    let survivors = [0, 1, 2].map(NodeId::Ledger);
+    survivors.iter().try_for_each(|&node| cluster.restart_node(node))?;
+
+    let node = cluster.get_node(survivors[0]);
+    let peers = LedgerConfig::load(&node.config)?.peers;
+    let expected = format!(r#"voters at [\"{}\", \"{}\"]"#, peers[3], peers[4]);
+    let request_readiness = || -> std::io::Result<String> {
+        let mut stream = TcpStream::connect(node.http.trim_start_matches("http://"))?;
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n")?;
+        std::io::read_to_string(stream)
+    };
+    wait_until(|| request_readiness().is_ok_and(|response| response.contains(&expected)));
+    assert!(cluster.find_leader(Duration::from_secs(4)).is_err());
+
+    cluster.kill_nodes(&survivors)?;
+    let _processes = survivors.map(|node| {
+        let mut command = create_node_command(BINARY);
+        command.args(&cluster.get_node(node).command[1..]);
+        command.args(["--unsafe-poll-answers", "2", "--log", "off"]);
+        tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap()
+    });
+    client.write(Transaction::new().expect_value("key", b"saved").delete("key")).await?;
     Ok(())
 }

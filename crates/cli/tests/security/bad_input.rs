@@ -69,14 +69,6 @@ fn list_addresses(fixture: &Fixture) -> ([String; 2], [String; 2]) {
     (nodes.map(|node| node.address.clone()), nodes.map(|node| node.http.replace("https://", "")))
 }
 
-/// The executor kept its first lease, and no process exited.
-fn assert_undisturbed(fixture: &Fixture) -> Result<()> {
-    assert_eq!(fixture.cluster.list_unexpected_exits(), []);
-    let leases = fixture.cluster.list_leases(LEDGER)?;
-    assert_eq!(leases.iter().map(|lease| lease.id.0).collect::<Vec<_>>(), [1]);
-    Ok(())
-}
-
 #[tokio::test]
 async fn every_listener_closes_oversized_truncated_and_slow_input() -> Result<()> {
     use Continuation::{Drip, Shutdown, Silence};
@@ -133,7 +125,7 @@ async fn every_listener_closes_oversized_truncated_and_slow_input() -> Result<()
     });
     let failures: Vec<_> = join_all(checks).await.into_iter().filter_map(Result::err).collect();
     assert!(failures.is_empty(), "{failures:#?}");
-    assert_undisturbed(&fixture)
+    fixture.assert_undisturbed()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -170,5 +162,5 @@ async fn incomplete_requests_of_many_connections_stay_under_a_memory_cap() -> Re
         println!("{node} used at most {} MiB", peak_bytes >> 20);
         assert!(peak_bytes < MAX_MEMORY_BYTES, "{node} used {peak_bytes} bytes");
     }
-    assert_undisturbed(&fixture)
+    fixture.assert_undisturbed()
 }

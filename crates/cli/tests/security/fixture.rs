@@ -94,6 +94,14 @@ impl Fixture {
         }
     }
 
+    /// The executor kept its first lease, and no process exited.
+    pub fn assert_undisturbed(&self) -> Result<()> {
+        assert_eq!(self.cluster.list_unexpected_exits(), []);
+        let leases = self.cluster.list_leases(NodeId::Ledger(0))?;
+        assert_eq!(leases.iter().map(|lease| lease.id.0).collect::<Vec<_>>(), [1]);
+        Ok(())
+    }
+
     /// Returns every record with its version and lock, and every principal.
     pub fn read_state(&self) -> Result<[Answer; 2]> {
         let records = Query::ListRecords { prefix: String::new(), after: None, limit: 100 };

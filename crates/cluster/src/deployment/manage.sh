@@ -1,4 +1,5 @@
 #!/bin/sh
+# shellcheck disable=SC2029 # Names are meant to expand on this side of ssh.
 # Installs, waits for and removes the nodes of this deployment. `leasehold init` rewrites this file.
 # Needs `ssh root@HOST`, and systemd on each host.
 set -eu
