@@ -30,10 +30,12 @@ start_host() {
     mkdir -p "$directory"/{bin,state} "$overlay"/{upper,work}
     cp "$(dirname "${BASH_SOURCE[0]}")/systemctl" "$directory/bin/"
     # Hosts pin executors to their first cores, so each starts at another core if there are enough.
-    local cores
-    cores=$((2 * number + 2 < $(nproc) ? 2 * number : 0))-$(($(nproc --all) - 1))
-    taskset -c "$cores" unshare --mount --net --pid --fork --mount-proc \
-        bash -c 'while true; do sleep 3600 & wait; done' &
+    local launcher=()
+    if (($(nproc) > 2 * number + 2)); then
+        launcher=(taskset -c "$((2 * number))-$(($(nproc --all) - 1))")
+    fi
+    "${launcher[@]}" unshare --mount --net --pid --fork --mount-proc \
+        bash -c 'while true; do sleep 3600 & wait; done' 2>"$directory/boot.log" &
     parent=$!
     disown "$parent"
     until [[ $pid && $(<"/proc/$pid/comm") == bash ]]; do
