@@ -3,6 +3,7 @@
 
 mod bare;
 mod load;
+mod operations;
 mod probe;
 mod workload;
 
@@ -47,6 +48,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Time every operation through the SDK, the command line and HTTP instead.
+    Operations,
     /// Run the bare server.
     BareServer { address: SocketAddr, match_count: usize },
 }
@@ -112,14 +115,23 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    if let Some(Command::BareServer { address, match_count }) = arguments.command {
-        return Ok(bare::run_bare_server(address, match_count)?);
+    match arguments.command {
+        Some(Command::BareServer { address, match_count }) => {
+            Ok(bare::run_bare_server(address, match_count)?)
+        }
+        Some(Command::Operations) => {
+            operations::time_operations(&arguments.probe.leasehold.canonicalize()?)
+        }
+        None => compare_capacities(&arguments),
     }
+}
+
+fn compare_capacities(arguments: &Arguments) -> Result<()> {
     let mut rows = Vec::new();
     for &shape in &arguments.shapes {
         let mut capacities = [None; 4];
         for &server in &arguments.servers {
-            capacities[server as usize] = find_capacity(&arguments, server, shape)?;
+            capacities[server as usize] = find_capacity(arguments, server, shape)?;
         }
         let [leasehold, bare, valkey, _] = capacities;
         let ratios = [valkey, bare].map(|other| {

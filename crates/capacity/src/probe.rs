@@ -21,7 +21,7 @@ const DELEGATION_RATE: usize = 1000;
 pub struct ProbeOptions {
     /// The `leasehold` program.
     #[arg(long, default_value = "target/release/leasehold")]
-    leasehold: PathBuf,
+    pub leasehold: PathBuf,
     /// The `valkey-server` program.
     #[arg(long, default_value = "valkey-server")]
     valkey: PathBuf,
