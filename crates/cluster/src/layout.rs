@@ -125,6 +125,7 @@ impl<'a> Layout<'a> {
             http_listen: self.get_address(id, Service::Http),
             peers: self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Peer)?,
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
+            snapshot_interval_bytes: self.options.snapshot_interval_bytes,
             tls: self.ledger_tls.clone(),
             limits: LIMITS,
         };

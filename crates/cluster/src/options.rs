@@ -30,6 +30,7 @@ pub struct ClusterOptions {
     pub principals: Vec<(String, Vec<Permission>)>,
     /// A file in the format of `leasehold_protocol::import`. It must outlive the cluster.
     pub import: Option<PathBuf>,
+    pub snapshot_interval_bytes: Option<u64>,
     pub use_tls: bool,
     pub base_port: BasePort,
     pub proxies: Proxies,
@@ -48,6 +49,7 @@ impl ClusterOptions {
             parameters: Parameters::default(),
             principals: Vec::new(),
             import: None,
+            snapshot_interval_bytes: None,
             use_tls: false,
             base_port: BasePort::Free,
             proxies: Proxies::default(),

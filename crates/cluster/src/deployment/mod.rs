@@ -171,6 +171,7 @@ impl Generator<'_> {
             http_listen: (network.listen, network.http_port).into(),
             peers: self.list_voters(network.peer_port),
             voters: self.list_voters(network.client_port),
+            snapshot_interval_bytes: None,
             tls: Some(self.write_tls_files(CertificateRole::Ledger, ledger.host, &directory)?),
             limits: ListenerLimits::default(),
         };
