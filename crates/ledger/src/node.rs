@@ -94,7 +94,8 @@ fn create_runtime(name: &str, thread_count: usize) -> io::Result<Runtime> {
 
 fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> ReplicationConfig {
     let (voters, tls) = (config.peers[..VOTER_COUNT].to_vec(), config.tls.clone());
-    let mut replication = ReplicationConfig::new(config.index, genesis.chain_id, config.peer_listen, voters, tls);
+    let mut replication =
+        ReplicationConfig::new(config.index, genesis.chain_id, config.peer_listen, voters, tls);
     if let Some(byte_count) = config.snapshot_interval_bytes {
         replication.consensus.min_snapshot_interval_bytes = byte_count;
     }

@@ -1,0 +1,186 @@
+//! Crashes, old disks, corrupted files and a full disk lose nothing that was committed.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use leasehold_client::Transaction;
+use leasehold_cluster::{ClusterOptions, NodeId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// About 100 KB of checkpoints per block.
+const LOAD: MatchOptions = MatchOptions {
+    prefix: "match",
+    count: 10,
+    executor: Some(EXECUTORS[1]),
+    record_count: 6,
+    noise_bytes: 2000,
+    tick_interval: Duration::from_millis(100),
+    replays: false,
+};
+
+fn snapshot_often(options: &mut ClusterOptions) {
+    options.snapshot_interval_bytes = Some(256 * 1024);
+}
+
+/// Returns the files of a node's data directory whose names end with `suffix`, oldest first.
+fn list_files(system: &System, node: NodeId, suffix: &str) -> Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(system.get_node(node).data_dir.as_ref().unwrap())?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.to_string_lossy().ends_with(suffix));
+    paths.sort();
+    Ok(paths)
+}
+
+#[test]
+fn keeps_all_five_states_equal_through_random_kills_with_torn_logs() {
+    run_system(snapshot_often, async |system| {
+        let survivors = Matches::start(&system.client, LOAD).await?;
+        let options = MatchOptions { prefix: "victim", executor: Some(EXECUTORS[0]), ..LOAD };
+        let victims = Matches::start(&system.client, options).await?;
+        let client = system.client.clone();
+        let churn = Flood::start(5, move |index| {
+            let key = format!("churn/{index}");
+            let builder =
+                client.delegate(&key).keys([&key]).placement(require_executor(EXECUTORS[1]));
+            async move { builder.await?.finish(Transaction::new().add(key, 1)).await.map(drop) }
+        });
+
+        let (mut random, start_time) = (SmallRng::seed_from_u64(1), Instant::now());
+        for round in 0.. {
+            // Snapshots become restart points after 16 s, and the later rounds start from them.
+            if start_time.elapsed() > Duration::from_secs(35) && round > 8 {
+                break;
+            } else if round == 6 {
+                system.kill_node(EXECUTORS[0])?;
+            }
+            sleep(Duration::from_millis(random.random_range(500..1500))).await;
+            let node = match round % 4 {
+                0 => system.find_leader(TIMEOUT)?,
+                _ => NodeId::Ledger(random.random_range(0..5)),
+            };
+            system.kill_node(node)?;
+            // A power loss leaves any part of the last writes.
+            let log = fs::File::options()
+                .write(true)
+                .open(list_files(system, node, "log")?.last().unwrap())?;
+            let length = log.metadata()?.len();
+            log.set_len(length - random.random_range(0..=length.min(100_000) / 2))?;
+            system.restart_node(node)?;
+            system.wait_until_serving(node, TIMEOUT)?;
+        }
+        assert!(!list_files(system, NodeId::Ledger(0), "snapshot")?.is_empty());
+        let finished_count = churn.count_code("ok");
+        drop(churn);
+        let stored_count =
+            system.client.list_records("churn/", None, 1000).await?.records.iter().len();
+        assert!(finished_count > 0 && stored_count >= finished_count);
+        victims.stop_after_rollback().await?;
+        survivors.stop_without_reverts().await
+    });
+}
+
+#[test]
+fn recovers_two_nodes_from_an_old_and_an_empty_disk_after_a_power_loss() {
+    run_system(snapshot_often, async |system| {
+        let matches = Matches::start(&system.client, LOAD).await?;
+        let old = system.find_leader(TIMEOUT)?;
+        let empty = system.list_ledgers().find(|&node| node != old).unwrap();
+        system.copy_data_dir(old)?;
+        system.wait_for_blocks(10).await?;
+        system.kill_nodes(&system.list_ledgers().collect::<Vec<_>>())?;
+        system.restore_data_dir(old)?;
+        system.wipe_node(empty)?;
+        system.list_ledgers().try_for_each(|node| system.restart_node(node))?;
+        system.wait_for_blocks(5).await?;
+        matches.stop_without_reverts().await
+    });
+}
+
+/// Runs a node's command after the shell commands in `setup`.
+fn create_node_command(system: &System, node: NodeId, setup: &str) -> tokio::process::Command {
+    let mut command: Command = leasehold_cluster::create_node_command("sh");
+    command
+        .args(["-c", &format!("{setup}\nexec \"$@\""), "sh"])
+        .args(&system.get_node(node).command);
+    let mut command = tokio::process::Command::from(command);
+    command.kill_on_drop(true);
+    command
+}
+
+#[test]
+fn refetches_or_reports_a_corrupted_log_and_snapshot() {
+    run_system(snapshot_often, async |system| {
+        let matches = Matches::start(&system.client, LOAD).await?;
+        let nodes = [(NodeId::Ledger(0), "log"), (NodeId::Ledger(1), "snapshot")];
+        for (node, suffix) in nodes {
+            let path = wait_until("the file", async || Ok(list_files(system, node, suffix)?.pop()))
+                .await?;
+            system.kill_node(node)?;
+            let path = list_files(system, node, suffix)?.pop().unwrap_or(path);
+            let mut bytes = fs::read(&path)?;
+            let middle = bytes.len() / 2;
+            bytes[middle] ^= 1;
+            fs::write(&path, bytes)?;
+
+            let http = system.create_http(node);
+            let is_ready = async || Ok((http.send_get("/readyz")?.status() == 200).then_some(()));
+            let mut command = create_node_command(system, node, "");
+            let mut child = command.stderr(Stdio::piped()).spawn()?;
+            tokio::select! {
+                result = wait_until("the node to recover", is_ready) => {
+                    result?;
+                    for game in &matches.all {
+                        game.check_read(&system.client, choose_only(node)).await?;
+                    }
+                    child.kill().await?;
+                }
+                _ = child.wait() => {
+                    let output = child.wait_with_output().await?;
+                    let log = String::from_utf8_lossy(&output.stderr);
+                    assert_eq!(output.status.code(), Some(1), "{log}");
+                    assert!(log.contains(path.file_name().unwrap().to_str().unwrap()), "{log}");
+                    system.wipe_node(node)?;
+                }
+            }
+            system.restart_node(node)?;
+            system.wait_until_serving(node, TIMEOUT)?;
+        }
+        matches.stop_without_reverts().await
+    });
+}
+
+#[test]
+fn stops_cleanly_on_a_full_disk_and_recovers_once_there_is_space() {
+    run_system(keep_defaults, async |system| {
+        let matches = Matches::start(&system.client, LOAD).await?;
+        // With two voters down, a block commits only with this node, so none can without its disk.
+        let [full, first, second] = [0, 1, 2].map(NodeId::Ledger);
+        system.kill_node(full)?;
+        // A limit on the size of files fails a write partway, as a full disk does, without root.
+        let used_blocks = fs::metadata(&list_files(system, full, "log")?[0])?.len() / 512;
+        let setup = format!("trap '' XFSZ; ulimit -f {}", used_blocks + 4000);
+        let output = tokio::spawn(create_node_command(system, full, &setup).output());
+        let http = system.create_http(full);
+        wait_until("the restart", async || {
+            Ok((http.send_get("/readyz")?.status() == 200).then_some(()))
+        })
+        .await?;
+        system.kill_nodes(&[first, second])?;
+
+        let output =
+            tokio::time::timeout(TIMEOUT, output).await.context("the node did not stop")???;
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{log}");
+        assert!(log.contains("File too large") && log.contains(".log"), "{log}");
+        [full, first, second].into_iter().try_for_each(|node| system.restart_node(node))?;
+        system.wait_for_blocks(5).await?;
+        matches.stop_without_reverts().await
+    });
+}

@@ -1,0 +1,151 @@
+//! An executor dies, stalls, is cut off or drains: P1 and P4.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use leasehold_client::{Error, Transaction};
+use leasehold_cluster::{NodeId, Proxies};
+use leasehold_protocol::EndReason;
+
+use crate::support::*;
+
+fn place_matches(prefix: &'static str, executor: NodeId) -> MatchOptions {
+    MatchOptions { prefix, executor: Some(executor), ..Default::default() }
+}
+
+/// Injects a fault into the first executor, and keeps what `inject` returns until its matches have
+/// rolled back. The second executor has a busy and an idle delegation, which must not notice.
+async fn check_rollback<T>(
+    system: &System,
+    inject: impl FnOnce() -> Result<T>,
+) -> Result<EndReason> {
+    let idle =
+        system.client.delegate("idle").keys(["idle"]).placement(require_executor(EXECUTORS[1]));
+    let (victims, bystanders, idle) = tokio::join!(
+        Matches::start(&system.client, place_matches("victim", EXECUTORS[0])),
+        Matches::start(&system.client, place_matches("bystander", EXECUTORS[1])),
+        idle.into_future(),
+    );
+    let victims = victims?;
+    victims.wait_for_progress().await?;
+    let (fault_time, _fault) = (Instant::now(), inject()?);
+    for game in [&victims.all[0], &victims.all[9]] {
+        system.confirm_writable(game.get_counter_key(), fault_time).await?;
+    }
+    let victims = victims.stop_after_rollback().await?;
+    bystanders?.stop_without_reverts().await?;
+    idle?.apply(Transaction::new().put("idle", "alive")).await?.committed().await?;
+    Ok(system.wait_for_end(victims[0].handle.get_number()).await?.1.reason)
+}
+
+#[test]
+fn rolls_back_to_the_last_checkpoint_after_a_kill() {
+    run_system(keep_defaults, async |system| {
+        let reason = check_rollback(system, || system.kill_node(EXECUTORS[0])).await?;
+        assert_eq!(reason, EndReason::LeaseExpired);
+        Ok(())
+    });
+}
+
+#[test]
+fn rolls_back_when_an_executor_is_cut_off_from_the_ledger() {
+    run_system(
+        |options| options.proxies = Proxies::ALL,
+        async |system| {
+            let lease = system.find_lease(EXECUTORS[0]).await?;
+            let reason =
+                check_rollback(system, || system.isolate_from_ledger(EXECUTORS[0])).await?;
+            assert_eq!(reason, EndReason::LeaseExpired);
+            system.wait_for_new_lease(EXECUTORS[0], &lease).await.map(drop)
+        },
+    );
+}
+
+#[test]
+fn revokes_from_an_executor_that_renews_but_serves_no_client() {
+    run_system(
+        |options| options.proxies = Proxies::ALL,
+        async |system| {
+            let lease = system.find_lease(EXECUTORS[0]).await?;
+            let reason =
+                check_rollback(system, || system.isolate_from_clients(EXECUTORS[0])).await?;
+            assert_eq!(reason, EndReason::Revoked);
+            assert_eq!(system.find_lease(EXECUTORS[0]).await?.id, lease.id);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn rolls_back_when_only_the_upload_of_checkpoints_is_blocked() {
+    run_system(keep_defaults, async |system| {
+        let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;
+        let block_upload = || {
+            interceptor.set_policy(Policy::DropCheckpoints);
+            Ok(())
+        };
+        check_rollback(system, block_upload).await?;
+        assert!(!interceptor.list_commits().is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn replays_every_tick_when_the_successors_executor_dies_too() {
+    run_system(
+        |options| options.executor_count = 3,
+        async |system| {
+            let options = MatchOptions { replays: true, ..place_matches("match", EXECUTORS[0]) };
+            let matches = Matches::start(&system.client, options).await?;
+            for _ in 0..2 {
+                matches.wait_for_progress().await?;
+                let placement = matches.all[0].handle.get_placement();
+                system.kill_node(system.find_node(&placement.executor).unwrap())?;
+                assert!(system.wait_for_end(placement.assignment.number).await?.1.is_reverted);
+            }
+            matches.wait_for_progress().await?;
+            for game in matches.stop().await? {
+                assert_eq!(game.get_progress().rolled_back_count, 0);
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn moves_its_matches_without_a_rollback_when_it_drains() {
+    run_system(keep_defaults, async |system| {
+        let matches = Matches::start(&system.client, place_matches("match", EXECUTORS[0])).await?;
+        matches.wait_for_progress().await?;
+        system.drain_node(EXECUTORS[0])?;
+        system.wait_for_exit(EXECUTORS[0], TIMEOUT)?;
+        matches.wait_for_progress().await?;
+        for game in matches.stop().await? {
+            let (_, end) = system.wait_for_end(game.handle.get_snapshot().delegation).await?;
+            assert_eq!((end.is_reverted, end.reason), (false, EndReason::Moved));
+            assert_eq!(game.handle.get_placement().executor, EXECUTORS[1].to_string());
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn refuses_to_resume_a_match_whose_item_was_sold_after_the_revert() {
+    run_system(keep_defaults, async |system| {
+        let game = (system.client.delegate("match").keys(["sword", "score"]))
+            .transaction(Transaction::new().put("sword", "ann"))
+            .await?;
+        system.kill_node(system.find_node(&game.get_placement().executor).unwrap())?;
+        let lost = game.apply(Transaction::new().put("sword", "bob"));
+        assert_eq!(get_error_code(lost.await), "rolled_back");
+        system
+            .client
+            .write(Transaction::new().expect_value("sword", "ann").put("sword", "carol"))
+            .await?;
+
+        let Err(Error::Conflict(conflict)) = game.resume().await else { panic!("it resumed") };
+        assert_eq!(conflict.changed_keys, ["sword"]);
+        assert_eq!(conflict.records.get_value("sword"), Some(&b"carol"[..]));
+        Ok(())
+    });
+}

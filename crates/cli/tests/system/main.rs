@@ -1,0 +1,16 @@
+//! Tests of the whole system: real processes, sockets and disks, with one cluster per test.
+//!
+//! The ledger's budget is often small, so that little load saturates it. The benchmark scenarios
+//! repeat the same faults at full size.
+
+mod bad_input;
+mod checkpoints;
+mod command_line;
+mod disks;
+mod elections;
+mod executor_faults;
+mod http_api;
+mod overload;
+mod stale_messages;
+mod subscribers;
+mod support;
