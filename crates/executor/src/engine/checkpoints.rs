@@ -14,6 +14,7 @@ use super::Engine;
 use super::delegation::{DelegationIndex, PendingState};
 use super::packer::{Packer, count_milliwrites, count_minimum_writes};
 use super::schedule::{Candidate, Urgency};
+use super::upload::UploadMonitor;
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
 const VALIDITY_BLOCKS: u64 = 3;
@@ -87,6 +88,7 @@ pub(super) struct Checkpointer {
     is_demand_stale: bool,
     next_demand_at: Time,
     commit_count: u64,
+    upload: UploadMonitor,
 }
 
 impl Checkpointer {
@@ -108,6 +110,9 @@ impl Checkpointer {
         if let Some(commit) = self.sent_commits.iter_mut().find(|commit| commit.request_id == id) {
             tracing::debug!(%error, "a voter refused a commit");
             commit.is_refused = true;
+            if !commit.checkpoints.is_empty() {
+                self.upload.record_answer();
+            }
         }
     }
 
@@ -178,6 +183,11 @@ impl Engine {
         // It may be too late for the next block, so it counts as pending for one more.
         let mut plan = Plan { is_renewal: true, ..Plan::new(self.feed.height + 2, 1, now, now) };
         self.run_slice(&mut plan, now);
+        if plan.packer.is_empty() && self.checkpointer.upload.is_stalled(self.feed.height) {
+            return tracing::warn!(
+                "not renewing the lease, because no checkpoint reaches the ledger"
+            );
+        }
         self.seal_commit(&mut plan, now);
     }
 
@@ -314,6 +324,9 @@ impl Engine {
             lease.is_drain_committed |= commit.is_draining;
         }
         let checkpoint_count = commit.checkpoints.len();
+        if checkpoint_count > 0 {
+            self.checkpointer.upload.record_answer();
+        }
         for (number, index, state) in commit.checkpoints {
             if !self.is_active(number, index) {
                 continue;
@@ -349,6 +362,9 @@ impl Engine {
             .extract_if(.., |commit| commit.target_height + VALIDITY_BLOCKS <= height)
             .collect();
         self.counters.expired_commits += expired.len() as u64;
+        for commit in expired.iter().filter(|commit| !commit.checkpoints.is_empty()) {
+            self.checkpointer.upload.record_loss(commit.reference_height, height);
+        }
         for (number, index, _) in expired.into_iter().flat_map(|commit| commit.checkpoints) {
             if self.is_active(number, index) {
                 self.schedule.finish_checkpoint(index, false);

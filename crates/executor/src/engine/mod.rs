@@ -10,6 +10,7 @@ mod lookahead;
 mod packer;
 mod requests;
 mod schedule;
+mod upload;
 mod voters;
 
 use std::collections::{BTreeSet, VecDeque};
