@@ -5,10 +5,13 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequest, FromRequestParts, rejection::JsonRejection};
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
+use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum_extra::extract::QueryRejection;
 use leasehold_api::{ErrorDetail, ErrorResponse};
 use leasehold_protocol::Error;
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
 
 #[derive(Debug)]
 pub(super) struct ApiError {
@@ -53,9 +56,18 @@ impl IntoResponse for ApiError {
 pub(super) struct Path<T>(pub T);
 
 /// Accepts a repeated parameter, such as `key`.
-#[derive(FromRequestParts)]
-#[from_request(via(axum_extra::extract::Query), rejection(ApiError))]
 pub(super) struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        // The decoder would replace invalid bytes, and so read another key.
+        (percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8())
+            .map_err(|_| Error::Malformed("the query string is not UTF-8".to_owned()))?;
+        Ok(Self(axum_extra::extract::Query::from_request_parts(parts, state).await?.0))
+    }
+}
 
 #[derive(FromRequest)]
 #[from_request(via(Json), rejection(ApiError))]
