@@ -185,7 +185,10 @@ fn names_a_mistyped_scenario_key_and_writes_no_report() -> Result<()> {
     let output = Command::new(BINARY).args(arguments).current_dir(&directory).output()?;
     let message = String::from_utf8(output.stderr)?;
     assert!(!output.status.success());
-    assert!(message.contains("typo.toml:5") && message.contains("executer_count"), "{message}");
+    assert!(
+        message.contains("typo.toml, line 5") && message.contains("executer_count"),
+        "{message}"
+    );
     assert_eq!(directory.path().read_dir()?.count(), 1);
     Ok(())
 }

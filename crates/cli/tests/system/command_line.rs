@@ -259,7 +259,11 @@ fn names_the_cause_of_a_mistake_and_escapes_control_characters() {
         cli.assert_fails("delegate a --executor nobody --timeout 3s", "not_found", "nobody");
         cli.assert_fails(&format!("put {} 1", "k".repeat(257)), "too_large", "257");
         cli.assert_fails("get a --profile missing.toml", "invalid", "missing.toml");
-        Cli(system.get_profile_path("executor")).assert_fails("put a 1", "unauthorized", "\"a\"");
+        Cli(system.get_profile_path("executor")).assert_fails(
+            "put a 1",
+            "unauthorized",
+            "executor",
+        );
         assert_eq!(cli.run_json("list")["records"], json!([]));
 
         cli.run_json("put \u{1b}[2Jkey \u{1b}[2Jvalue");

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use leasehold_client::Transaction;
@@ -52,12 +52,14 @@ fn keeps_all_five_states_equal_through_random_kills_with_torn_logs() {
             async move { builder.await?.finish(Transaction::new().add(key, 1)).await.map(drop) }
         });
 
-        let (mut random, start_time) = (SmallRng::seed_from_u64(1), Instant::now());
-        for round in 0.. {
-            // Snapshots become restart points after 16 s, and the later rounds start from them.
-            if start_time.elapsed() > Duration::from_secs(35) && round > 8 {
-                break;
-            } else if round == 6 {
+        // Each restart then loads a snapshot, and each node is always writing or holding the next.
+        for node in system.list_ledgers() {
+            wait_until("a snapshot", async || Ok(list_files(system, node, "snapshot")?.pop()))
+                .await?;
+        }
+        let mut random = SmallRng::seed_from_u64(1);
+        for round in 0..12 {
+            if round == 4 {
                 system.kill_node(EXECUTORS[0])?;
             }
             sleep(Duration::from_millis(random.random_range(500..1500))).await;
@@ -75,7 +77,6 @@ fn keeps_all_five_states_equal_through_random_kills_with_torn_logs() {
             system.restart_node(node)?;
             system.wait_until_serving(node, TIMEOUT)?;
         }
-        assert!(!list_files(system, NodeId::Ledger(0), "snapshot")?.is_empty());
         let finished_count = churn.count_code("ok");
         drop(churn);
         let stored_count =

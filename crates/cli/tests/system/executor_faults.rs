@@ -62,16 +62,38 @@ fn rolls_back_when_an_executor_is_cut_off_from_the_ledger() {
 }
 
 #[test]
-fn revokes_from_an_executor_that_renews_but_serves_no_client() {
+fn revokes_without_loss_from_an_executor_that_renews_but_serves_no_client() {
     run_system(
         |options| options.proxies = Proxies::ALL,
         async |system| {
             let lease = system.find_lease(EXECUTORS[0]).await?;
-            let reason =
-                check_rollback(system, || system.isolate_from_clients(EXECUTORS[0])).await?;
-            assert_eq!(reason, EndReason::Revoked);
+            let matches =
+                Matches::start(&system.client, place_matches("match", EXECUTORS[0])).await?;
+            matches.wait_for_progress().await?;
+            let (fault_time, _partition) =
+                (Instant::now(), system.isolate_from_clients(EXECUTORS[0])?);
+            system.confirm_writable(matches.all[0].get_counter_key(), fault_time).await?;
+            for game in matches.stop().await? {
+                let (_, end) = system.wait_for_end(game.handle.get_number()).await?;
+                assert_eq!((end.is_reverted, end.reason), (false, EndReason::Revoked));
+            }
             assert_eq!(system.find_lease(EXECUTORS[0]).await?.id, lease.id);
             Ok(())
+        },
+    );
+}
+
+#[test]
+fn rolls_back_when_an_executor_renews_but_neither_serves_nor_hands_back() {
+    run_system(
+        |options| options.proxies = Proxies::ALL,
+        async |system| {
+            let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;
+            let stall_executor = || {
+                interceptor.set_policy(Policy::DropCheckpoints);
+                system.isolate_from_clients(EXECUTORS[0])
+            };
+            check_rollback(system, stall_executor).await.map(drop)
         },
     );
 }

@@ -93,7 +93,8 @@ fn check_missed_ownership_change(restarts: bool) {
         if restarts {
             system.wait_for_new_lease(EXECUTORS[0], &lease).await?;
             assert_open_refused(system, second.assignment).await?;
-            system.confirm_writable("pool", fault_time).await?;
+            assert!(system.wait_for_end(second.assignment.number).await?.1.is_reverted);
+            assert!(fault_time.elapsed() <= WRITABLE_DEADLINE);
         }
 
         let game = system.client.attach("second").auto_resume(true).await?;

@@ -127,6 +127,8 @@ impl Match {
                     Err(Error::RolledBack(rollback)) => {
                         self.progress.lock().unwrap().rollback = Some(rollback);
                     }
+                    // The final checkpoint of a revoke kept all that was applied before this tick.
+                    Err(Error::Ended(_) | Error::Conflict(_)) => {}
                     Err(error) => bail!("a tick of {:?} failed: {error}", self.handle),
                 },
                 Some(outcome) = outcomes.next() => {

@@ -127,8 +127,12 @@ impl System {
 
     /// Confirms P4 by a direct write to `key`, whose executor failed at `fault_time`.
     pub async fn confirm_writable(&self, key: &str, fault_time: Instant) -> Result<()> {
-        timeout(TIMEOUT, self.client.wait_until_writable([key])).await??;
-        self.client.write(Transaction::new().add(key, 0)).await?;
+        let records = timeout(TIMEOUT, self.client.wait_until_writable([key])).await??;
+        let rewrite = match records.get_value(key) {
+            Some(value) => Transaction::new().put(key, value),
+            None => Transaction::new().delete(key),
+        };
+        self.client.write(rewrite).await?;
         let duration = fault_time.elapsed();
         ensure!(duration <= WRITABLE_DEADLINE, "{key} was writable only after {duration:?}");
         Ok(())
