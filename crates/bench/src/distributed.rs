@@ -16,6 +16,7 @@ use leasehold_protocol::check_key;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{Clock, read_unix_seconds};
+use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::{Partial, Report, load_faults};
 use crate::run::{Environment, Run, RunOptions, Signers, create_runtime, lock};
@@ -116,6 +117,7 @@ pub fn run_on_existing_cluster(
     let mut environment =
         Environment { profile, signers, executors: Vec::new(), shards, announces_faults: false };
     create_runtime()?.block_on(prepare_cluster(&plan, &mut environment, count))?;
+    prefault_memory(&plan, thread_count);
     let clock = match cluster.start_unix_s {
         None => Clock::start_after(START_DELAY),
         Some(time) => Clock::start_at(time).with_context(|| {

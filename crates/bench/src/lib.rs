@@ -10,6 +10,7 @@ mod distributed;
 mod generator;
 mod history;
 mod local;
+mod memory;
 mod meter;
 mod plan;
 mod progress;

@@ -84,6 +84,7 @@ pub struct CheckHistoryArguments {
 }
 
 pub fn run_bench(arguments: BenchArguments) -> Result<()> {
+    crate::allocator::retain_freed_memory();
     let (report_path, shard) = (&arguments.report, arguments.shard);
     let scenario = Scenario::load(&arguments.scenario)?;
     // Fails before the run if the path is wrong, and leaves no earlier report behind.

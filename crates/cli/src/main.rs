@@ -1,5 +1,6 @@
 //! The `leasehold` binary.
 
+mod allocator;
 mod bench;
 mod client;
 mod demo;

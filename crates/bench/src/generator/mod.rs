@@ -11,9 +11,11 @@ mod ticks;
 mod traffic;
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::SyncSender;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -113,29 +115,26 @@ pub async fn run_generator<'a>(
 impl<'a> Generator<'a> {
     /// Returns once the drain has ended and every match has handed its records back.
     async fn generate_load(&mut self) -> Result<()> {
-        let (mut pulse, mut events) =
-            (Pulse::start(self.shard, self.run.plan.shard_count)?, VecDeque::new());
-        while !self.is_done() {
-            tokio::select! {
-                biased;
-                () = self.stream.receive_events(&mut events) => {
-                    self.now = self.run.clock.read();
-                    events.drain(..).for_each(|(tag, event)| self.handle_event(tag, event));
-                }
-                result = pulse.wait() => {
-                    result?;
-                    self.now = self.run.clock.read();
-                    self.send_due_requests();
-                    // Lets the SDK write to its sockets before anything else is handled.
-                    tokio::task::yield_now().await;
-                }
-                Some(completion) = self.requests.next() => {
-                    self.now = self.run.clock.read();
-                    completion(self);
-                }
+        let mut pulse = Pulse::start(self.shard, self.run.plan.shard_count)?;
+        let mut events = VecDeque::new();
+        // Each turn serves all three sources and then yields, so that none can starve another. They
+        // become ready only while the runtime polls its sockets, so each loop ends.
+        let take_turn = |context: &mut Context| {
+            while self.stream.poll_events(context, &mut events).is_ready() {
+                self.now = self.run.clock.read();
+                events.drain(..).for_each(|(tag, event)| self.handle_event(tag, event));
             }
-        }
-        Ok(())
+            while pulse.poll_wait(context)?.is_ready() {
+                self.now = self.run.clock.read();
+                self.send_due_requests();
+            }
+            while let Poll::Ready(Some(completion)) = self.requests.poll_next_unpin(context) {
+                self.now = self.run.clock.read();
+                completion(self);
+            }
+            if self.is_done() { Poll::Ready(Ok(())) } else { Poll::Pending }
+        };
+        tokio::task::unconstrained(poll_fn(take_turn)).await
     }
 
     /// Starts `request`, and later passes its result to `complete`.

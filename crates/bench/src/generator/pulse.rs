@@ -1,6 +1,7 @@
 //! Wakes a generator at a fixed rate.
 
 use std::io;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 /// Requests that become due within one period share a write to each socket. The period is also the
@@ -27,10 +28,15 @@ impl Pulse {
         tokio::net::unix::pipe::Receiver::from_owned_fd_unchecked(timer).map(Self)
     }
 
-    /// Cancel safe.
-    pub async fn wait(&mut self) -> io::Result<()> {
-        // The count has 8 bytes. A short read tells tokio that no second read is needed.
-        tokio::io::AsyncReadExt::read(&mut self.0, &mut [0; 16]).await.map(drop)
+    pub fn poll_wait(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        std::task::ready!(self.0.poll_read_ready(context))?;
+        // One read drains the timer. Reporting `WouldBlock` clears its readiness without a second.
+        let read =
+            || rustix::io::read(&self.0, &mut [0; 8]).and(Err::<(), _>(rustix::io::Errno::AGAIN));
+        match self.0.try_io(|| Ok(read()?)) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Poll::Ready(Err(error)),
+            _ => Poll::Ready(Ok(())),
+        }
     }
 }
 
@@ -45,8 +51,7 @@ impl Pulse {
         Ok(Self(interval))
     }
 
-    pub async fn wait(&mut self) -> io::Result<()> {
-        self.0.tick().await;
-        Ok(())
+    pub fn poll_wait(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        self.0.poll_tick(context).map(|_| Ok(()))
     }
 }

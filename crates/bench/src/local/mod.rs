@@ -16,6 +16,7 @@ use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Permission, SigningKey};
 
 use crate::clock::Clock;
+use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::Report;
 use crate::run::{Environment, Run, RunOptions, Signers, lock};
@@ -58,7 +59,10 @@ pub fn run_on_local_cluster(
     if options.shows_progress {
         eprintln!("starting the cluster in {}", directory.display());
     }
-    let cluster = start_cluster(&plan, local, directory)?;
+    let cluster = thread::scope(|scope| {
+        scope.spawn(|| prefault_memory(&plan, plan.shard_count));
+        start_cluster(&plan, local, directory)
+    })?;
     let load_key =
         |name: String| cluster.get_principal_profile(&name)?.load_key()?.context("no key");
     let environment = Environment {

@@ -1,11 +1,10 @@
 //! Samples the CPU time and memory of the local cluster's processes from outside.
 
-use std::fs;
-
 use leasehold_cluster::{Cluster, NodeId};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::clock::to_seconds;
+use crate::memory::read_size_field;
 use crate::report::ProcessUsage;
 use crate::run::{Run, lock};
 
@@ -28,7 +27,8 @@ pub fn sample_usage(run: &Run, cluster: &Cluster) {
     let (Some((start, before)), Some((end, after))) = (first, last) else { return };
     let memory =
         nodes.iter().map(|node| (node.name.clone(), cluster.get_usage(node.id).peak_memory_bytes));
-    let processes = memory.chain([("bench".to_owned(), read_own_peak_memory().unwrap_or(0))]);
+    let processes = memory
+        .chain([("bench".to_owned(), read_size_field("/proc/self/status", "VmHWM:").unwrap_or(0))]);
     let processes: Vec<_> = (0..)
         .zip(processes)
         .map(|(index, (name, peak_memory_bytes)): (usize, _)| {
@@ -38,10 +38,4 @@ pub fn sample_usage(run: &Run, cluster: &Cluster) {
         .collect();
     let mut partial = lock(&run.partial);
     (partial.processes, partial.executor_cpu) = (processes, executor_cpu);
-}
-
-fn read_own_peak_memory() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes: u64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kibibytes * 1024)
 }
