@@ -4,7 +4,7 @@
 //! second. A stub ledger grants the whole budget and includes every commit.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use leasehold_executor::engine::{Engine, EngineConfig, LedgerAction};
 use leasehold_protocol::wire::*;
@@ -53,10 +53,10 @@ impl Harness {
             if self.engine.get_deadline() > self.now {
                 return;
             }
-            let start = Instant::now();
+            let start = read_cpu_time();
             self.engine.run_tasks(self.now);
-            self.task_time += start.elapsed();
-            self.longest_task = self.longest_task.max(start.elapsed());
+            self.task_time += read_cpu_time() - start;
+            self.longest_task = self.longest_task.max(read_cpu_time() - start);
         }
     }
 
@@ -229,14 +229,14 @@ fn main() {
             let payload = &mut payloads[index % CONNECTION_COUNT];
             append_tick(payload, index, elapsed_ms / TICK_MS, batch_size, &mut rng);
         }
-        let start = Instant::now();
+        let start = read_cpu_time();
         for (connection, payload) in payloads.iter_mut().enumerate() {
             harness.engine.handle_client_payload(connection, payload, Duration::ZERO, harness.now);
             harness.engine.take_output(connection, harness.now, &mut output);
             payload.clear();
             output.clear();
         }
-        apply_time += start.elapsed();
+        apply_time += read_cpu_time() - start;
         harness.run_tasks();
         if elapsed_ms % BLOCK_MS == BLOCK_MS - 1 {
             harness.seal_block();
@@ -253,4 +253,10 @@ fn main() {
         harness.longest_task.as_secs_f64() * 1e3,
         (apply_time + harness.task_time).as_secs_f64() * 1e5 / MEASURED_MS as f64,
     );
+}
+
+/// CPU time lets two builds share one core, so that both see the same noise from the machine.
+fn read_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
