@@ -50,6 +50,7 @@ pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
 }
 
 pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
+    crate::allocator::retain_freed_memory();
     prepare_process(&arguments.node)?;
     let mut config = ExecutorConfig::load(&arguments.node.config_path)?;
     if let Some(number) = arguments.instance {

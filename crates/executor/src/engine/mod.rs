@@ -285,6 +285,10 @@ impl Engine {
             && self.lease.as_ref().is_none_or(|l| l.is_drain_committed || l.was_suspended)
     }
 
+    pub fn count_delegations(&self) -> usize {
+        self.delegations.len()
+    }
+
     /// Takes time in proportion to the number of delegations.
     pub fn get_status(&self, now: Time) -> EngineStatus {
         EngineStatus {

@@ -99,7 +99,8 @@ impl Engine {
             run: None,
         };
         let mut work_bytes = 0;
-        let mut lookahead = Lookahead::new(requests);
+        // A refusal touches no record, and must be cheaper than the work that it sheds.
+        let mut lookahead = Lookahead::new(if turn.refusal.is_none() { requests } else { &[] });
         while !requests.is_empty() && work_bytes < TURN_BYTES {
             let connection = &self.connections[id];
             if connection.is_disconnecting || connection.get_output_bytes() >= PAUSE_OUTPUT_BYTES {

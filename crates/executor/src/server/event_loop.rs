@@ -36,6 +36,8 @@ const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
 /// How long a drained executor keeps sending its last messages.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// From this many delegations on, the process uses huge pages.
+const HUGE_PAGE_DELEGATIONS: usize = 256;
 
 type ClientIndex = usize;
 
@@ -56,6 +58,7 @@ pub(super) struct EventLoop {
     links: Links,
     events: mpsc::Receiver<Event>,
     signal_count: u32,
+    uses_huge_pages: bool,
     tasks_at: Time,
     timeout_scan_at: Time,
 }
@@ -94,6 +97,7 @@ impl EventLoop {
             links,
             events,
             signal_count: 0,
+            uses_huge_pages: false,
             tasks_at: Time::ZERO,
             timeout_scan_at: Time::ZERO,
         })
@@ -259,6 +263,11 @@ impl EventLoop {
                     }
                 }
             }
+        }
+        if !self.uses_huge_pages && self.context.engine.count_delegations() >= HUGE_PAGE_DELEGATIONS
+        {
+            self.uses_huge_pages = true;
+            super::process::allow_huge_pages(true);
         }
         self.enforce_limits();
         self.write_responses();

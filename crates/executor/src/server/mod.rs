@@ -9,6 +9,7 @@ mod codec;
 mod event_loop;
 mod http;
 mod links;
+mod process;
 
 use std::io;
 use std::sync::Arc;
@@ -52,8 +53,9 @@ impl EventSender {
 /// A second signal ends it at once, which reverts the remaining delegations.
 pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     if let Some(core) = config.core {
-        pin_to_core(core)?;
+        process::pin_to_core(core)?;
     }
+    process::allow_huge_pages(false);
     let engine = Engine::new(EngineConfig {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
@@ -90,22 +92,4 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let result = EventLoop::new(&config, engine, poll, tls, links, events)?.run_until_drained();
     runtime.shutdown_background();
     result
-}
-
-/// Threads that start later inherit the affinity.
-#[cfg(target_os = "linux")]
-fn pin_to_core(core: usize) -> io::Result<()> {
-    use rustix::thread::{CpuSet, sched_setaffinity};
-
-    let mut cores = CpuSet::new();
-    if core < CpuSet::MAX_CPU {
-        cores.set(core);
-    }
-    sched_setaffinity(None, &cores)
-        .map_err(|error| io::Error::other(format!("cannot pin to core {core}: {error}")))
-}
-
-#[cfg(not(target_os = "linux"))]
-fn pin_to_core(core: usize) -> io::Result<()> {
-    Err(io::Error::other(format!("cannot pin to core {core}: only Linux supports pinning")))
 }
