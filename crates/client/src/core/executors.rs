@@ -72,6 +72,7 @@ pub(super) struct Link {
     used_at: Time,
     /// The ticks since the oldest request after the last answer. Ticks need no clock reading.
     pub unanswered_ticks: Option<u32>,
+    has_answered: bool,
     /// The last heartbeat was from a suspended executor.
     is_suspended: bool,
     /// The last heartbeat was from an executor that does not hold `lease`.
@@ -97,6 +98,22 @@ impl Link {
         if !self.has_other_lease {
             self.heard_at = Some(now);
         }
+    }
+
+    #[inline]
+    pub fn observe_answer(&mut self) {
+        (self.unanswered_ticks, self.has_answered) = (None, true);
+    }
+
+    /// Returns when the executor last showed that it serves this client. A handshake or a heartbeat
+    /// alone does not show that requests reach it.
+    fn get_service_time(&self) -> Option<Time> {
+        let is_answering = self.has_answered && self.get_answer_delay() < SUSPICION_DELAY;
+        self.heard_at.filter(|_| is_answering || self.is_suspended)
+    }
+
+    fn get_answer_delay(&self) -> Duration {
+        TICK_INTERVAL * self.unanswered_ticks.unwrap_or(0)
     }
 
     pub fn observe_heartbeat(&mut self, lease: Option<LeaseId>, is_suspended: bool) {
@@ -237,6 +254,7 @@ impl Executors {
                 heard_at: None,
                 used_at: now,
                 unanswered_ticks: None,
+                has_answered: false,
                 is_suspended: false,
                 has_other_lease: false,
                 is_suspect: false,
@@ -291,12 +309,12 @@ impl Executors {
                 link.used_at = now;
             }
             if let Some(lease) = self.leases.get_mut(&link.lease) {
-                lease.heard_at = lease.heard_at.max(link.heard_at.unwrap_or_default());
+                lease.heard_at = lease.heard_at.max(link.get_service_time().unwrap_or_default());
                 lease.used_at = now;
             }
             link.unanswered_ticks = link.unanswered_ticks.map(|ticks| ticks + 1);
             let silence = now - link.created_at.max(link.heard_at.unwrap_or_default());
-            let delay = silence.max(TICK_INTERVAL * link.unanswered_ticks.unwrap_or(0));
+            let delay = silence.max(link.get_answer_delay());
             let is_suspect = link.is_suspended || link.has_other_lease || delay >= SUSPICION_DELAY;
             if is_suspect && !link.is_suspect {
                 ready.extend(link.iter_handles());

@@ -97,7 +97,7 @@ impl Core {
             | ExecutorResponse::Opened { channel, .. }
             | ExecutorResponse::Snapshot { channel, .. }
             | ExecutorResponse::Closed { channel, .. } => {
-                link.unanswered_ticks = None;
+                link.observe_answer();
                 channel
             }
         };

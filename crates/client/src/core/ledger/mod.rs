@@ -53,6 +53,8 @@ struct Node {
     /// Set by a timeout or a failure, and cleared when the node answers a linearizable probe.
     is_suspect: bool,
     probe_at: Time,
+    /// The time of the node's last answer to a linearizable read.
+    read_at: Time,
     /// The time of the first probe since the node's last message.
     silent_since: Option<Time>,
 }
@@ -116,7 +118,7 @@ impl Ledger {
             }
             LedgerResponse::Answer { id, height, answer } => {
                 self.observe_height(height);
-                self.complete_query(id, Ok(Reply::Answer(height, answer)));
+                self.handle_answer(node, id, Reply::Answer(height, answer));
             }
             LedgerResponse::Status { id, status } => {
                 self.observe_status(&status);

@@ -13,6 +13,8 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// For long polls, which wait for a block, and when no node is healthy, where more copies would
 /// only add load.
 const LONG_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
+/// For a node that keeps answering other linearizable reads.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct PendingQuery {
     request: LedgerRequest,
@@ -21,11 +23,18 @@ pub(super) struct PendingQuery {
     deadline: Time,
     /// The node with the latest copy, or `None` while the query waits for a retry.
     node: Option<NodeIndex>,
+    sent_at: Time,
     retry_at: Time,
     refusal_count: u32,
     last_refusal: Option<Error>,
     /// The submission whose receipt this query looks up.
     submission: Option<RequestId>,
+}
+
+impl PendingQuery {
+    fn is_local(&self) -> bool {
+        matches!(self.request, LedgerRequest::Query { consistency: Consistency::MinHeight(_), .. })
+    }
 }
 
 impl Ledger {
@@ -75,6 +84,7 @@ impl Ledger {
                 options,
                 deadline: self.now + options.timeout,
                 node: None,
+                sent_at: self.now,
                 retry_at: self.now,
                 refusal_count: 0,
                 last_refusal: None,
@@ -96,11 +106,8 @@ impl Ledger {
             self.network.send(connection, &pending.request);
             let is_quick = self.has_healthy_node()
                 && !matches!(pending.choice, NodeChoice::Only(_))
-                && !matches!(
-                    pending.request,
-                    LedgerRequest::Query { consistency: Consistency::MinHeight(_), .. }
-                );
-            pending.node = node;
+                && !pending.is_local();
+            (pending.node, pending.sent_at) = (node, self.now);
             pending.retry_at += if is_quick { ATTEMPT_TIMEOUT } else { LONG_ATTEMPT_TIMEOUT };
         }
         self.queries.insert(id, pending);
@@ -110,6 +117,13 @@ impl Ledger {
         if let Some(pending) = self.queries.remove(&id) {
             self.send_query(id, pending);
         }
+    }
+
+    pub(super) fn handle_answer(&mut self, node: NodeIndex, id: RequestId, answer: Reply) {
+        if self.queries.get(&id).is_some_and(|pending| !pending.is_local()) {
+            self.nodes[usize::from(node)].read_at = self.now;
+        }
+        self.complete_query(id, Ok(answer));
     }
 
     pub(super) fn complete_query(&mut self, id: RequestId, result: Result<Reply>) {
@@ -163,10 +177,21 @@ impl Ledger {
                 self.complete_query(id, Err(error.into()));
                 continue;
             }
-            if let Some(node) = pending.node {
-                self.nodes[usize::from(node)].is_suspect = true;
+            let Some(node) = pending.node.map(|node| &mut self.nodes[usize::from(node)]) else {
+                self.resend_query(id);
+                continue;
+            };
+            node.is_suspect = true;
+            // A node that is working through a backlog gets no new reads, but copies of the reads
+            // that it has would spread the overload.
+            let is_progressing = now - node.read_at < ATTEMPT_TIMEOUT && !pending.is_local();
+            if is_progressing && now - pending.sent_at < BACKLOG_TIMEOUT {
+                self.queries
+                    .entry(id)
+                    .and_modify(|pending| pending.retry_at = now + ATTEMPT_TIMEOUT);
+            } else {
+                self.resend_query(id);
             }
-            self.resend_query(id);
         }
     }
 }

@@ -1,0 +1,242 @@
+//! A core with a virtual clock. The ledger nodes answer from the fixture's fields, and the test
+//! answers submissions and plays the executor.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_client::core::{Action, ConnectionId, Core, CoreConfig, Peer};
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::wire::{
+    ExecutorRequest, ExecutorResponse, Hello, LedgerRequest, LedgerResponse, RequestId,
+    append_frame, append_value, decode_messages, take_frame,
+};
+use leasehold_protocol::{
+    Answer, ChainId, Consistency, DelegationInfo, Height, LeaseId, LeaseInfo, NodeIndex, NodeRole,
+    NodeStatus, Parameters, Query, SignedTransaction, SigningKey, StateHash, Time,
+};
+
+const CHAIN_ID: ChainId = ChainId([1; 8]);
+const STEP: Duration = Duration::from_millis(50);
+
+pub struct Submission {
+    pub connection: ConnectionId,
+    pub id: RequestId,
+    pub signed: SignedTransaction,
+}
+
+pub struct Fixture {
+    pub core: Core,
+    pub now: Time,
+    pub key: Arc<SigningKey>,
+    /// Indexed by delegation number.
+    pub delegations: BTreeMap<u64, DelegationInfo>,
+    /// The last renewal of every lease. `None` renews in each block.
+    pub renewal_height: Option<Height>,
+    pub silent_nodes: BTreeSet<NodeIndex>,
+    pub is_executor_silent: bool,
+    pub query_count: usize,
+    pub submissions: VecDeque<Submission>,
+    /// Encoded requests to the executor.
+    executor_input: Vec<u8>,
+    pub executor: Option<(ConnectionId, LeaseId)>,
+    peers: BTreeMap<ConnectionId, Peer>,
+    greeted: BTreeSet<ConnectionId>,
+    requests: Vec<(ConnectionId, NodeIndex, LedgerRequest)>,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let config = CoreConfig {
+            chain_id: CHAIN_ID,
+            node_count: 5,
+            connections_per_executor: 1,
+            seed: [0; 32],
+        };
+        let now = Time::ZERO + 10 * BLOCK_TIME;
+        Self {
+            core: Core::new(config, now),
+            now,
+            key: Arc::new(SigningKey::from_seed([2; 32])),
+            delegations: BTreeMap::new(),
+            renewal_height: None,
+            silent_nodes: BTreeSet::new(),
+            is_executor_silent: false,
+            query_count: 0,
+            submissions: VecDeque::new(),
+            executor_input: Vec::new(),
+            executor: None,
+            peers: BTreeMap::new(),
+            greeted: BTreeSet::new(),
+            requests: Vec::new(),
+        }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.now.as_nanos() / BLOCK_TIME.as_nanos() as u64
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / STEP.as_millis() {
+            self.now += STEP;
+            self.core.handle_timeout(self.now);
+            if let Some((_, lease)) = self.executor.filter(|_| !self.is_executor_silent) {
+                let height = self.get_height();
+                self.send_from_executor(ExecutorResponse::Heartbeat {
+                    lease: Some(lease),
+                    height,
+                    is_suspended: false,
+                });
+            }
+            self.exchange_messages();
+        }
+    }
+
+    pub fn send_from_executor(&mut self, response: ExecutorResponse<'_>) {
+        self.send_message(self.executor.expect("the core has connected").0, &response);
+        self.exchange_messages();
+    }
+
+    pub fn send_from_ledger(&mut self, connection: ConnectionId, response: LedgerResponse) {
+        self.send_message(connection, &response);
+        self.exchange_messages();
+    }
+
+    pub fn disconnect_executor(&mut self) {
+        let (connection, _) = self.executor.take().expect("the core has connected");
+        self.executor_input.clear();
+        self.core.handle_disconnect(self.now, connection, "reset".to_owned());
+        self.exchange_messages();
+    }
+
+    /// Maps the requests that the executor has received since the last call.
+    pub fn take_executor_requests<T>(
+        &mut self,
+        select: impl FnMut(ExecutorRequest<'_>) -> Option<T>,
+    ) -> Vec<T> {
+        self.exchange_messages();
+        let input = std::mem::take(&mut self.executor_input);
+        decode_messages(&input).map(Result::unwrap).filter_map(select).collect()
+    }
+
+    pub fn exchange_messages(&mut self) {
+        loop {
+            while let Some(action) = self.core.poll_action() {
+                self.perform_action(action);
+            }
+            let height = self.get_height();
+            let is_due = |(_, node, request): &mut (_, NodeIndex, LedgerRequest)| {
+                !self.silent_nodes.contains(node)
+                    && !matches!(request, LedgerRequest::Query { consistency: Consistency::MinHeight(min), .. } if *min > height)
+            };
+            let due: Vec<_> = self.requests.extract_if(.., is_due).collect();
+            if due.is_empty() {
+                return;
+            }
+            due.into_iter().for_each(|(connection, node, request)| {
+                self.answer_request(connection, node, request)
+            });
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Connect(connection, peer) => {
+                if let Peer::Executor { lease, .. } = peer {
+                    self.executor = Some((connection, lease));
+                }
+                self.peers.insert(connection, peer);
+            }
+            Action::Disconnect(connection) => {
+                self.executor.take_if(|executor| executor.0 == connection);
+            }
+            Action::Transmit(connection) => self.receive_output(connection),
+        }
+    }
+
+    fn receive_output(&mut self, connection: ConnectionId) {
+        let mut output = Vec::new();
+        self.core.take_output(connection, &mut output);
+        let mut rest = &output[..];
+        while let Some(payload) = take_frame(&mut rest, usize::MAX).unwrap() {
+            match self.peers[&connection] {
+                _ if self.greeted.insert(connection) => {
+                    let mut hello = Vec::new();
+                    append_frame(&mut hello, |frame| {
+                        frame.extend(Hello::decode(payload, CHAIN_ID).unwrap().encode())
+                    });
+                    // Byte by byte, because a driver may split its input anywhere.
+                    hello
+                        .chunks(1)
+                        .for_each(|byte| self.core.handle_input(self.now, connection, byte));
+                }
+                Peer::Executor { .. } => self.executor_input.extend(payload),
+                Peer::Ledger(node) => {
+                    self.requests.extend(
+                        decode_messages(payload)
+                            .map(|request| (connection, node, request.unwrap())),
+                    );
+                }
+            }
+        }
+    }
+
+    fn answer_request(
+        &mut self,
+        connection: ConnectionId,
+        index: NodeIndex,
+        request: LedgerRequest,
+    ) {
+        let height = self.get_height();
+        let response = match request {
+            LedgerRequest::Status { id } => {
+                let role = if index == 0 { NodeRole::Leader } else { NodeRole::Follower };
+                let (name, state_hash) = (String::new(), StateHash([0; 16]));
+                let status =
+                    NodeStatus { name, index, role, leader: Some(0), term: 1, height, state_hash };
+                LedgerResponse::Status { id, status }
+            }
+            LedgerRequest::Query { id, query, .. } => {
+                LedgerResponse::Answer { id, height, answer: self.answer_query(query) }
+            }
+            LedgerRequest::Submit { id, transaction } => {
+                let signed = SignedTransaction::decode(transaction).unwrap();
+                return self.submissions.push_back(Submission { connection, id, signed });
+            }
+            request => panic!("unexpected request {request:?}"),
+        };
+        self.send_message(connection, &response);
+    }
+
+    fn answer_query(&mut self, query: Query) -> Answer {
+        self.query_count += 1;
+        let create_lease = |id| LeaseInfo {
+            id,
+            executor: "executor".to_owned(),
+            address: "executor:1".to_owned(),
+            capacity: 0,
+            delegation_count: 0,
+            renewal_height: self.renewal_height.unwrap_or(self.get_height()),
+            expiry_height: Height::MAX,
+            is_draining: false,
+            is_cordoned: false,
+        };
+        match query {
+            Query::Delegations { numbers, .. } => Answer::Delegations(
+                numbers.iter().map(|number| self.delegations.get(&number.0).cloned()).collect(),
+            ),
+            Query::Leases(Some(leases)) => {
+                Answer::Leases(leases.into_iter().map(create_lease).collect())
+            }
+            Query::Receipt(_) => Answer::Receipt(None),
+            Query::Parameters => Answer::Parameters(Parameters::default()),
+            query => panic!("unexpected query {query:?}"),
+        }
+    }
+
+    fn send_message(&mut self, connection: ConnectionId, message: &impl serde::Serialize) {
+        let mut frame = Vec::new();
+        append_frame(&mut frame, |payload| append_value(payload, message));
+        self.core.handle_input(self.now, connection, &frame);
+    }
+}

@@ -1,0 +1,246 @@
+//! Handles whose connection, slot or delegation is lost at an awkward moment.
+
+use std::time::Duration;
+
+use leasehold_client::core::{Credential, HandleId, Target};
+use leasehold_client::{Event, HandleOptions, TransactionBuffer};
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::wire::{
+    CloseReason, ExecutorRequest, ExecutorResponse, LedgerResponse, Open, Opened, SlotGrant,
+    Snapshot, Watermark,
+};
+use leasehold_protocol::{
+    Assignment, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason,
+    Error, HolderRank, KeyList, LeaseId, PrincipalId, Receipt, Sequence, SlotState, Terms, Version,
+};
+
+use crate::fixture::Fixture;
+
+const RANK: HolderRank = HolderRank { delegation: DelegationNumber(1), epoch: 0 };
+
+fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assignment {
+    let (id, lease) = (DelegationNumber(number), LeaseId(lease));
+    let assignment =
+        Assignment { number: id, origin: id, lease, start_height: fixture.get_height() };
+    let info = DelegationInfo {
+        assignment,
+        name: String::new(),
+        owner: PrincipalId(0),
+        executor: "executor".to_owned(),
+        terms: Terms {
+            end_height: u64::MAX,
+            checkpoint_interval_ms: 1000,
+            weight: 1,
+            closed_slots: 0,
+        },
+        revoke_height: None,
+        committed_sequence: 0,
+        committed_height: 0,
+        slots: Vec::new(),
+        end: None,
+        keys: None,
+    };
+    fixture.delegations.insert(number, info);
+    assignment
+}
+
+fn take_opens(fixture: &mut Fixture) -> Vec<Open> {
+    fixture.take_executor_requests(|request| match request {
+        ExecutorRequest::Open(open) => Some(*open),
+        _ => None,
+    })
+}
+
+/// Grants the pending opens at `sequence`, which is also the slot's count. Returns their number.
+fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
+    let opens = take_opens(fixture);
+    for open in &opens {
+        let versions = vec![Version::Ledger { height: 0, index: 0 }];
+        let opened = Opened {
+            keys: KeyList::new(["count"]).unwrap(),
+            snapshot: Snapshot {
+                sequence,
+                records: [Some([0; 8])].into_iter().collect(),
+                versions,
+            },
+            watermark: Watermark { sequence: 0, height: 0, count: 0 },
+            writer: open.writer.map(|_| SlotGrant {
+                epoch: 0,
+                rank: RANK,
+                count: sequence,
+                last_sequence: sequence,
+            }),
+        };
+        fixture.send_from_executor(ExecutorResponse::Opened {
+            channel: open.channel,
+            opened: Box::new(opened),
+        });
+    }
+    opens.len()
+}
+
+/// Opens `handle_count` handles, and submits `transaction_count` transactions on each.
+fn open_handles(
+    handle_count: u64,
+    transaction_count: u64,
+    replays: bool,
+) -> (Fixture, Vec<HandleId>) {
+    let mut fixture = Fixture::new();
+    let options =
+        HandleOptions { replays, resumes_automatically: true, ..HandleOptions::default() };
+    let open_handle = |number| {
+        let target = Target::Exact(create_delegation(&mut fixture, number, 1).number);
+        fixture.core.open_handle(
+            fixture.now,
+            target,
+            Credential::Owner(fixture.key.clone()),
+            options.clone(),
+        )
+    };
+    let handles: Vec<_> = (1..=handle_count).map(open_handle).collect();
+    grant_opens(&mut fixture, 0);
+    for &handle in &handles {
+        for _ in 0..transaction_count {
+            fixture
+                .core
+                .submit_transaction(handle, TransactionBuffer::new().add(0, 1), None)
+                .unwrap();
+        }
+    }
+    take_slot_numbers(&mut fixture);
+    take_outcomes(&mut fixture);
+    (fixture, handles)
+}
+
+fn take_slot_numbers(fixture: &mut Fixture) -> Vec<u64> {
+    fixture.take_executor_requests(|request| match request {
+        ExecutorRequest::Apply { number, .. } => Some(number),
+        _ => None,
+    })
+}
+
+fn take_outcomes(fixture: &mut Fixture) -> Vec<String> {
+    let describe_event = |(_, event)| match event {
+        Event::Applied { first, count, .. } => {
+            Some(format!("applied {first}..={}", first + u64::from(count) - 1))
+        }
+        Event::Committed { through, .. } => Some(format!("committed ..={through}")),
+        Event::Rejected { number, error } => {
+            Some(format!("rejected {number}: {}", error.get_code()))
+        }
+        Event::RolledBack { first, last, .. } => Some(format!("rolled back {first}..={last}")),
+        Event::Replayed { first, last, .. } => Some(format!("replayed {first}..={last}")),
+        Event::Closed(reason) => Some(format!("closed: {}", reason.get_code())),
+        _ => None,
+    };
+    fixture.core.drain_events().filter_map(describe_event).collect()
+}
+
+fn acknowledge(fixture: &mut Fixture, channel: u32, number: u64, run_length: u32) {
+    fixture.send_from_executor(ExecutorResponse::Applied {
+        channel,
+        number,
+        sequence: number,
+        run_length,
+    });
+}
+
+/// Reverts every delegation, and grants the resumes. Returns the number of resume transactions.
+fn revert_and_resume(fixture: &mut Fixture) -> usize {
+    let (height, delegation_count) = (fixture.get_height(), fixture.delegations.len() as u64);
+    for info in fixture.delegations.values_mut() {
+        let (reason, continuation) = (EndReason::LeaseExpired, Continuation::Resumable);
+        info.end = Some(End { height, is_reverted: true, reason, continuation });
+    }
+    fixture.disconnect_executor();
+    fixture.disconnect_executor();
+    let submissions = std::mem::take(&mut fixture.submissions);
+    for submission in &submissions {
+        let Body::Resume { delegations, .. } = &submission.signed.transaction.body else {
+            panic!("expected a resume, received {:?}", submission.signed.transaction.body);
+        };
+        let successors = delegations
+            .iter()
+            .map(|number| Ok(create_delegation(fixture, number.0 + delegation_count, 2)));
+        let receipt =
+            Receipt { height, index: 0, result: Ok(Effect::Resumed(successors.collect())) };
+        fixture.send_from_ledger(
+            submission.connection,
+            LedgerResponse::Receipt { id: submission.id, receipt },
+        );
+    }
+    submissions.len()
+}
+
+#[test]
+fn resends_only_what_the_executor_did_not_apply_before_a_connection_ended() {
+    let (mut fixture, _) = open_handles(1, 5, false);
+    fixture.disconnect_executor();
+    grant_opens(&mut fixture, 3);
+    assert_eq!(take_outcomes(&mut fixture), ["applied 1..=3"]);
+    assert_eq!(take_slot_numbers(&mut fixture), [4, 5]);
+}
+
+#[test]
+fn classifies_unacknowledged_transactions_of_a_holder_that_was_displaced_while_disconnected() {
+    let (mut fixture, _) = open_handles(1, 3, false);
+    fixture.disconnect_executor();
+    let (channel, reason) =
+        (take_opens(&mut fixture)[0].channel, Box::new(CloseReason::Error(Error::Displaced)));
+    fixture.send_from_executor(ExecutorResponse::Closed { channel, reason });
+    grant_opens(&mut fixture, 2);
+    fixture.advance_time(5 * BLOCK_TIME);
+    assert_eq!(take_outcomes(&mut fixture), [""; 0]);
+
+    // The new holder is idle, so no checkpoint has its epoch.
+    let info = fixture.delegations.get_mut(&1).unwrap();
+    info.committed_sequence = 2;
+    info.slots = vec![SlotState { slot: 0, count: 2, epoch_starts: vec![0], rank: RANK }];
+    fixture.advance_time(BLOCK_TIME);
+    let expected =
+        ["applied 1..=2", "committed ..=2", "rejected 3: displaced", "closed: displaced"];
+    assert_eq!(take_outcomes(&mut fixture), expected);
+}
+
+#[test]
+fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
+    let (mut fixture, handles) = open_handles(1, 4, true);
+    acknowledge(&mut fixture, 0, 3, 3);
+    revert_and_resume(&mut fixture);
+    grant_opens(&mut fixture, 0);
+    acknowledge(&mut fixture, 0, 1, 1);
+    let error = Box::new(Error::Unauthorized(String::new()));
+    fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 2, error });
+    grant_opens(&mut fixture, 1);
+    let expected = ["applied 1..=3", "replayed 1..=3", "applied 1..=1", "rolled back 2..=4"];
+    assert_eq!(take_outcomes(&mut fixture), expected);
+    assert_eq!(fixture.core.acknowledge_rollback(handles[0]).unwrap().state.sequence, 1);
+}
+
+#[test]
+fn resumes_5000_handles_in_full_batches_without_waiting_for_a_timer() {
+    let (mut fixture, _) = open_handles(5000, 1, true);
+    fixture.query_count = 0;
+    assert_eq!(revert_and_resume(&mut fixture), 5000_usize.div_ceil(64));
+    assert_eq!(grant_opens(&mut fixture, 0), 5000);
+    assert_eq!(take_slot_numbers(&mut fixture), [1; 5000]);
+    assert!(fixture.query_count < 20, "the handles sent {} queries", fixture.query_count);
+}
+
+#[test]
+fn revokes_only_a_silent_executor_that_renews_while_the_client_is_running() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.now += Duration::from_secs(30);
+    fixture.advance_time(Duration::from_secs(10));
+    assert_eq!(fixture.submissions.len(), 0, "the client was paused");
+
+    (fixture.is_executor_silent, fixture.renewal_height) = (true, Some(fixture.get_height()));
+    fixture.advance_time(Duration::from_secs(10));
+    assert_eq!(fixture.submissions.len(), 0, "the executor is dead");
+
+    fixture.renewal_height = None;
+    fixture.advance_time(Duration::from_secs(1));
+    let bodies: Vec<_> =
+        fixture.submissions.iter().map(|entry| &entry.signed.transaction.body).collect();
+    assert_eq!(bodies, [&Body::Revoke(vec![DelegationNumber(1)])]);
+}

@@ -1,0 +1,5 @@
+//! Message orders that real processes rarely produce, scripted against the core.
+
+mod fixture;
+mod handles;
+mod requests;
