@@ -41,6 +41,9 @@ impl Consensus {
     /// Reports that the application has handled one more `Event::Appended`.
     pub fn handle_delivered(&mut self) {
         self.delivery.unhandled_bytes -= self.delivery.unhandled_sizes.pop_front().unwrap_or(0);
+        if self.delivery.unhandled_sizes.is_empty() {
+            self.report_executed(self.delivery.last_index);
+        }
         self.advance();
     }
 

@@ -9,7 +9,9 @@ use raft::{Progress, StateRole};
 
 use crate::message::to_raft_id;
 use crate::node::{QUORUM, is_voter};
-use crate::{Body, Consensus, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term};
+use crate::{
+    Body, Consensus, LogIndex, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term,
+};
 
 pub(crate) const MAX_INFLIGHT_APPENDS: usize = 8;
 /// raft-rs repeats an unanswered append after every heartbeat, which is too often for megabytes.
@@ -27,6 +29,8 @@ pub(crate) struct Peer {
     /// Appended after the first poll of this process arrived, and so after it started.
     barrier: Option<LogPosition>,
     awaits_barrier: bool,
+    pub(crate) executed_index: LogIndex,
+    pub(crate) held_response: Option<RaftMessage>,
 }
 
 impl Consensus {
@@ -43,6 +47,8 @@ impl Consensus {
             append_retry_time: Time::ZERO,
             barrier: None,
             awaits_barrier: false,
+            executed_index: 0,
+            held_response: None,
         };
         if self.peers.insert(node, peer).is_some() {
             self.reset_progress(node);

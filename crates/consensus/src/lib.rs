@@ -4,6 +4,7 @@
 //! asynchronous log writes and reads, batched linearizable reads, delivery of entries before
 //! they commit, and read replicas that need no membership change.
 
+mod commit_delay;
 mod delivery;
 mod leader;
 mod log;

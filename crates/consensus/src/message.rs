@@ -61,6 +61,10 @@ pub enum Body {
         term: Term,
         round: u64,
     },
+    /// To the leader: the application has handled the entry at `index`. Only timing depends on it.
+    Executed {
+        index: LogIndex,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

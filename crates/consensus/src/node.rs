@@ -45,6 +45,8 @@ pub struct Consensus {
     /// The time of the latest input that had one.
     pub(crate) now: Time,
     next_tick: Time,
+    /// When the held append responses are released at the latest. `Time::MAX` without any.
+    pub(crate) commit_deadline: Time,
     pub(crate) peers: BTreeMap<NodeIndex, Peer>,
     pub(crate) recovery: Recovery,
     pub(crate) writes: Writes,
@@ -89,6 +91,7 @@ impl Consensus {
             raft,
             now,
             next_tick: now,
+            commit_deadline: Time::MAX,
             peers: BTreeMap::new(),
             recovery: Recovery::default(),
             writes: Writes::new(stored.hard_state),
@@ -109,7 +112,7 @@ impl Consensus {
     }
 
     pub fn get_deadline(&self) -> Time {
-        self.next_tick.min(self.get_read_deadline())
+        self.next_tick.min(self.get_read_deadline()).min(self.commit_deadline)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -167,6 +170,7 @@ impl Consensus {
                 self.send(from, Body::ConfirmResponse { term, round });
             }
             Body::ConfirmResponse { term, round } => self.handle_confirmation(from, term, round),
+            Body::Executed { index } => self.handle_executed(from, index),
             _ => {}
         }
         self.advance();
@@ -195,7 +199,11 @@ impl Consensus {
                 true
             }
             RaftKind::HeartbeatResponse => !self.absorb_heartbeat_response(from, message.term),
-            RaftKind::AppendResponse => true,
+            RaftKind::AppendResponse => {
+                let Some(response) = self.hold_append_response(from, message) else { return };
+                message = response;
+                true
+            }
             RaftKind::PreVote | RaftKind::Vote => self.recovery.permits_vote(position),
             RaftKind::PreVoteResponse | RaftKind::VoteResponse => is_for_this_process,
             RaftKind::TimeoutNow => self.can_campaign(),
@@ -287,6 +295,7 @@ impl Consensus {
 
     /// Turns the effects of one input into actions.
     pub(crate) fn advance(&mut self) {
+        self.release_append_responses();
         // Only the scan for membership changes reads this. `Delivery` tracks the application.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         self.flush_writes();

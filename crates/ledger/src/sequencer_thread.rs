@@ -29,13 +29,13 @@ pub(crate) fn lower_thread_priority() {
 }
 
 pub(crate) enum Input {
-    Event(Event),
+    /// The sender is dropped when the event has been handled.
+    Event(Event, Sender<()>),
     Restore(LogPosition, Box<State>),
     SnapshotWritten(LogPosition, WrittenSnapshot),
     Failure(anyhow::Error),
 }
 
-/// The channel is short, so replication delivers entries no faster than they are executed.
 pub(crate) struct InputSender(pub Sender<Input>);
 
 impl InputSender {
@@ -47,7 +47,13 @@ impl InputSender {
 
 impl Application for InputSender {
     fn handle_event(&mut self, event: Event) {
-        self.send_input(Input::Event(event));
+        // Replication reports an entry as executed when this call returns.
+        let (sender, handled) = crossbeam_channel::bounded(0);
+        let is_entry = matches!(event, Event::Appended(_));
+        self.send_input(Input::Event(event, sender));
+        if is_entry {
+            _ = handled.recv();
+        }
     }
 
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()> {
@@ -118,7 +124,7 @@ impl SequencerThread {
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
         match input {
-            Input::Event(event) => {
+            Input::Event(event, _handled) => {
                 if let Event::Leading { .. } | Event::Following { .. } | Event::Recovered = event {
                     let height = self.sequencer.get_view().get_height();
                     tracing::info!(?event, height, "the node's role changed");

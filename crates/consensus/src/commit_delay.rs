@@ -1,0 +1,63 @@
+//! Delays a commit until the nodes that are up to date have executed the entry.
+//!
+//! A linearizable read on a follower waits until that follower has executed every committed entry.
+//! A quorum stores a block sooner than a node executes it, so without this delay the reads on all
+//! followers would stall once per block. The leader holds the acknowledgements back, which Raft
+//! cannot tell from a slow network. See `journal/read-latency.md`.
+
+use std::time::Duration;
+
+use leasehold_protocol::{NodeIndex, Time};
+
+use crate::{Body, Consensus, LogIndex, RaftMessage};
+
+/// What a slow or failed node can add to a commit. It then lags, and is no longer waited for.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(50);
+
+impl Consensus {
+    pub(crate) fn report_executed(&mut self, index: LogIndex) {
+        if let Some(leader) = self.get_leader().filter(|_| !self.is_leader()) {
+            self.send(leader, Body::Executed { index });
+        }
+    }
+
+    pub(crate) fn handle_executed(&mut self, from: NodeIndex, index: LogIndex) {
+        self.peers.entry(from).and_modify(|peer| peer.executed_index = index);
+    }
+
+    /// Returns the response to pass to raft-rs now, if any. A held one belongs to the peer's
+    /// process, and is dropped with it.
+    pub(crate) fn hold_append_response(
+        &mut self,
+        from: NodeIndex,
+        response: RaftMessage,
+    ) -> Option<RaftMessage> {
+        let advances_commit = self.is_leader()
+            && response.term == self.raft.term
+            && !response.is_rejection
+            && response.index > self.raft.raft_log.committed;
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| advances_commit) else {
+            return Some(response);
+        };
+        self.commit_deadline = self.commit_deadline.min(self.now + MAX_COMMIT_DELAY);
+        peer.held_response.replace(response)
+    }
+
+    pub(crate) fn release_append_responses(&mut self) {
+        let held = self.peers.values().filter_map(|peer| peer.held_response.as_ref());
+        let held_index = held.map(|response| response.index).min().unwrap_or(0);
+        let executing = self.raft.raft_log.committed..held_index;
+        if self.now < self.commit_deadline
+            && self.peers.values().any(|peer| executing.contains(&peer.executed_index))
+        {
+            return;
+        }
+        self.commit_deadline = Time::MAX;
+        let responses: Vec<_> = (self.peers.iter_mut())
+            .filter_map(|(node, peer)| {
+                Some(peer.held_response.take()?.into_raft(*node, self.config.node))
+            })
+            .collect();
+        responses.into_iter().for_each(|response| self.step_raft(response));
+    }
+}
