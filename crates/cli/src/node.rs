@@ -44,6 +44,7 @@ pub struct ExecutorArguments {
 }
 
 pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
+    crate::allocator::retain_freed_memory();
     prepare_process(&arguments.node)?;
     let config = LedgerConfig::load(&arguments.node.config_path)?;
     leasehold_ledger::run_ledger(config, arguments.poll_answers.map(usize::from))
