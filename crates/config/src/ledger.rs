@@ -33,7 +33,7 @@ pub struct LedgerConfig {
     pub peers: Vec<String>,
     /// The client address of each voter, through which the HTTP API reaches the leader.
     pub voters: Vec<String>,
-    /// The least growth of the log between two snapshots. The default is 128 MiB.
+    /// The least growth of the log between two snapshots. The default is 256 MiB.
     pub snapshot_interval_bytes: Option<u64>,
     pub tls: Option<TlsFiles>,
     /// Apply to the client listener and to the HTTP listener separately.

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use leasehold_protocol::limits::VOTER_COUNT;
+
 use crate::log::get_charged_bytes;
 use crate::message::from_raft_id;
 use crate::{Action, Consensus, Event, LogIndex, LogPosition};
@@ -10,7 +12,7 @@ use crate::{Action, Consensus, Event, LogIndex, LogPosition};
 const WINDOW_BYTES: u64 = 16 << 20;
 /// The log grows by a quarter of the snapshot's size between snapshots, up to this multiple of
 /// `Config::min_snapshot_interval_bytes`, which bounds the replay after a restart.
-const MAX_SNAPSHOT_INTERVAL_FACTOR: u64 = 4;
+const MAX_SNAPSHOT_INTERVAL_FACTOR: u64 = 2;
 
 pub(crate) struct Delivery {
     last_index: LogIndex,
@@ -131,6 +133,9 @@ impl Consensus {
         let min_bytes = self.config.min_snapshot_interval_bytes;
         let interval_bytes = (restart_point.byte_count / 4)
             .clamp(min_bytes, min_bytes.saturating_mul(MAX_SNAPSHOT_INTERVAL_FACTOR));
+        // The voters differ by up to a half, so that a quorum rarely writes snapshots at once.
+        let rank = u64::from(self.config.node) % VOTER_COUNT as u64;
+        let interval_bytes = interval_bytes.saturating_add(interval_bytes / 8 * rank);
         if self.delivery.snapshot_due_after != Some(restart_index)
             && self.get_log().count_bytes(restart_index, self.delivery.commit_index)
                 > interval_bytes

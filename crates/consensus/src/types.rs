@@ -56,7 +56,7 @@ impl Config {
             required_poll_answers: VOTER_COUNT - 1,
             cache_bytes: 64 << 20,
             retained_log_bytes: 1 << 30,
-            min_snapshot_interval_bytes: 128 << 20,
+            min_snapshot_interval_bytes: 256 << 20,
         }
     }
 }
