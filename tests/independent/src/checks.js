@@ -1,0 +1,374 @@
+/** One generator per promise. Each yields `[description, ...evidence]` for every violation. */
+import { groupBy, History, listPairs } from "./history.js";
+import { INITIAL_BALANCE } from "./table.js";
+
+const getCount = ({ marks }, { index }) => Number(marks[index] ?? 0);
+const isOnExecutor = ({ kind }) => kind === "apply" || kind === "finish";
+const isCommitted = ({ result }) => result?.code === "committed";
+const isActiveAt = (d, height) => d.startHeight <= height && height < (d.endedHeight ?? Infinity);
+
+/** Whether the delegation that acknowledged a transaction also committed it, if that is known. */
+function isInCheckpoint(history, { applied }) {
+  const delegation = history.delegationsByNumber.get(applied?.delegation);
+  if (delegation && applied.isSequenceExact) return applied.sequence <= delegation.sequence;
+}
+
+function countApplied(history, snapshot, name) {
+  const transactions = history.transactionsByTable.get(snapshot.table);
+  const isIncluded = (t) => isOnExecutor(t) && t.name === name && getCount(snapshot, t) > 0;
+  return transactions.filter(isIncluded).length;
+}
+
+function* checkOutcomes(history) {
+  for (const t of history.transactions.filter(({ kind }) => kind !== "fee")) {
+    const code = t.result?.code;
+    if (code === undefined || code === "outcome_unknown") yield ["no outcome", t];
+    else if (history.getFinalCount(t) !== Number(isCommitted(t))) {
+      yield ["the outcome disagrees with the ledger", t, history.getFinalCount(t)];
+    } else if (t.applied && !isCommitted(t) && code !== "rolled_back") {
+      yield ["applied, but neither committed nor rolled back", t];
+    } else if (isInCheckpoint(history, t) && !isCommitted(t)) {
+      yield ["rolled back although the last checkpoint covers its sequence", t];
+    }
+  }
+}
+
+function* checkDurability(history) {
+  for (const reads of history.readsByTable.values()) {
+    for (const [earlier, later] of listPairs(reads)) {
+      const isLost = (count, index) => count > getCount(later, { index });
+      if ([...earlier.marks].some(isLost)) yield ["a transaction disappeared", earlier, later];
+    }
+    for (const t of history.transactionsByTable.get(reads[0].table).filter(isCommitted)) {
+      const read = reads.find(({ height }) => height >= t.result.height);
+      if (read && getCount(read, t) === 0) yield ["missing at its commit height", t, read];
+    }
+  }
+}
+
+function* checkRollbacks(history) {
+  for (const state of history.getEvents("state").filter(({ source }) => source === "rollback")) {
+    const delegation = history.delegationsByNumber.get(state.delegation);
+    const transactions = history.transactionsByTable.get(state.table);
+    if (
+      state.sequence !== delegation?.sequence ||
+      state.sequence !== countApplied(history, state, state.name) ||
+      transactions.some((t) => getCount(state, t) > history.getFinalCount(t))
+    ) {
+      yield ["the rollback state is not the last checkpoint", state, delegation];
+    }
+  }
+  for (const t of history.transactions.filter((t) => isInCheckpoint(history, t) === false)) {
+    const delegation = history.delegationsByNumber.get(t.applied.delegation);
+    if (delegation.state === "returned") yield ["a hand-back lost a transaction", t, delegation];
+  }
+}
+
+function* checkReplay(history) {
+  const notices = groupBy(history.getEvents("replayed"), ({ writer }) => writer);
+  for (const t of history.transactions.filter((t) => isInCheckpoint(history, t) === false)) {
+    const isAnnounced = notices.get(t.writer).some(({ at }) => at > t.at && at <= t.result?.at);
+    if (isCommitted(t) && !isAnnounced) yield ["committed after a revert without `replayed`", t];
+    const isFinished = history.outcomesByName.get(t.name)[0]?.outcome === "finished";
+    const isTimedOut = t.result?.at - t.at > 60000;
+    if (t.mode === "replay" && !isCommitted(t) && isFinished && !isTimedOut) {
+      yield ["not replayed although the match continued", t];
+    }
+  }
+}
+
+function* checkSingleWriter(history) {
+  for (const delegations of history.delegationsByTable.values()) {
+    for (const [earlier, later] of listPairs(delegations)) {
+      if (isActiveAt(earlier, later.startHeight)) yield ["overlapping delegations", earlier, later];
+    }
+  }
+  for (const t of history.transactions.filter(({ kind }) => kind === "direct")) {
+    const delegations = history.delegationsByTable.get(t.table);
+    const { code, height, lock } = t.result ?? {};
+    const holder = delegations.find((d) => d.startHeight < height && isActiveAt(d, height));
+    if (holder) yield ["a direct write changed a delegated record", t, holder];
+    const isLock = (d) =>
+      d.number === lock && (d.endedHeight ?? Infinity) > history.timeline.getHeight(t.at);
+    if (code === "delegated" && !delegations.some(isLock)) yield ["a free record was refused", t];
+  }
+}
+
+function* checkAcknowledgementAfterEnd(history) {
+  for (const t of history.transactions.filter(({ applied }) => applied)) {
+    const delegation = history.delegationsByNumber.get(t.applied.delegation);
+    if ((delegation?.endedHeight ?? Infinity) <= history.timeline.getHeight(t.at)) {
+      yield ["applied although it was sent after the end", t, delegation];
+    }
+  }
+}
+
+function* checkWholeCheckpoints(history) {
+  for (const read of history.getEvents("read")) {
+    const holder = history.delegationsByTable
+      .get(read.table)
+      .find((d) => isActiveAt(d, read.height));
+    const sequence = holder ? countApplied(history, read, holder.name) : null;
+    const expectedLock = `${holder?.number ?? null}.${sequence}`;
+    if (read.locks.join() !== expectedLock) yield [`expected the lock ${expectedLock}`, read];
+    const isMisplaced = (t) =>
+      t.applied?.delegation === holder.number &&
+      isInCheckpoint(history, t) &&
+      getCount(read, t) > 0 !== t.applied.sequence <= sequence;
+    const misplaced = holder && history.transactionsByTable.get(read.table).find(isMisplaced);
+    if (misplaced) yield ["not a prefix of the applied order", read, misplaced];
+  }
+}
+
+function* checkFreshness(history) {
+  for (const read of history.getEvents("read")) {
+    const knownHeight = history.answerTimeline.getHeight(read.start);
+    if (read.height < knownHeight) yield [`older than the known height ${knownHeight}`, read];
+  }
+  for (const state of history.getEvents("state").filter(({ source }) => source === "executor")) {
+    const isMissing = (t) =>
+      t.applied?.delegation === state.delegation &&
+      t.applied.at < state.start &&
+      !getCount(state, t);
+    const missing = history.transactionsByTable.get(state.table).find(isMissing);
+    if (missing) yield ["an executor's read lacks an applied transaction", state, missing];
+  }
+}
+
+/** For each executor fault, the delegation that stayed locked longest while the fault lasted. */
+function listRecoveries(history) {
+  return history.getEvents("fault").flatMap((fault) => {
+    if (fault.action === "drain") return [];
+    const height = history.timeline.getHeight(fault.start);
+    const getEnd = (delegation) => delegation.endedHeight ?? Infinity;
+    const [delegation] = history.delegations
+      .filter((d) => d.executor === fault.nodes[0] && isActiveAt(d, height))
+      .sort((left, right) => getEnd(right) - getEnd(left));
+    if (!delegation) return [];
+    const faultEnd = fault.action === "kill" ? Infinity : fault.at;
+    const end = Math.min(faultEnd, history.timeline.getTime(getEnd(delegation)));
+    return [{ lockedMs: history.getQuorumTime(fault.start, end), fault, delegation }];
+  });
+}
+
+function* checkRecoveryTime(history) {
+  for (const recovery of listRecoveries(history)) {
+    if (recovery.lockedMs > 15000) yield ["locked for more than 15 s", recovery];
+  }
+}
+
+function* checkHealthyReverts(history) {
+  const { timeline } = history;
+  const revokes = groupBy(history.getEvents("revoke"), ({ name }) => name);
+  for (const delegation of history.delegations.filter(({ state }) => state === "reverted")) {
+    if (delegation.reason === "revoked" && revokes.get(delegation.name).length > 0) continue;
+    const isCause = ({ action, start, at }) =>
+      !(action === "pause" && at - start < 3000) &&
+      !(action === "drain" && history.getQuorumTime(start, at) === at - start) &&
+      start < timeline.getTime(delegation.endedHeight) &&
+      delegation.endedHeight <= timeline.getHeight(at) + 38; // 15 s of blocks.
+    if (!history.faultsByNode.get(delegation.executor).some(isCause)) {
+      const at = timeline.getTime(delegation.endedHeight);
+      yield ["reverted on a healthy executor", { ...delegation, at }];
+    }
+  }
+}
+
+function* checkBudget(history) {
+  const blocks = history.getEvents("block");
+  for (const { height, writeCount, charges } of blocks) {
+    const total = charges.reduce((sum, [charged]) => sum + charged, 0);
+    if (total > 800 || total !== writeCount) yield ["wrong total", { height, total, writeCount }];
+    for (const [charged, bytes, items, delegations] of charges) {
+      const cost = Math.ceil(Math.max(1, bytes / 4096, items / 64, delegations / 64));
+      if (charged !== cost) yield ["wrong charge", { height, charged, bytes, items, delegations }];
+    }
+  }
+  for (const [earlier, later] of listPairs(blocks)) {
+    const intervalMs = later.sealedMs - earlier.sealedMs;
+    if (intervalMs < 400) yield ["sealed too early", { height: later.height, intervalMs }];
+  }
+}
+
+/** Recomputes every wallet and the item's position from the transactions that a snapshot has. */
+function* checkConservation(history) {
+  for (const snapshot of [...history.getEvents("read"), ...history.getEvents("state")]) {
+    const wallets = [INITIAL_BALANCE, INITIAL_BALANCE, INITIAL_BALANCE];
+    let [moveCount, includedCount] = [0, 0];
+    for (const t of history.transactionsByTable.get(snapshot.table)) {
+      if (getCount(snapshot, t) === 0 || t.at > snapshot.at) continue;
+      wallets[t.source] -= t.amount;
+      wallets[t.target] += t.amount;
+      moveCount += Number(t.movesItem);
+      includedCount++;
+    }
+    if (snapshot.marks.replaceAll("0", "") !== "1".repeat(includedCount)) {
+      yield ["a transaction applied twice, or was never sent", snapshot];
+    } else if (`${snapshot.wallets};${snapshot.items}` !== `${wallets};${moveCount % 3}`) {
+      yield [`expected wallets ${wallets} and the item at ${moveCount % 3}`, snapshot];
+    }
+  }
+}
+
+function* checkNameOutcomes(history) {
+  for (const [index, outcome] of history.getEvents("outcome").entries()) {
+    if (outcome.cursor !== index + 1) return yield [`expected cursor ${index + 1}`, outcome];
+  }
+  for (const outcomes of history.outcomesByName.values()) {
+    if (outcomes.length > 1) yield ["several outcomes", outcomes];
+  }
+  const finishes = history.transactions.filter((t) => t.kind === "finish" && isCommitted(t));
+  for (const delegations of history.delegationsByName.values()) {
+    const { name, number } = delegations.at(-1);
+    const [outcome] = history.outcomesByName.get(name);
+    const expectedResult = finishes.find((t) => t.name === name)?.index.toString();
+    if (outcome?.number !== number || outcome.result !== expectedResult) {
+      yield ["a missing or wrong outcome", { name, number, expectedResult }, outcome];
+    }
+  }
+}
+
+function* checkIdempotentDelegates(history) {
+  const requestsByName = groupBy(history.getEvents("delegate"), ({ name }) => name);
+  for (const fee of history.transactions.filter(({ kind }) => kind === "fee")) {
+    const delegations = history.delegationsByName.get(fee.name);
+    const requests = requestsByName.get(fee.name);
+    const origins = [...delegations, ...requests.filter(({ code }) => code === "ok")];
+    const originCount = new Set(origins.map(({ origin }) => origin)).size;
+    if (originCount > 1 || history.getFinalCount(fee) !== originCount) {
+      yield ["expected one fee and one origin", fee, requests, delegations];
+    }
+    // An `EndedError` reports the delegation that it found, so it does not claim to have no effect.
+    const isRefusal = ({ code }) => !["ok", "outcome_unknown", "stale_delegation"].includes(code);
+    if (delegations.length > 0 && requests.every(isRefusal)) {
+      yield ["a refused request took effect", requests, delegations[0]];
+    }
+  }
+}
+
+function* checkFencing(history) {
+  const transactionsByWriter = groupBy(history.transactions, ({ writer }) => writer);
+  for (const fence of history.getEvents("fenced")) {
+    for (const t of transactionsByWriter.get(fence.writer).filter(({ at }) => at > fence.at)) {
+      if (t.applied || history.getFinalCount(t) > 0) yield ["a fenced writer wrote", fence, t];
+    }
+  }
+}
+
+function* checkWatches(history) {
+  for (const blocks of groupBy(history.getEvents("watch"), ({ stream }) => stream).values()) {
+    for (const [earlier, later] of listPairs(blocks)) {
+      if (later.height !== earlier.height + 1) yield ["a silent gap", earlier.height, later.height];
+    }
+    for (const reads of history.readsByTable.values()) {
+      const changes = blocks.filter((block) => reads[0].table in block.changes);
+      for (const read of reads.filter(({ height }) => height <= blocks.at(-1).height)) {
+        const marks = changes.findLast(({ height }) => height <= read.height)?.changes[read.table];
+        if ((marks ?? read.marks) !== read.marks) yield ["differs from a read", marks, read];
+      }
+    }
+  }
+}
+
+function* checkAgreement(history) {
+  const statuses = history.getEvents("status").filter(({ role }) => role !== "recovering");
+  const heights = groupBy(statuses, ({ height }) => height).values();
+  for (const group of heights) {
+    if (group.some(({ hash }) => !hash || hash !== group[0].hash)) yield ["hashes differ", group];
+  }
+  const endTime = history.getEvents("faults_ended")[0]?.at;
+  const isComplete = (group) => new Set(group.map(({ node }) => node)).size === 5;
+  if (!heights.some((group) => group[0].at > endTime && isComplete(group))) {
+    yield ["the five nodes reached no common height after the faults"];
+  }
+  for (const reads of history.readsByTable.values()) {
+    for (const [left, right] of listPairs(reads)) {
+      const isSameState = left.height === right.height || (left.isFinal && right.isFinal);
+      if (isSameState && left.marks !== right.marks) yield ["reads differ", left, right];
+    }
+  }
+}
+
+/** A node that exits by itself, or a wait that times out. */
+function* checkLiveness(history) {
+  for (const failure of history.getEvents("failure")) yield ["failure", failure];
+}
+
+function summarizeHistory(history) {
+  const countBy = (values, getKey) =>
+    Object.fromEntries(
+      groupBy(values, getKey)
+        .values()
+        .map((g) => [getKey(g[0]), g.length]),
+    );
+  const getMedian = (values) => values.sort((a, b) => a - b)[values.length >> 1] ?? 0;
+  const endTime = history.getEvents("faults_ended")[0]?.at ?? Infinity;
+  const getLoaded = (type) => history.getEvents(type).filter(({ at }) => at < endTime);
+  const blocks = getLoaded("block");
+  const heightCount = history.timeline.getHeight(endTime) - blocks[0]?.height + 1;
+  return {
+    faults: countBy(history.getEvents("fault"), (f) => `${f.nodes[0].split("-")[0]} ${f.action}`),
+    results: countBy(history.transactions, (t) => `${t.kind} ${t.result?.code ?? "sent"}`),
+    delegates: countBy(history.getEvents("delegate"), ({ code }) => code),
+    delegations: countBy(history.delegations, ({ state, reason }) => `${state} ${reason}`),
+    counts: Object.fromEntries(
+      ["read", "state", "replayed", "fenced", "watch", "outcome"].map((type) => [
+        type,
+        history.getEvents(type).length,
+      ]),
+    ),
+    medianMatchCount: getMedian(getLoaded("load").map(({ matchCount }) => matchCount)),
+    medianBlockWrites: getMedian(blocks.map(({ writeCount }) => writeCount)),
+    auditedBlockFraction: blocks.length / heightCount,
+    longestLockMs: Math.round(Math.max(0, ...listRecoveries(history).map((r) => r.lockedMs))),
+  };
+}
+
+/** Fails a run that exercised too little for the other checks to mean anything. */
+function* checkCoverage(history) {
+  const summary = summarizeHistory(history);
+  const { matches } = history.getEvents("run")[0];
+  const minimums = {
+    "committed transactions": [summary.results["apply committed"], 1],
+    "direct writes": [summary.results["direct committed"], 1],
+    "watched blocks": [summary.counts.watch, 1],
+    "locked time after an executor fault": [summary.longestLockMs, 1],
+    "audited block fraction": [summary.auditedBlockFraction, 0.9],
+    "median match count": [summary.medianMatchCount, matches >= 5000 ? 0.8 * matches : 1],
+    "median writes per block": [summary.medianBlockWrites, matches >= 5000 ? 720 : 1],
+  };
+  for (const [name, [actual, minimum]] of Object.entries(minimums)) {
+    if (!(actual >= minimum)) yield [`too low: ${name}`, { actual, minimum }];
+  }
+}
+
+export const CHECKS = {
+  "P1 outcomes": checkOutcomes,
+  "P1 durability": checkDurability,
+  "P1 rollbacks": checkRollbacks,
+  "P1 replay": checkReplay,
+  "P2 single writer": checkSingleWriter,
+  "P2 acknowledgement after end": checkAcknowledgementAfterEnd,
+  "P3 whole checkpoints": checkWholeCheckpoints,
+  "P3 freshness": checkFreshness,
+  "P4 recovery time": checkRecoveryTime,
+  "P5 healthy reverts": checkHealthyReverts,
+  budget: checkBudget,
+  conservation: checkConservation,
+  "name outcomes": checkNameOutcomes,
+  "idempotent delegates": checkIdempotentDelegates,
+  fencing: checkFencing,
+  watches: checkWatches,
+  agreement: checkAgreement,
+  liveness: checkLiveness,
+  coverage: checkCoverage,
+};
+
+export function checkHistory(events) {
+  const history = new History(events);
+  const formatFinding = ([description, ...evidence]) =>
+    `${description} ${JSON.stringify(evidence)}`;
+  const runCheck = ([name, check]) => [name, Array.from(check(history), formatFinding)];
+  const violations = Object.fromEntries(Object.entries(CHECKS).map(runCheck));
+  return { violations, summary: summarizeHistory(history) };
+}

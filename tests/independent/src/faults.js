@@ -1,0 +1,90 @@
+/** Injects one sequence of faults into the ledger and, concurrently, one into the executors. */
+import { createRandom, sleep } from "./support.js";
+
+/** `count` voters are hit, the leader first unless `sparesLeader`. `disk` applies to two of them. */
+const LEDGER_FAULTS = [
+  { action: "kill", count: 1 },
+  { action: "kill", count: 2, sparesLeader: true },
+  { action: "kill", count: 3 },
+  { action: "kill", count: 5 },
+  { action: "kill", count: 2, disk: "empty" },
+  { action: "kill", count: 2, disk: "old" },
+  { action: "kill", count: 5, disk: "empty" },
+  { action: "kill", count: 5, disk: "old" },
+  { action: "drain", count: 1 },
+  { action: "pause", count: 1 },
+  { action: "pause", count: 3, sparesLeader: true },
+  { action: "pause", count: 5 },
+  { action: "partition", count: 1 },
+  { action: "partition", count: 2 },
+  { action: "partition", count: 5 },
+];
+const EXECUTOR_FAULTS = [
+  { action: "kill", durationMs: 9000 },
+  { action: "kill", durationMs: 200 },
+  { action: "drain", durationMs: 1000 },
+  { action: "pause", durationMs: 2000 },
+  { action: "pause", durationMs: 6000 },
+  { action: "pause", durationMs: 18000 },
+  { action: "partition", durationMs: 6000 },
+  { action: "partition", durationMs: 18000 },
+];
+
+async function injectFault({ cluster, recordEvent }, nodes, { action, disk, durationMs }) {
+  const names = nodes.map((node) => node.name);
+  const start = recordEvent("fault_start", { action, disk, nodes: names, durationMs }).at;
+  console.error(`${(start / 1000).toFixed(1)} s: ${action} ${names} ${durationMs} ms`, disk ?? "");
+  if (action === "pause") {
+    nodes.forEach((node) => node.child.kill("SIGSTOP"));
+    await sleep(durationMs);
+    nodes.forEach((node) => node.child.kill("SIGCONT"));
+  } else if (action === "partition") {
+    cluster.setIsolated(nodes, true);
+    await sleep(durationMs);
+    cluster.setIsolated(nodes, false);
+  } else {
+    const signal = action === "drain" ? "SIGTERM" : "SIGKILL";
+    await Promise.all(nodes.map((node) => cluster.stopNode(node, signal)));
+    const diskChanges = nodes
+      .filter((node) => node.data_dir)
+      .slice(0, 2)
+      .map((node) => (disk ? cluster.replaceDisk(node, disk) : cluster.saveDisk(node)));
+    await Promise.all([sleep(durationMs), ...diskChanges]);
+    nodes.forEach((node) => cluster.startNode(node));
+  }
+  recordEvent("fault", { action, disk, nodes: names, start });
+  await cluster.waitUntilReady(nodes);
+}
+
+/** Uses every fault before it repeats one. It begins with `faults[0]`, so short runs have a kill. */
+async function runSequence(context, name, faults, deadline, resolveFault) {
+  const random = createRandom(`${context.seed}/${name}`);
+  const queue = [faults[0], ...random.shuffle(faults.slice(1))];
+  for (;;) {
+    await sleep(2000 + random.drawInteger(5000));
+    if (performance.now() >= deadline) return;
+    if (queue.length === 0) queue.push(...random.shuffle(faults));
+    const { nodes, ...fault } = await resolveFault(queue.shift(), random);
+    fault.durationMs = Math.ceil(Math.min(fault.durationMs, deadline - performance.now()));
+    await injectFault(context, nodes, fault);
+  }
+}
+
+export async function runFaults(context, durationMs) {
+  const { cluster } = context;
+  const deadline = performance.now() + durationMs;
+  await Promise.all([
+    runSequence(context, "ledger", LEDGER_FAULTS, deadline, async (fault, random) => {
+      const leader = await cluster.findLeader();
+      const followers = random.shuffle(cluster.voters.filter((node) => node !== leader));
+      const nodes = (fault.sparesLeader ? followers : [leader, ...followers]).slice(0, fault.count);
+      return { ...fault, nodes, durationMs: random.pick([300, 2000, 5000, 8000, 14000]) };
+    }),
+    runSequence(context, "executors", EXECUTOR_FAULTS, deadline, async (fault, random) => {
+      const leases = await context.client.listLeases().catch(() => []);
+      const busyNames = leases.filter((l) => l.delegationCount > 0).map((l) => l.executor);
+      const order = random.shuffle(cluster.executors);
+      return { ...fault, nodes: [order.find((node) => busyNames.includes(node.name)) ?? order[0]] };
+    }),
+  ]);
+}

@@ -1,0 +1,94 @@
+/** Indexes over the events of one run. All times are milliseconds on the recorder's one clock. */
+
+export function groupBy(values, getKey) {
+  const groups = new Map();
+  for (const value of values) {
+    const key = getKey(value);
+    if (!groups.has(key)) groups.set(key, []);
+    groups.get(key).push(value);
+  }
+  return { get: (key) => groups.get(key) ?? [], values: () => [...groups.values()] };
+}
+
+export function* listPairs(values) {
+  for (let index = 1; index < values.length; index++) yield [values[index - 1], values[index]];
+}
+
+/** Returns the number of leading `values` that satisfy the monotonic `predicate`. */
+function findPartitionPoint(values, predicate) {
+  let [low, high] = [0, values.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (predicate(values[middle])) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
+/** The greatest height that `events` had shown at each time. */
+function createTimeline(events) {
+  const steps = [{ at: -Infinity, height: 0 }];
+  for (const event of events) if (event.height > steps.at(-1).height) steps.push(event);
+  return {
+    getHeight: (time) => steps[findPartitionPoint(steps, ({ at }) => at < time) - 1].height,
+    getTime: (height) => steps[findPartitionPoint(steps, (s) => s.height < height)]?.at ?? Infinity,
+  };
+}
+
+export class History {
+  constructor(events) {
+    this.getEvents = groupBy(events, (event) => event.type).get;
+    this.timeline = createTimeline(events);
+    this.answerTimeline = createTimeline(events.filter((e) => ["read", "result"].includes(e.type)));
+    const getId = ({ table, index }) => `${table}/${index}`;
+    const results = groupBy(this.getEvents("result"), getId);
+    const acknowledgements = groupBy(this.getEvents("applied"), getId);
+    this.transactions = this.getEvents("submit").map((submit) => ({
+      ...submit,
+      applied: acknowledgements.get(getId(submit))[0],
+      result: results.get(getId(submit))[0],
+    }));
+    this.transactionsByTable = groupBy(this.transactions, (t) => t.table);
+    this.readsByTable = groupBy(this.getEvents("read"), (read) => read.table);
+    this.readsByTable.values().forEach((reads) => reads.sort((a, b) => a.height - b.height));
+    this.delegations = this.getEvents("delegation").toSorted((a, b) => a.number - b.number);
+    this.delegationsByNumber = new Map(this.delegations.map((d) => [d.number, d]));
+    this.recordedDelegations = this.delegations.filter(({ name }) => name.startsWith("audit/"));
+    this.delegationsByName = groupBy(this.recordedDelegations, (d) => d.name);
+    this.delegationsByTable = groupBy(this.recordedDelegations, (d) => d.name.split("/")[1]);
+    this.outcomesByName = groupBy(this.getEvents("outcome"), (outcome) => outcome.name);
+    this.faultsByNode = groupBy(
+      this.getEvents("fault").flatMap((fault) => fault.nodes.map((node) => ({ ...fault, node }))),
+      (fault) => fault.node,
+    );
+    this.outages = this.#findOutages();
+  }
+
+  /** How often `transaction` is in the table's last read. */
+  getFinalCount({ table, index }) {
+    return Number(this.readsByTable.get(table).at(-1)?.marks[index] ?? 0);
+  }
+
+  /** The intervals without three voters that have no fault and have recovered from their last. */
+  #findOutages() {
+    const changes = [];
+    for (const statuses of groupBy(this.getEvents("status"), (status) => status.node).values()) {
+      for (const { action, start, at } of this.faultsByNode.get(statuses[0].node)) {
+        const recovery = statuses.find((status) => status.at > at && status.role !== "recovering");
+        const end = ["kill", "drain"].includes(action) ? (recovery?.at ?? Infinity) : at;
+        changes.push([start, 1], [end, -1]);
+      }
+    }
+    let faultyCount = 0;
+    const intervals = listPairs(changes.sort(([left], [right]) => left - right));
+    return [...intervals].flatMap(([[start, change], [end]]) =>
+      (faultyCount += change) > 2 ? [{ start, end }] : [],
+    );
+  }
+
+  /** The time from `start` to `end`, without the outages. */
+  getQuorumTime(start, end) {
+    const getOverlap = (o) => Math.max(0, Math.min(end, o.end) - Math.max(start, o.start));
+    return this.outages.reduce((time, outage) => time - getOverlap(outage), end - start);
+  }
+}

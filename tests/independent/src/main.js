@@ -1,0 +1,167 @@
+/** Runs a cluster under load and faults, records its clients' history, and checks that history. */
+import { once } from "node:events";
+import { createReadStream, createWriteStream } from "node:fs";
+import { mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { parseArgs } from "node:util";
+import { Client } from "@leasehold/client";
+import { loadProfile } from "@leasehold/client/node";
+import { stringify } from "smol-toml";
+import { checkHistory } from "./checks.js";
+import { Cluster } from "./cluster.js";
+import { runFaults } from "./faults.js";
+import { recordFinalState, startObservers } from "./observers.js";
+import { createRandom, sleep, waitUntil } from "./support.js";
+import { KEY_PREFIX } from "./table.js";
+import { startWorkload } from "./workload.js";
+
+const USAGE = `Usage: npm run independent-check -- [OPTIONS]
+  --duration SECONDS  Time with faults (300)
+  --seed NUMBER       Drives the faults and the workload (1)
+  --matches COUNT     Background matches from \`leasehold bench\` (5000; the peak is 40000)
+  --executors COUNT   Executor processes (4)
+  --tables COUNT      Concurrent recorded matches (48)
+  --dir DIRECTORY     A new directory for the history and the logs. A temporary one is kept on failure.
+  --check FILE        Only check this recorded history
+LEASEHOLD_BINARY names the binary (target/release/leasehold).`;
+const DEFAULTS = { duration: 300, seed: 1, matches: 5000, executors: 4, tables: 48 };
+
+function parseOptions() {
+  const names = [...Object.keys(DEFAULTS), "dir", "check"];
+  const options = Object.fromEntries(names.map((name) => [name, { type: "string" }]));
+  try {
+    const { values } = parseArgs({ options });
+    for (const [name, defaultValue] of Object.entries(DEFAULTS)) {
+      if (!/^[1-9]\d*$/.test(values[name] ?? defaultValue)) {
+        throw new Error(`--${name} must be a positive integer, got ${values[name]}`);
+      }
+      values[name] = Number(values[name] ?? defaultValue);
+    }
+    return values;
+  } catch (error) {
+    console.error(`${error.message}\n${USAGE}`);
+    process.exit(2);
+  }
+}
+
+/** Starts `leasehold bench` as a source of load only. Its own checker's verdict is not used. */
+async function startBackgroundLoad({ cluster, client }, { matches, seed, duration }) {
+  const { binary, directory } = cluster;
+  const scenario = {
+    ...{ name: "background", seed, warmup_s: 15 + Math.ceil(matches / 1000) },
+    ...{ duration_s: duration + 600, drain_s: 10 },
+    match_group: [{ count: matches, lifetime_s: [120, 1200], replay: true }],
+    readers: { reads_per_s: Math.ceil(matches / 5), whole_match_fraction: 0.3 },
+    writers: { writes_per_s: Math.min(200, Math.ceil(matches / 25)) },
+  };
+  await writeFile(`${directory}/load.toml`, stringify(scenario));
+  const options = ["--profile", `${directory}/client.toml`, "--report", `${directory}/load.json`];
+  const command = [binary, "bench", `${directory}/load.toml`, ...options];
+  const child = cluster.spawnProcess(command, `${directory}/load.log`);
+  await waitUntil(`${matches} background matches`, 180000, async () => {
+    const leases = await client.listLeases();
+    return leases.reduce((sum, lease) => sum + lease.delegationCount, 0) >= 0.9 * matches;
+  });
+  return child;
+}
+
+/** Creates clients of a separate principal, so that the background load has other queues. */
+async function createClients({ directory }, runCommand, sockets) {
+  const publicKey = await runCommand("key", "generate", `${directory}/audit.key`);
+  const options = ["--key", publicKey, "--profile", `${directory}/admin.toml`];
+  await runCommand("principal", "grant", "audit", `write:${KEY_PREFIX}`, ...options);
+  const profile = await loadProfile(`${directory}/client.toml`);
+  const createSocket = (url) => {
+    const socket = profile.createSocket(url);
+    sockets.add(socket);
+    socket.addEventListener("close", () => sockets.delete(socket));
+    return socket;
+  };
+  const key = await readFile(`${directory}/audit.key`, "utf8");
+  const createClient = (key) => new Client({ ...profile, createSocket, key });
+  return {
+    client: createClient(key),
+    otherClient: createClient(key),
+    playerClient: createClient(),
+  };
+}
+
+async function dropConnections(context, sockets) {
+  const random = createRandom(`${context.seed}/connections`);
+  while (!context.isStopping) {
+    random.pick([...sockets])?.terminate();
+    await sleep(1500);
+  }
+}
+
+async function runCluster(cluster, recordEvent, options, context) {
+  await cluster.start(options.executors);
+  const sockets = new Set();
+  Object.assign(context, await createClients(cluster, cluster.runCommand.bind(cluster), sockets), {
+    ...{ cluster, recordEvent, seed: options.seed, profile: `${cluster.directory}/client.toml` },
+    ...{ tableCount: options.tables, tables: [], currentTables: [], outcomeCursor: 0 },
+  });
+  const recordFailure = (error) =>
+    recordEvent("failure", { message: error.stack, cause: error.cause?.message });
+  const load = await startBackgroundLoad(context, options);
+  startObservers(context).forEach((task) => task.catch(recordFailure));
+  const writers = [...startWorkload(context), dropConnections(context, sockets)];
+  const workload = Promise.all(writers.map((task) => task.catch(recordFailure)));
+  await sleep(2000);
+  await runFaults(context, options.duration * 1000);
+  context.isStopping = true;
+  recordEvent("faults_ended", { matches: options.matches });
+  if (!(await Promise.race([workload, sleep(120000)]))) {
+    recordFailure(new Error("Requests have no outcome 120 s after the last fault"));
+  }
+  load.kill("SIGKILL");
+  await recordFinalState(context);
+}
+
+async function recordHistory(options, directory) {
+  const defaultBinary = fileURLToPath(
+    new URL("../../../target/release/leasehold", import.meta.url),
+  );
+  const output = createWriteStream(`${directory}/history.jsonl`);
+  const context = {};
+  const recordEvent = (type, fields) => {
+    const event = { type, at: performance.now(), ...fields };
+    if (!context.isDone) output.write(`${JSON.stringify(event)}\n`);
+    return event;
+  };
+  recordEvent("run", { version: 1, ...options, unixMs: performance.timeOrigin });
+  const binary = resolve(process.env.LEASEHOLD_BINARY ?? defaultBinary);
+  const cluster = new Cluster(binary, `${directory}/cluster`, recordEvent);
+  await mkdir(cluster.directory);
+  await runCluster(cluster, recordEvent, options, context).catch((error) =>
+    recordEvent("failure", { message: error.stack, cause: error.cause?.message }),
+  );
+  context.isDone = true;
+  await Promise.all([once(output.end(), "close"), cluster.stop()]);
+}
+
+async function checkFile(path) {
+  const events = [];
+  for await (const line of createInterface(createReadStream(path))) events.push(JSON.parse(line));
+  const { violations, summary } = checkHistory(events);
+  console.log(summary);
+  for (const [check, findings] of Object.entries(violations)) {
+    console.log(`${findings.length > 0 ? "FAILED" : "ok    "} ${check}`, findings.length || "");
+    findings.slice(0, 5).forEach((finding) => console.log(`  ${finding}`));
+  }
+  return Object.values(violations).every((findings) => findings.length === 0);
+}
+
+const options = parseOptions();
+if (options.check) process.exit((await checkFile(options.check)) ? 0 : 1);
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+if (options.dir) await mkdir(options.dir);
+const directory = resolve(options.dir ?? (await mkdtemp(`${tmpdir()}/leasehold-independent-`)));
+await recordHistory(options, directory);
+const hasPassed = await checkFile(`${directory}/history.jsonl`);
+if (hasPassed && !options.dir) await rm(directory, { recursive: true });
+else console.log(`The history and the logs are in ${directory}`);
+process.exit(hasPassed ? 0 : 1);

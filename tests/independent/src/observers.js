@@ -1,0 +1,152 @@
+/** The recorded readers: records, statuses, blocks, watches and the outcome feed. */
+import { createRandom, fetchJson, sleep, waitUntil } from "./support.js";
+import { decodeTable, encodeMarks, KEY_PREFIX } from "./table.js";
+
+function recordJsonRead({ recordEvent }, table, { height, records }, fields) {
+  const values = records.map(({ value }) => (value === null ? null : Buffer.from(value, "base64")));
+  const locks = [...new Set(records.map((record) => `${record.delegation}.${record.sequence}`))];
+  recordEvent("read", { ...fields, height, locks, ...decodeTable(table, values) });
+}
+
+async function readOverHttp(context, table, node, isFinal) {
+  const start = performance.now();
+  const body = await fetchJson(`${node.http}/v1/records?key=${table.keys.join("&key=")}`, 20000);
+  if (body) recordJsonRead(context, table, body, { source: node.name, start, isFinal });
+  return body;
+}
+
+async function readOverSdk({ client, recordEvent }, table) {
+  const start = performance.now();
+  const records = await client.read(table.keys);
+  const allLocks = table.keys.map((key) => records.getDelegation(key));
+  const locks = [...new Set(allLocks.map((l) => `${l?.number ?? null}.${l?.sequence ?? null}`))];
+  const { height, values } = records;
+  recordEvent("read", { source: "sdk", start, height, locks, ...decodeTable(table, values) });
+}
+
+async function readOverCommandLine(context, table) {
+  const start = performance.now();
+  const options = ["--json", "--profile", context.profile];
+  const output = await context.cluster.runCommand("get", ...table.keys, ...options);
+  recordJsonRead(context, table, JSON.parse(output), { source: "cli", start });
+}
+
+async function repeatAction(context, intervalMs, action) {
+  while (!context.isDone) {
+    // A refusal or a failed command is no answer, so there is nothing to check.
+    await action().catch((error) => {
+      if (error.code === undefined) throw error;
+    });
+    await sleep(intervalMs);
+  }
+}
+
+async function pollStatus({ recordEvent }, node) {
+  const status = await fetchJson(`${node.http}/v1/status`, 2000);
+  if (!status || (status.height === node.lastHeight && status.role === node.lastRole)) return;
+  [node.lastHeight, node.lastRole] = [status.height, status.role];
+  const { height, role, state_hash: hash } = status;
+  recordEvent("status", { node: node.name, height, role, hash });
+}
+
+async function auditBlocks(context) {
+  const { voters } = context.cluster;
+  let height = await context.client.getHeight();
+  let sourceIndex = 0;
+  await repeatAction(context, 20, async () => {
+    const sources = voters.filter((node) => node.lastHeight >= height);
+    if (sources.length === 0) return;
+    const { http } = sources[sourceIndex % sources.length];
+    const block = await fetchJson(`${http}/v1/blocks/${height}`, 2000);
+    if (!block) {
+      // Only recent blocks are served. The coverage check counts the skipped ones.
+      if (++sourceIndex % 5 === 0 && sources.some((node) => node.lastHeight > height + 5)) height++;
+      return;
+    }
+    const charges = block.transactions.map((t) => {
+      const rawBytes = Buffer.byteLength(t.raw, "base64");
+      return [t.write_count, rawBytes, t.items, t.delegations];
+    });
+    const { write_count: writeCount, sealed_unix_ms: sealedMs } = block;
+    context.recordEvent("block", { height: height++, writeCount, sealedMs, charges });
+  });
+}
+
+async function watchTables({ otherClient, recordEvent }, stream) {
+  for await (const { height, records } of otherClient.watch({ prefix: KEY_PREFIX })) {
+    const changes = records.keys
+      .filter((key) => key.endsWith("/marks"))
+      .map((key) => [key.split("/")[1], encodeMarks(records.getValue(key))]);
+    recordEvent("watch", { stream, height, changes: Object.fromEntries(changes) });
+  }
+}
+
+async function followOutcomes(context) {
+  for await (const entry of context.otherClient.followOutcomes(context.outcomeCursor)) {
+    const { cursor, name, number, outcome } = entry;
+    const result = outcome.type === "finished" ? Buffer.from(outcome.value).toString() : undefined;
+    context.recordEvent("outcome", { cursor, name, number, outcome: outcome.type, result });
+    context.outcomeCursor = cursor;
+  }
+}
+
+async function sampleLoad({ client, recordEvent }) {
+  const leases = await client.listLeases();
+  recordEvent("load", { matchCount: leases.reduce((sum, l) => sum + l.delegationCount, 0) });
+}
+
+/** Returns tasks that run until `context.isDone` is set. */
+export function startObservers(context) {
+  const random = createRandom(`${context.seed}/readers`);
+  const startReader = (intervalMs, readTable) =>
+    repeatAction(context, intervalMs * Math.max(1, 48 / context.tableCount), async () => {
+      const table = random.pick(context.currentTables);
+      if (table) await readTable(table);
+    });
+  let streamCount = 0;
+  return [
+    ...context.cluster.voters.flatMap((node) => [
+      repeatAction(context, 50, () => pollStatus(context, node)),
+      ...[0, 1].map(() => startReader(50, (table) => readOverHttp(context, table, node))),
+    ]),
+    startReader(20, (table) => readOverSdk(context, table)),
+    startReader(1000, (table) => readOverCommandLine(context, table)),
+    auditBlocks(context),
+    repeatAction(context, 100, () => watchTables(context, streamCount++)),
+    repeatAction(context, 100, () => followOutcomes(context)),
+    repeatAction(context, 1000, () => sampleLoad(context)),
+  ];
+}
+
+/** Records every table from every node, and every delegation, those of the background load too. */
+export async function recordFinalState(context) {
+  const { cluster, recordEvent } = context;
+  const readNode = async (node) => {
+    for (const table of context.tables) {
+      await waitUntil(`a final read`, 60000, () => readOverHttp(context, table, node, true));
+    }
+  };
+  await Promise.all(cluster.voters.map(readNode));
+  let nextNumber = 1;
+  const readDelegations = async ({ http }) => {
+    for (;;) {
+      const url = `${http}/v1/delegations/${nextNumber++}`;
+      const body = await waitUntil(url, 60000, async () => {
+        const response = await fetch(url);
+        const body = await response.json();
+        return (response.ok || response.status === 404) && body;
+      });
+      if (body.error) return;
+      const { number, origin, name, executor, state, reason } = body;
+      const { start_height: startHeight, ended_height: endedHeight } = body;
+      const progress = { startHeight, endedHeight, sequence: body.committed_sequence };
+      recordEvent("delegation", { number, origin, name, executor, state, reason, ...progress });
+    }
+  };
+  await Promise.all(Array.from({ length: 20 }, (_, i) => readDelegations(cluster.voters[i % 5])));
+  const cursor = context.outcomeCursor;
+  await waitUntil("the end of the outcome feed", 60000, async () => {
+    const page = await fetchJson(`${cluster.voters[0].http}/v1/outcomes?after=${cursor}`);
+    return context.outcomeCursor >= page.next_cursor;
+  });
+}
