@@ -128,7 +128,7 @@ impl Round<'_> {
         let height = self.client.get_delegation_by_name(name).await?.committed_height;
         for (label, node, path) in [
             ("HTTP records", ledger, format!("/v1/records?key={}", self.keys.join("&key="))),
-            ("HTTP record list", ledger, format!("/v1/records/list?prefix={name}/&limit=1024")),
+            ("HTTP record list", ledger, format!("/v1/records/list?prefix={name}/&limit=1000")),
             ("HTTP delegation", ledger, format!("/v1/delegations/{number}")),
             ("HTTP checkpoint", ledger, format!("/v1/delegations/{number}/checkpoint")),
             ("HTTP block", ledger, format!("/v1/blocks/{height}")),

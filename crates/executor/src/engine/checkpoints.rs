@@ -350,7 +350,7 @@ impl Engine {
         for &address in &delegation.channels {
             let watermark = delegation.get_watermark(self.get_channel(address).slot_index);
             let committed = ExecutorResponse::Committed { channel: address.channel, watermark };
-            self.connections.send_notice(address.connection, &committed);
+            self.connections.send_watermark(address.connection, &committed);
         }
         self.disconnect_slow_consumers(index);
     }

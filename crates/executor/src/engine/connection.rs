@@ -26,6 +26,10 @@ const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
 const HEARTBEAT_MIN_AGE: Duration = Duration::from_millis(200);
 /// Heartbeats that are due within this time are sent together.
 const HEARTBEAT_SCAN_PERIOD: Duration = Duration::from_millis(100);
+/// Above this many connections, a write for each `Committed` would be a burst of milliseconds.
+const MAX_EAGER_CONNECTIONS: usize = 128;
+/// How long after a connection's last output a `Committed` may then wait for the next response.
+const WATERMARK_DELAY: Duration = Duration::from_millis(120);
 
 pub(super) struct Channel {
     pub delegation: DelegationIndex,
@@ -46,6 +50,9 @@ pub(super) struct Connection {
     pub verified_token: Option<(Bytes, Arc<Token>)>,
     pub is_disconnecting: bool,
     heartbeat_time: Option<Time>,
+    output_time: Time,
+    /// The output has a `Committed` for which the connection is in no queue.
+    has_delayed_output: bool,
     is_in_response_queue: bool,
     is_in_notice_queue: bool,
     is_in_backlog_queue: bool,
@@ -123,6 +130,18 @@ impl Connections {
         self.queue_notice(id);
     }
 
+    /// Sends a `Committed`. With many connections, it preferably accompanies a response.
+    pub fn send_watermark(&mut self, id: ConnectionId, message: &ExecutorResponse<'_>) {
+        if self.table.len() <= MAX_EAGER_CONNECTIONS {
+            return self.send_notice(id, message);
+        }
+        let connection = &mut self.table[id];
+        connection.append_message(message);
+        connection.has_delayed_output = true;
+        self.heartbeat_scan_at =
+            self.heartbeat_scan_at.min(connection.output_time + WATERMARK_DELAY);
+    }
+
     fn queue_notice(&mut self, id: ConnectionId) {
         if !std::mem::replace(&mut self.table[id].is_in_notice_queue, true) {
             self.notice_queue.push_back(id);
@@ -163,9 +182,10 @@ impl Connections {
         !self.backlog_queue.is_empty()
     }
 
-    pub fn take_output(&mut self, id: ConnectionId, output: &mut Vec<u8>) {
+    pub fn take_output(&mut self, id: ConnectionId, now: Time, output: &mut Vec<u8>) {
         let connection = &mut self.table[id];
         output.append(&mut connection.output);
+        (connection.output_time, connection.has_delayed_output) = (now, false);
         (connection.is_in_response_queue, connection.is_in_notice_queue) = (false, false);
         if connection.output.capacity() > RETAINED_BUFFER_BYTES {
             connection.output = Vec::new();
@@ -189,6 +209,7 @@ impl Connections {
         self.heartbeat_scan_at = Time::ZERO;
     }
 
+    /// Queues the connections whose heartbeat or delayed output is due.
     pub fn schedule_heartbeats(&mut self, now: Time) {
         if now < self.get_heartbeat_deadline() {
             return;
@@ -196,7 +217,10 @@ impl Connections {
         let max_age = HEARTBEAT_INTERVAL - HEARTBEAT_SCAN_PERIOD;
         let mut next_due = now + max_age;
         for (id, connection) in &mut self.table {
-            let due = connection.heartbeat_time.map_or(Time::ZERO, |time| time + max_age);
+            let mut due = connection.heartbeat_time.map_or(Time::ZERO, |time| time + max_age);
+            if connection.has_delayed_output {
+                due = due.min(connection.output_time + WATERMARK_DELAY);
+            }
             if due > now {
                 next_due = next_due.min(due);
             } else if !std::mem::replace(&mut connection.is_in_notice_queue, true) {

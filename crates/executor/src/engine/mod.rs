@@ -248,7 +248,7 @@ impl Engine {
             };
             self.connections[id].append_message(&heartbeat);
         }
-        self.connections.take_output(id, output);
+        self.connections.take_output(id, now, output);
     }
 
     /// If false, earlier requests are waiting, and the driver must not read more.

@@ -234,3 +234,29 @@ fn disconnects_after_a_malformed_request_and_keeps_the_earlier_ones() {
     fixture.run_blocks(1);
     assert_eq!(fixture.get_info(assignment).committed_sequence, 1);
 }
+
+#[test]
+fn delays_a_watermark_among_many_connections_only_for_a_bounded_time() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    (0..200).for_each(|_| _ = fixture.engine.open_connection(fixture.now));
+    let is_queued = |fixture: &mut Fixture| {
+        let queued: Vec<_> =
+            std::iter::from_fn(|| fixture.engine.poll_notice_connection()).collect();
+        queued.contains(&0)
+    };
+    fixture.apply(&mut writer, &encode_put(0, b"a")).unwrap();
+    fixture.holds_feed = true;
+    fixture.run_blocks(1);
+    fixture.apply(&mut writer, &encode_put(0, b"b")).unwrap();
+    fixture.holds_feed = false;
+    fixture.advance_time(Duration::from_millis(100));
+    assert!(!is_queued(&mut fixture));
+    fixture.advance_time(Duration::from_millis(120));
+    assert!(is_queued(&mut fixture));
+    assert!(matches!(
+        fixture.receive_responses(writer.connection)[..],
+        [Response::Committed { .. }]
+    ));
+}
