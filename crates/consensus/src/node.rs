@@ -27,6 +27,7 @@ const LEASE_TICKS: usize = 14;
 /// Each voter has another election timeout, from 0.8 to 1.2 s, so that votes rarely split.
 const MIN_ELECTION_TICKS: usize = 16;
 const ELECTION_STEP_TICKS: usize = 2;
+const MAX_CAMPAIGN_LAG_ENTRIES: u64 = 8;
 pub(crate) const QUORUM: usize = VOTER_COUNT / 2 + 1;
 
 pub(crate) fn is_voter(node: NodeIndex) -> bool {
@@ -141,8 +142,11 @@ impl Consensus {
         }
     }
 
+    /// A leader builds no block until its application has caught up, so another voter should win.
     fn can_campaign(&self) -> bool {
-        is_voter(self.config.node) && self.recovery.is_complete()
+        is_voter(self.config.node)
+            && self.recovery.is_complete()
+            && self.raft.raft_log.committed <= self.delivery.commit_index + MAX_CAMPAIGN_LAG_ENTRIES
     }
 
     pub fn handle_message(&mut self, now: Time, from: NodeIndex, message: Message) {

@@ -21,11 +21,12 @@ impl Transport {
             self.bulk_runtime
                 .block_on(async { timeout(Lane::Snapshot.get_timeout(), write).await? })
         };
-        // A node that cannot read its own restart point stops, so that another one leads.
+        // A node whose own restart point is damaged stops, so that another one leads.
         let report_failure = |error: io::Error| {
-            let copy = io::Error::new(error.kind(), error.to_string());
-            self.inputs.send(Input::Failure(error));
-            copy
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.inputs.send(Input::Failure(io::Error::new(error.kind(), error.to_string())));
+            }
+            error
         };
         let mut snapshot = (self.snapshots.open_restart_point().map_err(report_failure)?)
             .ok_or_else(|| io::Error::other("this node has no snapshot"))?;

@@ -1,0 +1,171 @@
+//! Five voters on a virtual clock, with instant disks and messages.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_consensus::{
+    Action, Config, Consensus, Event, LogIndex, MemoryDisk, Message, ReadId, Role, Term,
+};
+use leasehold_protocol::{NodeIndex, Time};
+
+pub const ALL: [NodeIndex; 5] = [0, 1, 2, 3, 4];
+const STEP: Duration = Duration::from_millis(5);
+
+/// The sender, the receiver and the message.
+pub type Envelope = (NodeIndex, NodeIndex, Message);
+
+#[derive(Default)]
+pub struct Node {
+    pub consensus: Option<Consensus>,
+    pub disk: MemoryDisk,
+    pub leading_term: Option<Term>,
+    pub read_indexes: BTreeMap<ReadId, LogIndex>,
+    /// Its writes stay unsynced, or its application handles nothing.
+    pub is_disk_stalled: bool,
+    pub is_application_stalled: bool,
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    pub now: Time,
+    pub nodes: BTreeMap<NodeIndex, Node>,
+    /// Only nodes on the same side exchange messages.
+    pub isolated: Vec<NodeIndex>,
+    pub in_flight: VecDeque<Envelope>,
+    pub delivered: Vec<Envelope>,
+    pub required_poll_answers: Option<usize>,
+    process_count: u64,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let mut cluster = Self::default();
+        ALL.into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.wait_for_leader(&ALL);
+        cluster.run_for_seconds(1);
+        cluster
+    }
+
+    pub fn get_node(&mut self, node: NodeIndex) -> &mut Node {
+        self.nodes.entry(node).or_default()
+    }
+
+    pub fn get_consensus(&mut self, node: NodeIndex) -> &mut Consensus {
+        self.get_node(node).consensus.as_mut().unwrap()
+    }
+
+    pub fn get_role(&mut self, node: NodeIndex) -> Role {
+        self.get_consensus(node).get_status().role
+    }
+
+    pub fn stop_node(&mut self, node: NodeIndex) {
+        let disk = self.get_node(node).disk.clone();
+        self.nodes.insert(node, Node { disk, ..Node::default() });
+    }
+
+    pub fn restart_node(&mut self, node: NodeIndex) {
+        self.stop_node(node);
+        self.process_count += 1;
+        let mut config = Config::new(node, self.process_count);
+        config.required_poll_answers =
+            self.required_poll_answers.unwrap_or(config.required_poll_answers);
+        let stored = self.get_node(node).disk.get_stored_state();
+        self.get_node(node).consensus = Some(Consensus::new(config, &stored, self.now));
+    }
+
+    pub fn wipe_node(&mut self, node: NodeIndex) {
+        self.nodes.remove(&node);
+        self.restart_node(node);
+    }
+
+    pub fn find_leader(&self, candidates: &[NodeIndex]) -> Option<NodeIndex> {
+        candidates.iter().copied().find(|node| self.nodes[node].leading_term.is_some())
+    }
+
+    /// Panics unless one of `candidates` leads within the 3 s that the lease bounds assume.
+    pub fn wait_for_leader(&mut self, candidates: &[NodeIndex]) -> NodeIndex {
+        let deadline = self.now + Duration::from_secs(3);
+        loop {
+            if let Some(leader) = self.find_leader(candidates) {
+                return leader;
+            }
+            assert!(self.now < deadline, "none of {candidates:?} became the leader");
+            self.take_step();
+        }
+    }
+
+    /// Returns the voters with the leader first.
+    pub fn sort_voters(&mut self) -> [NodeIndex; 5] {
+        let leader = self.wait_for_leader(&ALL);
+        ALL.map(|offset| (leader + offset) % 5)
+    }
+
+    /// Returns the entry's index.
+    pub fn propose(&mut self, leader: NodeIndex, data: impl Into<Bytes>) -> LogIndex {
+        let (now, term) = (self.now, self.get_node(leader).leading_term.unwrap());
+        self.get_consensus(leader).propose(now, term, data.into());
+        self.take_step();
+        self.get_consensus(leader).get_status().last_index
+    }
+
+    pub fn request_read(&mut self, node: NodeIndex) -> ReadId {
+        let now = self.now;
+        self.get_consensus(node).request_read(now)
+    }
+
+    pub fn find_read_index(&self, node: NodeIndex, id: ReadId) -> Option<LogIndex> {
+        self.nodes[&node].read_indexes.range(id..).next().map(|(_, index)| *index)
+    }
+
+    pub fn run_for_seconds(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.take_step();
+        }
+    }
+
+    pub fn take_step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        for node in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.call_node(node, |consensus| consensus.handle_timeout(now));
+        }
+        while let Some((from, to, message)) = self.in_flight.pop_front() {
+            if self.isolated.contains(&from) == self.isolated.contains(&to) {
+                self.deliver_message((from, to, message));
+            }
+        }
+    }
+
+    pub fn deliver_message(&mut self, (from, to, message): Envelope) {
+        let now = self.now;
+        self.delivered.push((from, to, message.clone()));
+        self.call_node(to, |consensus| consensus.handle_message(now, from, message));
+    }
+
+    fn call_node(&mut self, index: NodeIndex, call: impl FnOnce(&mut Consensus)) {
+        let Some(node) = self.nodes.get_mut(&index) else { return };
+        let Some(consensus) = &mut node.consensus else { return };
+        call(consensus);
+        while let Some(action) = consensus.poll_action() {
+            match action {
+                Action::Send { to, message } => self.in_flight.push_back((index, to, message)),
+                Action::Write(write) if !node.is_disk_stalled => {
+                    node.disk.apply_write(&write);
+                    consensus.handle_persisted(self.now, write.id);
+                }
+                Action::Load { first, last } => {
+                    consensus.handle_loaded(self.now, first, node.disk.read_entries(first, last));
+                }
+                Action::ReadReady { id, index } => drop(node.read_indexes.insert(id, index)),
+                Action::Deliver(Event::Appended(_)) if !node.is_application_stalled => {
+                    consensus.handle_delivered();
+                }
+                Action::Deliver(Event::Leading { term }) => node.leading_term = Some(term),
+                Action::Deliver(Event::Following { .. }) => node.leading_term = None,
+                _ => {}
+            }
+        }
+    }
+}
