@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_ledger_state::State;
+use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{Answer, Height, Query, Time, WatchBlock, WatchFilter};
 pub use model::{MARKS_BYTES, Model, Transfer, TransferId};
 
@@ -63,6 +64,13 @@ impl Checker {
             let previous_state = self.get_state_at(block.height - 1).clone();
             self.model.check_block(&previous_state, &block);
         }
+        // A live lease's executor may need any of these blocks, from any node.
+        let base_height = view.get_height() - view.blocks.len() as Height;
+        assert!(
+            base_height <= self.get_height().saturating_sub(FEED_RETENTION_BLOCKS),
+            "P5: node {} cannot replay a feed from height {base_height}",
+            view.node
+        );
         assert_eq!(
             view.state.get_hash(),
             self.get_state_at(view.get_height()).get_hash(),
