@@ -65,7 +65,9 @@ fn smoke_passes_and_its_history_is_checked_again() {
     let text = fs::read_to_string(&history).unwrap();
     let without_writes = text.lines().filter(|line| !line.contains(r#""event":"written""#));
     fs::write(&history, without_writes.collect::<Vec<_>>().join("\n")).unwrap();
-    assert!(!run_command(directory, "check-history", &history, ""));
+    let output = Command::new(BINARY).arg("check-history").arg(&history).output().unwrap();
+    let verdict: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(!output.status.success() && verdict["violations"]["wrong_snapshot"].is_object());
 }
 
 #[test]
