@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Follows docs/operations.md on hosts in network namespaces while matches are played and checked.
-# The commands come from that page, so it cannot differ from what works. Needs root and iproute2.
+# The commands come from that page, so it cannot differ from what works.
+# Needs root, iproute2, curl, jq, prometheus and promtool.
 #
 # Usage: drill.sh LEASEHOLD_BINARY [MATCH_COUNT] [DURATION_S]
 set -euo pipefail
@@ -48,6 +49,27 @@ expect_failure() {
     fi
 }
 
+query_prometheus() {
+    curl --silent http://127.0.0.1:9090/api/v1/query --data-urlencode "query=$1" |
+        jq --exit-status '.data.result | length > 0' >/dev/null
+}
+
+# Prometheus reaches every node, and finds every metric that an alert rule names.
+check_monitoring() {
+    promtool check config deployment/monitoring/prometheus.yml
+    prometheus --config.file=deployment/monitoring/prometheus.yml \
+        --web.listen-address=127.0.0.1:9090 &>prometheus.log &
+    local pid=$! deadline_s=$((SECONDS + 60)) metric
+    until query_prometheus 'count(up == 1) == 9'; do
+        ((SECONDS < deadline_s))
+        sleep 0.5
+    done
+    while read -r metric; do
+        query_prometheus "$metric" || { echo "no node exports $metric" >&2 && return 1; }
+    done < <(grep -o 'leasehold_[a-z_]*' deployment/monitoring/alerts.yml)
+    kill "$pid"
+}
+
 start_load() {
     sed "s/^count = .*/count = $match_count/; s/^duration_s = .*/duration_s = $duration_s/" \
         "$drill_directory/scenario.toml" >scenario.toml
@@ -78,7 +100,7 @@ done
 
 extract_code toml "Set up" >hosts.toml
 follow_section "Set up"
-! command -v promtool >/dev/null || promtool check config deployment/monitoring/prometheus.yml
+check_monitoring
 cp -a deployment/profiles first-profiles
 # The load cannot restart to read another ca.pem, so it starts after the first of the three steps.
 follow_section "Replace the certificate authority"

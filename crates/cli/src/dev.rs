@@ -1,6 +1,7 @@
 //! `leasehold dev`: a local cluster in the foreground.
 
 use std::collections::HashSet;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -48,13 +49,15 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         ..ClusterOptions::new(std::env::current_exe()?, arguments.directory)
     })?;
     let mut signals = StopSignals::register()?;
-    println!(
-        "ready: {} ledger nodes and {} executors\n  dashboard: {}\n  export LEASEHOLD_PROFILE={}",
+    let banner = format!(
+        "ready: {} ledger nodes and {} executors\n  dashboard: {}\n  export LEASEHOLD_PROFILE={}\n",
         cluster.list_ledgers().count(),
         arguments.executor_count,
         cluster.list_nodes()[0].http,
         cluster.get_profile_path("client").display(),
     );
+    // In one write, because a script may close the pipe after the first line.
+    std::io::stdout().write_all(banner.as_bytes())?;
     let mut reported_nodes = HashSet::new();
     while !signals.wait_for_signal(EXIT_POLL_INTERVAL) {
         for (node, status) in cluster.list_unexpected_exits() {

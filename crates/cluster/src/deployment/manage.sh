@@ -1,6 +1,6 @@
 #!/bin/sh
 # shellcheck disable=SC2029 # Names are meant to expand on this side of ssh.
-# Installs, waits for and removes the nodes of this deployment. `leasehold init` rewrites this file.
+# Installs, waits for, restarts and removes nodes. `leasehold init` rewrites this file.
 # Needs `ssh root@HOST`, and systemd on each host.
 set -eu
 
@@ -31,6 +31,18 @@ wait_for_node() {
     done <"$nodes/$name/urls"
 }
 
+# Takes a voter down only while the other four are current.
+restart_node() {
+    case $name in ledger-[1-5])
+        leasehold status --wait-until-safe "$name" --timeout 10m \
+            --profile "$nodes/../profiles/reader/profile.toml" >/dev/null
+        ;;
+    esac
+    install_node
+    wait_for_node
+    echo "restarted $name"
+}
+
 # Stops the node, and deletes its unit, configuration and keys. Its data directory stays.
 remove_node() {
     ssh "root@$host" "systemctl disable --now $unit &&
@@ -41,8 +53,9 @@ remove_node() {
 case ${1-} in
 install) action=install_node ;;
 wait) action=wait_for_node ;;
+restart) action=restart_node ;;
 remove) action=remove_node ;;
-*) echo "usage: $0 install|wait|remove NODE..." >&2 && exit 2 ;;
+*) echo "usage: $0 install|wait|restart|remove NODE..." >&2 && exit 2 ;;
 esac
 shift
 nodes=$(dirname "$0")/nodes
