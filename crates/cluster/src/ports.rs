@@ -10,7 +10,8 @@ use anyhow::{Context, Result, anyhow};
 
 use crate::BasePort;
 
-const FREE_BASE_PORTS: Range<u16> = 10_000..30_000;
+/// Linux's ephemeral ports start at 32768 by default, but at 16384 on some machines.
+const FREE_PORTS: Range<u16> = 2_000..16_384;
 const MAX_ATTEMPTS: usize = 200;
 
 pub struct PortRange {
@@ -25,7 +26,8 @@ impl PortRange {
             BasePort::Preferred(port) => Self::reserve_after(port, port_count)
                 .or_else(|_| Self::reserve(BasePort::Free, port_count)),
             BasePort::Free => (0..MAX_ATTEMPTS)
-                .map(|_| rand::random_range(FREE_BASE_PORTS))
+                .map(|_| rand::random_range(FREE_PORTS))
+                .filter(|port| port.saturating_add(port_count) < FREE_PORTS.end)
                 .find_map(|port| Self::reserve_after(port, port_count).ok())
                 .ok_or_else(|| anyhow!("found no {port_count} consecutive free ports")),
         }
