@@ -3,7 +3,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { raceTimeout, sleep } from "./async.js";
 import { Delegation } from "./delegation.js";
-import { createInvalidError, RefusedError } from "./errors.js";
+import { createInvalidError, LeaseholdError, RefusedError } from "./errors.js";
 import { Handle, type HandleOptions } from "./handle.js";
 import { Ledger, retryUntilAnswered } from "./ledger.js";
 import { BLOCK_TIME_MS, checkKeys, checkLimit, countBlocks, MAX_SLOTS } from "./limits.js";
@@ -320,10 +320,11 @@ export class Client {
     const snapshot = await raceTimeout(handle.opened.promise, this.#ledger.timeoutMs);
     if (snapshot) return new Delegation(handle, snapshot);
     handle.close();
-    throw new RefusedError({
-      type: "unavailable",
-      value: `the executor of delegation ${String(assignment.number)} did not answer`,
-    });
+    // The delegation exists and the open may yet fence a holder, so this is not a refusal.
+    throw new LeaseholdError(
+      "outcome_unknown",
+      `delegation ${String(assignment.number)} exists, but its executor did not answer; repeat the call to open it`,
+    );
   }
 }
 

@@ -1,4 +1,4 @@
-/** The SDK's errors. Only `OutcomeUnknownError` leaves open whether a request took effect. */
+/** The SDK's errors. Only the code `outcome_unknown` leaves open whether a request took effect. */
 
 import type { Records, State } from "./records.js";
 import type { DelegationInfo, Refusal } from "./wire/types.js";
@@ -26,6 +26,10 @@ function describeRefusal({ type, value }: Refusal): string {
     return `key ${JSON.stringify(value.key)} is locked by delegation ${String(value.delegation)}`;
   if (type === "too_large")
     return `${value.subject} is ${String(value.size)}, above the limit of ${String(value.limit)}`;
+  if (type === "name_conflict")
+    return `the name ${JSON.stringify(value.name)} belongs to delegation ${String(value.delegation)}, which has other keys`;
+  if (type === "gap")
+    return `the requested position is no longer retained; the oldest is ${String(value.oldest)}`;
   if (value === null) return type;
   const stringify = (_: string, field: unknown): unknown =>
     typeof field === "bigint" ? String(field) : field;

@@ -113,4 +113,19 @@ describe("under faults", { concurrency: 2, timeout: 300_000 }, () => {
     assert.equal((await game.apply(increment("cut"))).sequence, 101);
     assert.equal((await ended).delegation.end.reason, "revoked");
   });
+
+  test("does not call a granted delegation refused when its executor is slow", async (context) => {
+    const { cluster, client, createClient, stop } = await startFixture();
+    context.after(stop);
+    const options = { keys: ["fee"], executor: "executor-1", transaction: increment("fee") };
+    cluster.signalNode("executor-1", "SIGSTOP");
+    await assert.rejects((await createClient({ timeoutMs: 2000 })).delegate("slow", options), {
+      code: "outcome_unknown",
+    });
+    cluster.signalNode("executor-1", "SIGCONT");
+    assert.equal(
+      (await client.delegate("slow", { ...options, autoResume: true })).state.getInteger("fee"),
+      1n,
+    );
+  });
 });
