@@ -127,6 +127,7 @@ fn main() -> Result<()> {
 }
 
 fn compare_capacities(arguments: &Arguments) -> Result<()> {
+    arguments.probe.leave_server_core()?;
     let mut rows = Vec::new();
     for &shape in &arguments.shapes {
         let mut capacities = [None; 4];

@@ -46,6 +46,22 @@ impl Drop for ServerProcess {
 }
 
 impl ProbeOptions {
+    /// Keeps the load and the ledger nodes, which inherit the affinity, off the server's core.
+    pub fn leave_server_core(&self) -> Result<()> {
+        #[cfg(target_os = "linux")]
+        {
+            let mut cores = rustix::thread::sched_getaffinity(None)?;
+            ensure!(
+                self.core < rustix::thread::CpuSet::MAX_CPU,
+                "--core {} is too high",
+                self.core
+            );
+            cores.unset(self.core);
+            rustix::thread::sched_setaffinity(None, &cores)?;
+        }
+        Ok(())
+    }
+
     /// Returns the p99 acknowledgement latency in milliseconds.
     pub fn measure_latency(&self, server: Server, shape: Shape, match_count: usize) -> Result<f64> {
         if server == Server::Leasehold {
@@ -86,7 +102,7 @@ impl ProbeOptions {
     fn run_scenario(&self, shape: Shape, match_count: usize) -> Result<f64> {
         let directory = tempfile::tempdir()?;
         let [scenario, report] = ["scenario.toml", "report.json"].map(|n| directory.path().join(n));
-        let (warmup_s, duration_s) = (4 + match_count / DELEGATION_RATE, self.seconds);
+        let (warmup_s, duration_s) = (3 + match_count / DELEGATION_RATE, self.seconds);
         let client = shape.get_scenario_name();
         let text = format!(
             "name = 'capacity'\nseed = 1\nwarmup_s = {warmup_s}\nduration_s = {duration_s}\n\

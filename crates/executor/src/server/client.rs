@@ -10,6 +10,7 @@ use leasehold_protocol::{ChainId, Error, Time};
 use mio::net::TcpStream;
 
 use super::codec::Codec;
+use super::congestion::CongestionMeter;
 use crate::engine::{ConnectionId, Engine};
 
 /// How long a disconnected client may take to read its last messages.
@@ -52,8 +53,7 @@ pub(super) struct Client {
     pub is_queued: bool,
     /// When the handshake, the incomplete frame or the closing times out.
     deadline: Time,
-    /// At this time, this many of the bytes that are still unread were waiting in the socket.
-    waiting_input: Option<(Time, u64)>,
+    congestion: CongestionMeter,
     /// The share of this client in the event loop's total.
     pub accounted_bytes: usize,
     _permit: ConnectionPermit,
@@ -71,7 +71,7 @@ impl Client {
             is_read_closed: false,
             is_queued: false,
             deadline: now + HANDSHAKE_TIMEOUT,
-            waiting_input: None,
+            congestion: CongestionMeter::default(),
             accounted_bytes: 0,
             _permit: permit,
         }
@@ -114,29 +114,19 @@ impl Client {
         context.now = Time::read_clock();
         let is_full = length == context.read_buffer.len();
         self.is_readable = is_full || (length > 0 && self.is_read_closed);
-        let queue_delay = self.measure_queue_delay(length, is_full, context.now)?;
+        let queue_delay = if is_full {
+            let count_unread_bytes = || Ok(rustix::io::ioctl_fionread(&self.socket)?);
+            self.congestion.record_full_read(length as u64, context.now, count_unread_bytes)?
+        } else {
+            self.congestion.record_short_read();
+            Duration::ZERO
+        };
         if self.phase != Phase::Closing
             && let Err(error) = self.handle_input(context, length, queue_delay)
         {
             self.refuse_client(context, error);
         }
         Ok(())
-    }
-
-    /// Returns a lower bound of how long the bytes that were just read waited in the socket.
-    fn measure_queue_delay(
-        &mut self,
-        length: usize,
-        is_full: bool,
-        now: Time,
-    ) -> io::Result<Duration> {
-        let delay = self.waiting_input.map_or(Duration::ZERO, |(time, _)| now - time);
-        self.waiting_input = match self.waiting_input {
-            _ if !is_full => None,
-            Some((time, bytes)) if bytes > length as u64 => Some((time, bytes - length as u64)),
-            _ => Some((now, rustix::io::ioctl_fionread(&self.socket)?)).filter(|input| input.1 > 0),
-        };
-        Ok(delay)
     }
 
     fn handle_input(

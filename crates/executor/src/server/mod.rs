@@ -6,6 +6,7 @@
 
 mod client;
 mod codec;
+mod congestion;
 mod event_loop;
 mod http;
 mod links;
