@@ -7,6 +7,7 @@ export default defineConfig(
   { ignores: ["**/dist"] },
   js.configs.recommended,
   { languageOptions: { globals: globals.node } },
+  { files: ["**/dashboard/*.js"], languageOptions: { globals: globals.browser } },
   {
     files: ["**/*.ts"],
     extends: [typescript.configs.strictTypeChecked],

@@ -9,7 +9,7 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Placement, Query};
 use serde_json::json;
 
-use super::output::{Result, format_outcome, format_rows, format_table, format_variant};
+use super::output::{Failure, Result, format_outcome, format_rows, format_table, format_variant};
 use super::{Context, NoArguments};
 
 #[derive(Args)]
@@ -69,11 +69,12 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
         .duration(arguments.duration)
         .checkpoint_interval(arguments.interval)
         .weight(arguments.weight);
-    print_delegation(context, builder.detached().await?.assignment.number).await
+    print_result(context, builder.detached().await?.assignment.number).await
 }
 
 pub(super) async fn show_delegation(context: &Context, argument: NumberArgument) -> Result {
-    print_delegation(context, argument.number).await
+    let response = read_delegation(context, argument.number, Consistency::Linearizable).await?;
+    context.output.print(&response, format_delegation)
 }
 
 pub(super) async fn list_delegations(context: &Context, _: NoArguments) -> Result {
@@ -86,38 +87,51 @@ pub(super) async fn list_delegations(context: &Context, _: NoArguments) -> Resul
 
 pub(super) async fn revoke_delegation(context: &Context, argument: NumberArgument) -> Result {
     context.client.revoke(argument.number).await?;
-    let wait_for_end = async {
+    let has_ended = |delegation: &Delegation| delegation.state != DelegationState::Active;
+    print_result_when(context, argument.number, has_ended).await
+}
+
+pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArguments) -> Result {
+    let placement = require_executor(arguments.executor);
+    print_result(context, context.client.resume(arguments.number, placement).await?.number).await
+}
+
+pub(super) async fn extend_delegation(context: &Context, arguments: ExtendArguments) -> Result {
+    context.client.extend(arguments.number, arguments.duration).await?;
+    print_result(context, arguments.number).await
+}
+
+pub(super) async fn close_delegation(context: &Context, argument: NumberArgument) -> Result {
+    context.client.close(argument.number).await?;
+    print_result(context, argument.number).await
+}
+
+/// Prints the delegation that a request has just changed.
+pub(super) async fn print_result(context: &Context, number: DelegationNumber) -> Result {
+    print_result_when(context, number, |_| true).await
+}
+
+async fn print_result_when(
+    context: &Context,
+    number: DelegationNumber,
+    is_complete: impl Fn(&Delegation) -> bool,
+) -> Result {
+    let poll = async {
         let mut consistency = Consistency::Linearizable;
         loop {
-            let response = read_delegation(context, argument.number, consistency).await?;
-            if response.delegation.state != DelegationState::Active {
+            let response = read_delegation(context, number, consistency).await?;
+            if is_complete(&response.delegation) {
                 return Ok(response);
             }
             consistency = Consistency::MinHeight(response.height + 1);
         }
     };
-    let response = context.wait_for("the revoked delegation to end", wait_for_end).await?;
-    context.output.print(&response, format_delegation)
-}
-
-pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArguments) -> Result {
-    let placement = require_executor(arguments.executor);
-    print_delegation(context, context.client.resume(arguments.number, placement).await?.number)
-        .await
-}
-
-pub(super) async fn extend_delegation(context: &Context, arguments: ExtendArguments) -> Result {
-    context.client.extend(arguments.number, arguments.duration).await?;
-    print_delegation(context, arguments.number).await
-}
-
-pub(super) async fn close_delegation(context: &Context, argument: NumberArgument) -> Result {
-    context.client.close(argument.number).await?;
-    print_delegation(context, argument.number).await
-}
-
-pub(super) async fn print_delegation(context: &Context, number: DelegationNumber) -> Result {
-    let response = read_delegation(context, number, Consistency::Linearizable).await?;
+    // Any other code would tell a script that nothing has changed.
+    let response = context.wait_for("its new state", poll).await.map_err(|Failure(cause)| {
+        let message =
+            format!("the request took effect on delegation {number}, but: {}", cause.message);
+        Failure::new("outcome_unknown", message)
+    })?;
     context.output.print(&response, format_delegation)
 }
 

@@ -11,7 +11,7 @@ use leasehold_protocol::{self as protocol, DelegationNumber, SlotIndex};
 use serde_json::json;
 
 use super::Context;
-use super::delegations::{format_state, print_delegation};
+use super::delegations::{format_state, print_result};
 use super::output::{Failure, Result};
 use super::records::{TransactionOptions, split_assignments};
 
@@ -94,7 +94,7 @@ pub(super) async fn finish_delegation(context: &Context, arguments: UndelegateAr
         async |handle: &Delegation| handle.finish_with_result(transaction.clone(), &result).await;
     let committed =
         context.wait_for("the final checkpoint", run_in_slot(context, &writer, finish)).await?;
-    print_delegation(context, committed.delegation).await
+    print_result(context, committed.delegation).await
 }
 
 /// Opens the slot and runs `action`. Concurrent commands displace each other, which refuses a

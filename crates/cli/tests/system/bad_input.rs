@@ -37,7 +37,7 @@ fn refuses_transactions_with_a_wrong_size_key_signature_chain_or_height() {
         let foreign = protocol::Transaction { chain_id: ChainId([9; 8]), ..valid.clone() };
         let expired = protocol::Transaction { valid_until_height: 0, ..valid.clone() };
         let cases = [
-            (oversized.sign(&key), 413, "too_large", "65537, above the limit of 65536"),
+            (oversized.sign(&key), 400, "too_large", "65537, above the limit of 65536"),
             (sign_as(SigningKey::from_seed([7; 32])), 403, "unauthorized", "key"),
             (sign_as(system.load_key("shop")?), 403, "unauthorized", "\"key\""),
             (valid.clone().leave_unsigned(), 403, "unauthorized", "signature"),
@@ -98,14 +98,15 @@ fn answers_every_bad_http_request_with_a_json_error() {
             let long_key = format!("/v1/records?key={}", "k".repeat(257));
             let many_keys = format!("/v1/records?{}", ["key=k"; 1025].join("&"));
             for (path, status, code, cause) in [
-                ("/v1/records", 400, "malformed", "`key`"),
+                ("/v1/records", 400, "invalid", "`key`"),
+                ("/v1/outcomes/watch?after=", 400, "malformed", "after"),
                 ("/v1/records?key=a&keys=b", 400, "malformed", "`keys`"),
                 ("/v1/records?key=", 400, "invalid", "empty"),
                 ("/v1/records?key=%FF", 400, "malformed", "UTF-8"),
                 ("/v1/records?key=a&min_height=-1", 400, "malformed", "min_height"),
                 ("/v1/records?key=a&min_height=1000000", 409, "height_not_reached", "1000000"),
-                (&long_key, 413, "too_large", "257"),
-                (&many_keys, 413, "too_large", "1025"),
+                (&long_key, 400, "too_large", "257"),
+                (&many_keys, 400, "too_large", "1025"),
                 ("/v1/records/list?limit=0", 400, "invalid", "limit"),
                 ("/v1/delegations/one", 400, "malformed", "one"),
                 ("/v1/delegations/1", 404, "not_found", "delegation 1"),
@@ -123,10 +124,15 @@ fn answers_every_bad_http_request_with_a_json_error() {
                 "malformed",
                 "base64",
             );
-            assert_refused(http.submit_transaction(&[1; 100]), 400, "malformed", "");
+            assert_refused(
+                http.submit_transaction(&[1; 100]),
+                403,
+                "unauthorized",
+                "not a signed transaction",
+            );
             assert_refused(
                 http.submit_transaction(&vec![1; MAX_TRANSACTION_BYTES + 1]),
-                413,
+                400,
                 "too_large",
                 "1048577",
             );

@@ -107,7 +107,7 @@ fn ends_a_watch_that_is_behind_the_retained_history_with_a_gap() {
         assert_eq!(get_error_code(late.next_block().await), "gap");
         assert_refused(
             http.send_get(&format!("/v1/records/watch?after={start_height}")),
-            410,
+            409,
             "gap",
             "oldest",
         );

@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
+use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequest, FromRequestParts, rejection::JsonRejection};
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use axum_extra::extract::QueryRejection;
 use leasehold_api::{ErrorDetail, ErrorResponse};
 use leasehold_protocol::Error;
 use percent_encoding::percent_decode_str;
@@ -30,11 +30,11 @@ impl ApiError {
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let status = match error {
-            Error::Malformed(_) | Error::Invalid(_) => StatusCode::BAD_REQUEST,
-            Error::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+            Error::Malformed(_) | Error::Invalid(_) | Error::TooLarge { .. } => {
+                StatusCode::BAD_REQUEST
+            }
             Error::Unauthorized(_) => StatusCode::FORBIDDEN,
             Error::NotFound(_) => StatusCode::NOT_FOUND,
-            Error::Gap { .. } => StatusCode::GONE,
             Error::Overloaded { .. } => StatusCode::TOO_MANY_REQUESTS,
             Error::Unavailable(_) | Error::NotLeader { .. } => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::CONFLICT,
@@ -55,7 +55,6 @@ impl IntoResponse for ApiError {
 #[from_request(via(axum::extract::Path), rejection(ApiError))]
 pub(super) struct Path<T>(pub T);
 
-/// Accepts a repeated parameter, such as `key`.
 pub(super) struct Query<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
@@ -65,7 +64,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
         // The decoder would replace invalid bytes, and so read another key.
         (percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8())
             .map_err(|_| Error::Malformed("the query string is not UTF-8".to_owned()))?;
-        Ok(Self(axum_extra::extract::Query::from_request_parts(parts, state).await?.0))
+        Ok(Self(axum::extract::Query::from_request_parts(parts, state).await?.0))
     }
 }
 

@@ -92,7 +92,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(chain::check_health))
         .routes(routes!(chain::check_readiness))
         .routes(routes!(metrics::get_metrics))
-        .routes(routes!(socket::open_socket))
+        .route("/v1/socket", get(socket::open_socket))
         .split_for_parts();
     let specification = Bytes::from(specification::encode_specification(specification));
     // Reads are public and writes are signed, so no origin has any authority to protect.

@@ -2,32 +2,66 @@
 
 use axum::extract::State;
 use leasehold_api::{RecordPage, RecordsResponse, convert_records};
+use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{self as protocol, Answer, Error, KeyList};
 use serde::Deserialize;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::error::{ApiResult, JsonBody, Query};
-use super::server::{Server, Shared, check_page_length, read_answer};
+use super::server::{ReadParameters, Server, Shared, check_page_length, read_answer};
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
+#[derive(Deserialize)]
+#[serde(transparent)]
+pub(super) struct Key(String);
+
+impl PartialSchema for Key {
+    fn schema() -> RefOr<Schema> {
+        let text = ObjectBuilder::new().schema_type(Type::String);
+        let description = format!("1 to {MAX_KEY_BYTES} bytes of UTF-8.");
+        text.description(Some(description))
+            .min_length(Some(1))
+            .max_length(Some(MAX_KEY_BYTES))
+            .into()
+    }
+}
+
+impl ToSchema for Key {}
+
+#[derive(Default, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct KeyParameters {
-    /// A key of 1 to 256 bytes. Repeat the parameter for each key.
+struct KeyParameters {
+    /// Repeat the parameter for each key.
     #[param(min_items = 1, max_items = 1024)]
-    key: Vec<String>,
+    key: Vec<Key>,
     /// Reads this node's own state, at this height or later. The default is a linearizable read.
     min_height: Option<u64>,
+}
+
+impl KeyParameters {
+    /// The deserializer of query strings has no repeated parameters.
+    fn parse_pairs(pairs: Vec<(String, String)>) -> Result<Self, Error> {
+        let mut parameters = Self::default();
+        for (name, value) in pairs {
+            match (name.as_str(), value.parse(), parameters.min_height) {
+                ("key", ..) => parameters.key.push(Key(value)),
+                ("min_height", Ok(height), None) => parameters.min_height = Some(height),
+                _ => {
+                    return Err(Error::Malformed(format!(
+                        "expected `key`, or one numeric `min_height`, but `{name}` is {value:?}"
+                    )));
+                }
+            }
+        }
+        Ok(parameters)
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct ReadRequest {
-    /// Each has 1 to 256 bytes.
     #[schema(min_items = 1, max_items = 1024)]
-    keys: Vec<String>,
-    /// Reads this node's own state, at this height or later. The default is a linearizable read.
-    min_height: Option<u64>,
+    keys: Vec<Key>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -49,27 +83,33 @@ pub(super) struct ListingParameters {
 ///
 /// The records of each delegation are those of one whole committed checkpoint.
 #[utoipa::path(get, path = "/v1/records", tag = "records", params(KeyParameters),
-    responses((status = OK, description = "One record per key", body = RecordsResponse)))]
+    responses((status = OK, description = "One record per key", body = RecordsResponse),
+        (status = URI_TOO_LONG, description = "The URL exceeds 64 KiB: use `/v1/records/read`"),
+        (status = 431, description = "The URL and the headers exceed 80 KiB")))]
 pub(super) async fn get_records(
     State(server): Shared,
-    Query(parameters): Query<KeyParameters>,
+    Query(pairs): Query<Vec<(String, String)>>,
 ) -> ApiResult {
+    let parameters = KeyParameters::parse_pairs(pairs)?;
     serve_records(&server, parameters.key, parameters.min_height).await
 }
 
 /// Reads records atomically, for keys that exceed a URL's 64 KiB
 #[utoipa::path(post, path = "/v1/records/read", tag = "records", request_body = ReadRequest,
+    params(ReadParameters),
     responses((status = OK, description = "One record per key", body = RecordsResponse)))]
 pub(super) async fn read_records(
     State(server): Shared,
+    Query(ReadParameters { min_height }): Query<ReadParameters>,
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> ApiResult {
-    serve_records(&server, request.keys, request.min_height).await
+    serve_records(&server, request.keys, min_height).await
 }
 
-async fn serve_records(server: &Server, keys: Vec<String>, min_height: Option<u64>) -> ApiResult {
+async fn serve_records(server: &Server, keys: Vec<Key>, min_height: Option<u64>) -> ApiResult {
+    let keys: Vec<_> = keys.into_iter().map(|key| key.0).collect();
     if keys.is_empty() {
-        return Err(Error::Invalid("a read needs at least one key".to_owned()).into());
+        return Err(Error::Invalid("a read needs at least one `key`".to_owned()).into());
     }
     let query = protocol::Query::Records(KeyList::new(&keys)?);
     read_answer!(let (height, Answer::Records(records)) = server, min_height, query);

@@ -20,11 +20,6 @@ const BUFFER_BYTES: usize = 8 * 1024;
 /// The header and the mask of a client's control frame.
 const CONTROL_OVERHEAD_BYTES: usize = 6;
 
-/// Opens a WebSocket that carries the binary protocol
-///
-/// Each binary message is the payload of one frame, beginning with the handshake.
-#[utoipa::path(get, path = "/v1/socket", tag = "node",
-    responses((status = SWITCHING_PROTOCOLS, description = "The WebSocket is open")))]
 pub(super) async fn open_socket(
     State(server): Shared,
     Extension(meter): Extension<InputMeter>,

@@ -1,21 +1,23 @@
 //! The parts of the OpenAPI specification that no single handler declares.
 
 use leasehold_api::{ErrorResponse, WatchEvent};
+use serde_json::Value;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 
-/// Reads are public. A write is a signed transaction. Bytes are in base64.
+const DESCRIPTION: &str = "Reads are public. A write is a signed transaction. Bytes are in base64.\n\n\
+    `/v1/socket` is a WebSocket, which OpenAPI cannot describe. Each of its binary messages is the \
+    payload of one frame of the binary protocol, beginning with the handshake.";
+
 #[derive(OpenApi)]
-#[openapi(info(title = "Leasehold ledger API"), components(schemas(ErrorResponse, WatchEvent)))]
+#[openapi(info(title = "Leasehold ledger API", description = DESCRIPTION), components(schemas(ErrorResponse, WatchEvent)))]
 struct Specification;
 
-const ERROR_STATUSES: [(&str, &str); 9] = [
-    ("400", "`malformed` or `invalid`"),
+const ERROR_STATUSES: [(&str, &str); 7] = [
+    ("400", "`malformed`, `invalid` or `too_large`"),
     ("403", "`unauthorized`"),
     ("404", "`not_found`"),
-    ("409", "The ledger's state refuses the request, as in `delegated` or `height_not_reached`"),
-    ("410", "`gap`: the position is no longer retained"),
-    ("413", "`too_large`"),
+    ("409", "The ledger's state refuses the request, as in `delegated` or `gap`"),
     ("429", "`overloaded`, with a `Retry-After` header"),
     ("503", "`unavailable`: try another node"),
     ("504", "`outcome_unknown`: the transaction may still take effect"),
@@ -37,5 +39,25 @@ pub(super) fn encode_specification(mut specification: openapi::OpenApi) -> Strin
             operation.responses.responses.insert(status.to_owned(), response.into());
         }
     }
-    specification.to_json().expect("a specification has string keys")
+    let mut json = serde_json::to_value(specification).expect("a specification has string keys");
+    add_integer_bounds(&mut json);
+    json.to_string()
+}
+
+/// utoipa writes the format `u-int64` for `uint64`, and few clients know the range of either.
+fn add_integer_bounds(json: &mut Value) {
+    match json {
+        Value::Array(elements) => elements.iter_mut().for_each(add_integer_bounds),
+        Value::Object(fields) => {
+            let format = fields.get("format").and_then(Value::as_str);
+            if let Some(Ok(bits)) =
+                format.and_then(|name| name.strip_prefix("u-int")).map(str::parse::<u32>)
+            {
+                fields.insert("format".to_owned(), format!("uint{bits}").into());
+                fields.entry("maximum").or_insert((u64::MAX >> (u64::BITS - bits)).into());
+            }
+            fields.values_mut().for_each(add_integer_bounds);
+        }
+        _ => {}
+    }
 }

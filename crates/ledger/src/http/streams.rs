@@ -17,7 +17,7 @@ use leasehold_api::{ErrorResponse, WatchEvent};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{self as protocol, DelegationNumber, Error, WatchFilter, check_limit};
 use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use super::LAST_EVENT_ID;
 use super::delegations::{read_delegation, read_outcomes};
@@ -54,13 +54,25 @@ pub(super) struct FeedParameters {
     after: Option<u64>,
 }
 
+/// One event of a stream, as `EventSource` delivers it.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it describes the fields that `append_event` writes")]
+struct ServerSentEvent {
+    /// `block`, `outcome` or `error`. An event without it only advances the ID.
+    event: Option<String>,
+    /// A height or a cursor, from which `Last-Event-ID` resumes.
+    id: Option<String>,
+    #[schema(content_media_type = "application/json")]
+    data: Option<String>,
+}
+
 /// Watches the records with a key prefix
 ///
 /// Every block has one `block` event, whose ID is its height and whose data is a `WatchEvent`.
 /// An `error` event, whose data is an `ErrorResponse`, ends the stream.
 #[utoipa::path(get, path = "/v1/records/watch", tag = "records",
     params(PrefixParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
-    responses((status = OK, description = "Events", content_type = "text/event-stream", body = String)))]
+    responses((status = OK, description = "Events", content_type = "text/event-stream", body = ServerSentEvent)))]
 pub(super) async fn watch_records(
     State(server): Shared,
     headers: HeaderMap,
@@ -77,7 +89,7 @@ pub(super) async fn watch_records(
 /// An `error` event, whose data is an `ErrorResponse`, ends the stream.
 #[utoipa::path(get, path = "/v1/delegations/{number}/watch", tag = "delegations",
     params(("number" = u64, Path), HeightParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
-    responses((status = OK, description = "Events", content_type = "text/event-stream", body = String)))]
+    responses((status = OK, description = "Events", content_type = "text/event-stream", body = ServerSentEvent)))]
 pub(super) async fn watch_delegation(
     State(server): Shared,
     headers: HeaderMap,
@@ -110,7 +122,7 @@ fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64>) -> 
 /// `OutcomeEntry`. An `error` event, whose data is an `ErrorResponse`, ends the stream.
 #[utoipa::path(get, path = "/v1/outcomes/watch", tag = "outcomes",
     params(FeedParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
-    responses((status = OK, description = "Events", content_type = "text/event-stream", body = String)))]
+    responses((status = OK, description = "Events", content_type = "text/event-stream", body = ServerSentEvent)))]
 pub(super) async fn watch_outcomes(
     State(server): Shared,
     headers: HeaderMap,

@@ -44,7 +44,13 @@ pub(super) async fn submit_transaction(
     State(server): Shared,
     JsonBody(SubmitRequest { raw }): JsonBody<SubmitRequest>,
 ) -> ApiResult {
-    let signed = SignedTransaction::decode(raw.0)?;
+    // The transaction is the request's credential.
+    let signed = SignedTransaction::decode(raw.0).map_err(|error| match error {
+        Error::Malformed(cause) => {
+            Error::Unauthorized(format!("`raw` is not a signed transaction: {cause}"))
+        }
+        error => error,
+    })?;
     signed.verify_signature()?;
     let receipt = submit_to_leader(&server, &signed).await?;
     receipt.result.clone()?;

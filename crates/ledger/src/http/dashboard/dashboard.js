@@ -100,7 +100,10 @@ function renderLag(blocks) {
   const measured = blocks.filter((block) => block.checkpoint_gap !== null);
   const peakMs = Math.max(...measured.map((block) => block.checkpoint_gap.p99_ms), 1);
   const { shapes, toX, toY } = createAxes(blocks, 2000 * Math.ceil(peakMs / 1900), formatSeconds);
-  const entries = [["p99", 6], ["p50", 5]].map(([percentile, series]) => {
+  const entries = [
+    ["p99", 6],
+    ["p50", 5],
+  ].map(([percentile, series]) => {
     const getValue = (block) => block.checkpoint_gap[`${percentile}_ms`];
     const points = measured.map((block) => [toX(block.height), toY(getValue(block))]);
     const markers = points.map(([cx, cy]) => createShape("circle", { cx, cy, r: 1.5 }));
@@ -122,18 +125,22 @@ function renderBlocks(blocks, parameters) {
   findElement("checkpoint-rate").textContent = formatCount(
     (1000 * meanCheckpoints) / parameters.block_time_ms,
   );
-  const rows = blocks.slice(-8).reverse().map((block) => [
-    createElement("a", { href: `v1/blocks/${block.height}` }, formatCount(block.height)),
-    formatTime(block.sealed_unix_ms),
-    `${block.write_count} of ${parameters.writes_per_block}`,
-    ...[block.transaction_count, block.checkpoint_count, block.bytes].map(formatCount),
-  ]);
+  const rows = blocks
+    .slice(-8)
+    .reverse()
+    .map((block) => [
+      createElement("a", { href: `v1/blocks/${block.height}` }, formatCount(block.height)),
+      formatTime(block.sealed_unix_ms),
+      `${block.write_count} of ${parameters.writes_per_block}`,
+      ...[block.transaction_count, block.checkpoint_count, block.bytes].map(formatCount),
+    ]);
   const headings = ["Height", "Sealed", "Writes", "Transactions", "Checkpoints", "Bytes"];
   findElement("blocks").replaceChildren(createTable(headings, rows));
 }
 
 function renderExecutors({ height, leases }, parameters) {
-  const getMarginMs = (lease) => Math.max(lease.expiry_height - height, 0) * parameters.block_time_ms;
+  const getMarginMs = (lease) =>
+    Math.max(lease.expiry_height - height, 0) * parameters.block_time_ms;
   const max = parameters.lease_ttl_blocks * parameters.block_time_ms;
   const range = { max, low: max / 4, high: max / 2, optimum: max };
   leases.sort((left, right) => left.expiry_height - right.expiry_height || left.id - right.id);
@@ -141,7 +148,10 @@ function renderExecutors({ height, leases }, parameters) {
     lease.executor,
     String(lease.id),
     `${formatCount(lease.delegation_count)} of ${formatCount(lease.capacity)}`,
-    [createElement("meter", { ...range, value: getMarginMs(lease) }), formatSeconds(getMarginMs(lease))],
+    [
+      createElement("meter", { ...range, value: getMarginMs(lease) }),
+      formatSeconds(getMarginMs(lease)),
+    ],
     lease.is_draining ? "draining" : lease.is_cordoned ? "cordoned" : "serving",
   ]);
   const headings = ["Executor", "Lease", "Delegations", "Lease margin", "State"];
@@ -154,15 +164,19 @@ function renderExecutors({ height, leases }, parameters) {
 }
 
 function renderReverts(reverts) {
-  const rows = reverts.toReversed().map((revert) => [
-    formatCount(revert.height),
-    formatTime(revert.sealed_unix_ms),
-    revert.executor,
-    formatName(revert.reason),
-    formatCount(revert.delegation_count),
-  ]);
+  const rows = reverts
+    .toReversed()
+    .map((revert) => [
+      formatCount(revert.height),
+      formatTime(revert.sealed_unix_ms),
+      revert.executor,
+      formatName(revert.reason),
+      formatCount(revert.delegation_count),
+    ]);
   const headings = ["Height", "Time", "Executor", "Reason", "Delegations"];
-  findElement("reverts").replaceChildren(createTable(headings, rows, "No delegation has reverted."));
+  findElement("reverts").replaceChildren(
+    createTable(headings, rows, "No delegation has reverted."),
+  );
 }
 
 async function refreshPanels() {
@@ -226,7 +240,9 @@ function describeRecords({ height, records, has_more: hasMore }) {
   const headings = ["Key", "Value", "Version", "Delegation", "Sequence"];
   return [
     createTable(headings, rows, "No record has this prefix."),
-    createNote(`At height ${formatCount(height)}.${hasMore ? " More records have this prefix." : ""}`),
+    createNote(
+      `At height ${formatCount(height)}.${hasMore ? " More records have this prefix." : ""}`,
+    ),
   ];
 }
 
@@ -235,8 +251,14 @@ function describeDelegation(delegation) {
   const rows = [
     ["Name", delegation.name],
     ["Executor", delegation.executor],
-    ["State", [state, reason && formatName(reason), resumable && "resumable"].filter(Boolean).join(", ")],
-    ["Checkpoint", `sequence ${delegation.committed_sequence} at height ${delegation.committed_height}`],
+    [
+      "State",
+      [state, reason && formatName(reason), resumable && "resumable"].filter(Boolean).join(", "),
+    ],
+    [
+      "Checkpoint",
+      `sequence ${delegation.committed_sequence} at height ${delegation.committed_height}`,
+    ],
     successor !== null && ["Successor", createLookupLink("delegation", successor)],
     outcome !== null && ["Outcome", formatName(outcome.kind)],
     keys !== null && ["Keys", keys.flatMap((key) => [createLookupLink("record", key), " "])],
@@ -247,10 +269,13 @@ function describeDelegation(delegation) {
 const LOOKUPS = new Map([
   ["record", async (key) => describeRecords(await fetchJson("records", { key }))],
   ["prefix", async (prefix) => describeRecords(await fetchJson("records/list", { prefix }))],
-  ["delegation", async (number) => {
-    if (!/^\d+$/.test(number)) throw new Error("a delegation number has only digits");
-    return describeDelegation(await fetchJson(`delegations/${number}`));
-  }],
+  [
+    "delegation",
+    async (number) => {
+      if (!/^\d+$/.test(number)) throw new Error("a delegation number has only digits");
+      return describeDelegation(await fetchJson(`delegations/${number}`));
+    },
+  ],
 ]);
 
 /** Runs the look-up that the URL's fragment names, so that a look-up has a link and a history. */
