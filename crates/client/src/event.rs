@@ -16,7 +16,8 @@ pub type TransactionNumber = u64;
 pub enum Event {
     /// The handle follows this delegation: its first, or a successor.
     Started(Arc<Started>),
-    /// The executor granted a channel, for the first time or after a lost connection.
+    /// The executor granted a channel, for the first time or after a lost connection. The state
+    /// precedes any replay on that channel.
     Opened(Arc<State>),
     /// The `count` transactions from `first` on were applied; a replayed one is reported again.
     Applied {

@@ -64,7 +64,8 @@ impl Client {
         })
     }
 
-    /// Waits, without a timeout, until no delegation locks any of `keys`. Returns their records.
+    /// Waits until no delegation locks any of `keys`, and returns their records. The timeout limits
+    /// each read, not the wait.
     pub async fn wait_until_writable(
         &self,
         keys: impl IntoIterator<Item = impl AsRef<str>>,

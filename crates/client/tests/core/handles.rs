@@ -218,6 +218,35 @@ fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
 }
 
 #[test]
+fn answers_a_read_only_after_a_paused_replay_is_complete() {
+    let (mut fixture, handles) = open_handles(1, 1, true);
+    acknowledge(&mut fixture, 0, 1, 1);
+    fixture.core.request_read(handles[0]).unwrap();
+    revert_and_resume(&mut fixture);
+    grant_opens(&mut fixture, 0);
+    let send_snapshot = |fixture: &mut Fixture, sequence| {
+        let snapshot =
+            Box::new(Snapshot { sequence, records: Default::default(), versions: Vec::new() });
+        fixture.send_from_executor(ExecutorResponse::Snapshot { channel: 0, snapshot });
+    };
+    let error = Box::new(Error::Suspended);
+    fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 1, error });
+    send_snapshot(&mut fixture, 0);
+    fixture.advance_time(BLOCK_TIME);
+    assert_eq!(take_slot_numbers(&mut fixture), [1, 1]);
+    acknowledge(&mut fixture, 0, 1, 1);
+    let is_read =
+        |request: ExecutorRequest<'_>| Some(request == ExecutorRequest::Read { channel: 0 });
+    assert_eq!(fixture.take_executor_requests(is_read), [true]);
+    send_snapshot(&mut fixture, 1);
+    let sequences = fixture.core.drain_events().filter_map(|(_, event)| match event {
+        Event::Snapshot(state) => Some(state.sequence),
+        _ => None,
+    });
+    assert_eq!(sequences.collect::<Vec<_>>(), [1]);
+}
+
+#[test]
 fn resumes_5000_handles_in_full_batches_without_waiting_for_a_timer() {
     let (mut fixture, _) = open_handles(5000, 1, true);
     fixture.query_count = 0;

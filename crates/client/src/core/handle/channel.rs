@@ -50,7 +50,7 @@ impl Handle {
         let now = context.ledger.now;
         let address = (channel.connection, channel.id);
         context.executors.unbind_channel(&mut context.ledger.network, address, channel.is_open);
-        self.is_paused = false;
+        (self.is_paused, self.deferred_read_count) = (false, 0);
         self.poll_at = now;
         self.retry_at = if channel.is_open { now } else { now + REOPEN_DELAY };
         context.ready.push(self.id);
@@ -131,6 +131,10 @@ impl Handle {
         self.report_applied(context, slot_count, sequence, true);
         if self.pipeline.has_unsent() {
             self.send_transactions(context);
+        }
+        if self.deferred_read_count > 0 && self.pipeline.get_replay_range().is_none() {
+            let read_count = std::mem::take(&mut self.deferred_read_count);
+            self.send_reads(context, read_count);
         }
     }
 
@@ -245,6 +249,11 @@ impl Handle {
 
     pub fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {
         let Some(keys) = self.keys.clone().filter(|_| self.pending_read_count > 0) else { return };
+        if self.pipeline.get_replay_range().is_some() {
+            // The executor paused the replay, so this state lacks acknowledged transactions.
+            self.deferred_read_count += 1;
+            return;
+        }
         self.pending_read_count -= 1;
         self.is_resume_requested &= self.pending_read_count > 0;
         self.seen_sequence = self.seen_sequence.max(snapshot.sequence);

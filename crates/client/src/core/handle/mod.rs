@@ -96,6 +96,8 @@ struct Requests {
     retry_at: Time,
 }
 
+/// The fields that each transaction uses come first, and `repr(C)` keeps them in adjacent cache lines.
+#[repr(C)]
 pub(super) struct Handle {
     id: HandleId,
     pipeline: Pipeline,
@@ -104,6 +106,8 @@ pub(super) struct Handle {
     is_paused: bool,
     is_finishing: bool,
     has_version_guards: bool,
+    /// The pending reads to send again once a replay is complete.
+    deferred_read_count: u32,
     is_checkpoint_requested: bool,
     /// The greatest sequence whose effects the application may have seen.
     seen_sequence: Sequence,
@@ -111,6 +115,10 @@ pub(super) struct Handle {
     number: DelegationNumber,
     /// The rollback that the application has not acknowledged.
     rollback: Option<Arc<Rollback>>,
+    /// The slot epoch on the current delegation, once it is granted.
+    epoch: Option<u32>,
+    /// A copy of `options.buffer_bytes`.
+    buffer_bytes: usize,
     /// Once set, the handle accepts nothing, classifies what it has, and closes.
     close_reason: Option<Error>,
     phase: Phase,
@@ -122,8 +130,6 @@ pub(super) struct Handle {
     holder_id: u64,
     attempt: u32,
     rank: Option<HolderRank>,
-    /// The slot epoch on the current delegation, once it is granted.
-    epoch: Option<u32>,
     doubt: Doubt,
     recovery: Recovery,
     last_ended: DelegationNumber,
@@ -158,6 +164,7 @@ impl Handle {
             is_paused: false,
             is_finishing: false,
             has_version_guards: false,
+            deferred_read_count: 0,
             is_checkpoint_requested: false,
             seen_sequence: 0,
             committed_sequence: 0,
@@ -172,6 +179,7 @@ impl Handle {
             attempt: 0,
             rank: None,
             epoch: None,
+            buffer_bytes: options.buffer_bytes,
             doubt: Doubt::Unbounded,
             recovery: Recovery::None,
             last_ended: DelegationNumber(0),
@@ -215,7 +223,7 @@ impl Handle {
             && self.epoch.is_some()
             && result.is_none()
             && operations.len() <= MAX_OPERATION_BYTES
-            && buffered_bytes + operations.len() <= self.options.buffer_bytes / 2;
+            && buffered_bytes + operations.len() <= self.buffer_bytes / 2;
         if !is_ordinary {
             self.admit_transaction(operations, result)?;
         }
@@ -245,8 +253,7 @@ impl Handle {
         }
         check_limit("the operations' size in bytes", operations.len(), MAX_OPERATION_BYTES)?;
         check_limit("the result's size in bytes", result.map_or(0, <[u8]>::len), MAX_RESULT_BYTES)?;
-        let (buffered_bytes, limit) =
-            (self.pipeline.get_buffered_bytes(), self.options.buffer_bytes);
+        let (buffered_bytes, limit) = (self.pipeline.get_buffered_bytes(), self.buffer_bytes);
         // An empty buffer takes any transaction, so that a small limit cannot block a handle forever.
         if buffered_bytes > 0 && buffered_bytes + operations.len() > limit {
             return Err(Error::BufferFull { buffered_bytes, limit });
