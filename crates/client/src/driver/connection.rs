@@ -14,6 +14,8 @@ use super::Driver;
 use crate::core::ConnectionId;
 
 const READ_BUFFER_BYTES: usize = 64 * 1024;
+/// After this many reads the task yields, so that a burst on one connection delays no other.
+const READS_PER_TURN: usize = 2;
 
 thread_local! {
     /// Shared by all connections of a thread, so that an idle one holds no buffer.
@@ -57,7 +59,7 @@ impl Connection {
             return Poll::Ready(error);
         }
         READ_BUFFER.with_borrow_mut(|buffer| {
-            loop {
+            for _ in 0..READS_PER_TURN {
                 let mut input = ReadBuf::new(buffer);
                 if let Err(error) =
                     ready!(Pin::new(&mut self.stream).poll_read(context, &mut input))
@@ -69,6 +71,8 @@ impl Connection {
                 }
                 driver.update_core(|core, now| core.handle_input(now, self.id, input.filled()));
             }
+            context.waker().wake_by_ref();
+            Poll::Pending
         })
     }
 

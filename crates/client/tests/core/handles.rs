@@ -247,6 +247,19 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
 }
 
 #[test]
+fn paces_a_backlog_and_widens_its_window_until_all_of_it_is_sent() {
+    let (mut fixture, _) = open_handles(1, 1000, true);
+    revert_and_resume(&mut fixture);
+    grant_opens(&mut fixture, 0);
+    let first_count = take_slot_numbers(&mut fixture).len();
+    assert!((1..100).contains(&first_count), "{first_count} transactions were sent at once");
+    acknowledge(&mut fixture, 0, 1, 1);
+    assert_eq!(take_slot_numbers(&mut fixture).len(), 1);
+    fixture.advance_time(Duration::from_millis(1200));
+    assert_eq!(take_slot_numbers(&mut fixture).last(), Some(&1000));
+}
+
+#[test]
 fn resumes_5000_handles_in_full_batches_without_waiting_for_a_timer() {
     let (mut fixture, _) = open_handles(5000, 1, true);
     fixture.query_count = 0;

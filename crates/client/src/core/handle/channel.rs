@@ -16,6 +16,11 @@ use crate::{Committed, Event, State, Update};
 const PAUSE_TIME: Duration = Duration::from_millis(100);
 /// The delay after an `Open` that failed. The first after a lost channel has none.
 const REOPEN_DELAY: Duration = Duration::from_millis(300);
+/// A channel starts on its backlog with this window. Thousands of handles resume together, and
+/// their whole backlogs would delay every other handle of the connection and of the executor.
+const INITIAL_WINDOW_BYTES: usize = 512;
+/// The window doubles at this interval, so that it soon covers any round trip.
+const WINDOW_DOUBLING_TIME: Duration = Duration::from_millis(200);
 
 impl Handle {
     pub(super) fn open_channel(&mut self, context: &mut Context, assignment: Assignment) {
@@ -80,6 +85,22 @@ impl Handle {
         }
     }
 
+    /// Ends a pause or widens the window, if either is due. Returns whether one remains to do.
+    pub(super) fn advance_channel(&mut self, context: &mut Context) -> bool {
+        if !self.pipeline.has_unsent() {
+            self.pipeline.window_bytes = usize::MAX;
+        }
+        let is_limited = self.is_paused || self.pipeline.window_bytes != usize::MAX;
+        if is_limited && context.ledger.now >= self.retry_at {
+            if !std::mem::take(&mut self.is_paused) {
+                self.pipeline.window_bytes = self.pipeline.window_bytes.saturating_mul(2);
+            }
+            self.retry_at = context.ledger.now + WINDOW_DOUBLING_TIME;
+            self.send_transactions(context);
+        }
+        is_limited
+    }
+
     pub(super) fn send_reads(&mut self, context: &mut Context, read_count: u32) {
         if let Some(Channel { connection, id: channel, is_open: true, .. }) = self.channel {
             for _ in 0..read_count {
@@ -122,6 +143,8 @@ impl Handle {
         self.complete_recovery(context, &state);
         self.seen_sequence = state.sequence;
         self.emit(context, Event::Opened(Arc::new(state)));
+        self.pipeline.window_bytes = INITIAL_WINDOW_BYTES;
+        self.retry_at = context.ledger.now + WINDOW_DOUBLING_TIME;
         self.send_transactions(context);
         self.send_reads(context, self.pending_read_count);
     }
@@ -250,7 +273,7 @@ impl Handle {
     pub fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {
         let Some(keys) = self.keys.clone().filter(|_| self.pending_read_count > 0) else { return };
         if self.pipeline.get_replay_range().is_some() {
-            // The executor paused the replay, so this state lacks acknowledged transactions.
+            // The replay is incomplete, so this state lacks acknowledged transactions.
             self.deferred_read_count += 1;
             return;
         }

@@ -50,10 +50,7 @@ impl Handle {
 
     fn advance_active(&mut self, context: &mut Context, assignment: Assignment) -> bool {
         let now = context.ledger.now;
-        if self.is_paused && now >= self.retry_at {
-            self.is_paused = false;
-            self.send_transactions(context);
-        }
+        let is_limited = self.is_open() && self.advance_channel(context);
         if self.is_revoke_requested {
             self.queue_revoke(context, None);
         }
@@ -61,7 +58,7 @@ impl Handle {
             .channel
             .is_some_and(|channel| context.executors.links[channel.connection].is_suspect);
         if self.is_open() && !is_suspect {
-            return self.is_paused || self.is_revoke_requested;
+            return is_limited || self.is_revoke_requested;
         }
         let is_in_doubt = self.pipeline.get_in_flight_count() > 0;
         if self.close_reason.is_some() && !is_in_doubt && self.pipeline.get_uncommitted_count() == 0

@@ -143,7 +143,7 @@ pub(super) struct Handle {
     poll_height: Option<Height>,
     /// Without a channel, the handle polls the ledger from this time on.
     poll_at: Time,
-    /// When to open a channel, or to end a pause.
+    /// When to open a channel, to end a pause, or to widen the window of a backlog.
     retry_at: Time,
     open_deadline: Time,
 }

@@ -65,6 +65,8 @@ pub(super) struct Pipeline {
     /// Limits `in_flight_count`. A rejection resends the rest, so it halves the window, which keeps
     /// the work linear when every transaction is rejected.
     window: u32,
+    /// Limits the bytes in flight, which one transaction may exceed.
+    pub window_bytes: usize,
     /// The slot number of the last applied transaction.
     slot_count: u64,
     /// The applied transactions that are not committed. Rejections split the ranges.
@@ -86,6 +88,7 @@ impl Pipeline {
             retains_applied,
             in_flight_count: 0,
             window: u32::MAX,
+            window_bytes: usize::MAX,
             slot_count: 0,
             applied: VecDeque::new(),
             applied_count: 0,
@@ -139,7 +142,10 @@ impl Pipeline {
     /// Returns the next transaction to send and its slot number, if the window allows one.
     #[inline]
     pub fn take_unsent(&mut self) -> Option<(u64, Entry<'_>)> {
-        if !self.has_unsent() || self.in_flight_count >= self.window {
+        if !self.has_unsent()
+            || self.in_flight_count >= self.window
+            || self.unsent - self.unapplied >= self.window_bytes
+        {
             return None;
         }
         let entry = Entry::decode(&self.log[self.unsent..]);
