@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{self as protocol, DelegationInfo, Height, TransactionId};
+use leasehold_protocol::{self as protocol, DelegationInfo, DelegationNumber, Height, TransactionId};
 
 use crate::{Conflict, Rollback};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Only `OutcomeUnknown` and `Timeout` leave open whether the request took effect.
+/// After `OutcomeUnknown`, `Incomplete` and `Timeout` the request may have taken effect.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The ledger, an executor or the SDK's own validation refused the request.
@@ -20,6 +20,10 @@ pub enum Error {
          height {valid_until_height}"
     )]
     OutcomeUnknown { transaction: TransactionId, valid_until_height: Height },
+    /// The records are locked, and the delegation's transaction has run. Delegating again with the
+    /// same name repeats neither.
+    #[error("delegation {delegation} was granted, but the call did not complete: {cause}")]
+    Incomplete { delegation: DelegationNumber, cause: protocol::Error },
     #[error("timed out: {0}")]
     Timeout(String),
     #[error("delegation {} was rolled back to sequence {}", .0.delegation, .0.state.sequence)]
@@ -41,12 +45,20 @@ impl Error {
     pub fn get_code(&self) -> &'static str {
         match self {
             Self::Refused(error) => error.get_code(),
-            Self::OutcomeUnknown { .. } | Self::Timeout(_) => "outcome_unknown",
+            Self::OutcomeUnknown { .. } | Self::Incomplete { .. } | Self::Timeout(_) => "outcome_unknown",
             Self::RolledBack(_) => "rolled_back",
             Self::Ended(_) => "stale_delegation",
             Self::Conflict(_) => "resume_conflict",
             Self::BufferFull { .. } => "overloaded",
             Self::Configuration(_) => "invalid",
+        }
+    }
+
+    /// Keeps a failure that follows the grant of `delegation` from reading as a refusal.
+    pub(crate) fn into_incomplete(self, delegation: DelegationNumber) -> Self {
+        match self {
+            Self::Refused(cause) => Self::Incomplete { delegation, cause },
+            error => error,
         }
     }
 

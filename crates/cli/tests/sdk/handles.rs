@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use leasehold_client::protocol::{AbandonCause, OperationKind, Outcome};
 use leasehold_client::{Client, Error, Event, TokenOptions, Transaction, TransactionBuffer};
+use leasehold_cluster::NodeId;
 
 use crate::fixture::{
     Fixture, LONG_INTERVAL, assert_error_code, commit_transaction, increment, wait_for_event,
@@ -24,6 +25,8 @@ async fn plays_a_match_from_entry_fee_to_outcome() -> Result<()> {
     assert_error_code(client.write(increment("ann")).await, "delegated");
     assert_error_code(client.delegate("other").keys(["ann"]).await, "delegated");
     assert_error_code(game.apply(increment("unknown")).await, "invalid");
+    assert_error_code(client.delegate("slot").keys(["free"]).slot(64).await, "too_large");
+    assert_error_code(client.get_delegation_by_name("slot").await, "not_found");
 
     // Every second transaction overdraws, so the pipeline is renumbered each time.
     let pipeline: Vec<_> = (0..20)
@@ -51,6 +54,20 @@ async fn plays_a_match_from_entry_fee_to_outcome() -> Result<()> {
         (&*entry.name, entry.outcome),
         ("match", Outcome::Finished { result: "bob".into() })
     );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_no_refusal_when_the_fee_is_paid_but_the_executor_is_silent() -> Result<()> {
+    let fixture = Fixture::start(|options| options.proxies.client_to_executor = true)?;
+    let delegate = |client: &Client| {
+        client.delegate("match").keys(["pool"]).transaction(increment("pool")).executor("executor-1").auto_revoke(false)
+    };
+    let partition = fixture.cluster.isolate_from_clients(NodeId::Executor(0))?;
+    fixture.client.get_height().await?;
+    assert_error_code(delegate(&fixture.client.with_timeout(Duration::from_secs(4))).await, "outcome_unknown");
+    drop(partition);
+    assert_eq!(delegate(&fixture.client).await?.get_snapshot().get_integer("pool"), Some(1));
     Ok(())
 }
 

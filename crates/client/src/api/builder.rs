@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::count_blocks;
+use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
-    SlotIndex, Token,
+    SlotIndex, Token, check_limit,
 };
 
 use crate::core::{Credential, Target};
@@ -152,6 +152,7 @@ impl<T> HandleBuilder<T> {
     }
 
     async fn open(self, target: Target, credential: Credential) -> Result<Delegation> {
+        check_limit("the slot index", self.options.slot.map_or(0, usize::from), MAX_SLOTS - 1)?;
         let stream = match self.stream {
             Some((driver, ..)) if !Arc::ptr_eq(&driver, &self.client.driver) => {
                 return Err(Error::invalid("the event stream belongs to another client"));
@@ -218,7 +219,8 @@ impl HandleBuilder<NewDelegation> {
     pub async fn detached(self) -> Result<DelegationInfo> {
         match self.client.submit(Body::Delegate(self.subject.to_body()?)).await?.effect {
             Effect::Delegated { assignment, .. } => {
-                self.client.get_delegation(assignment.number).await
+                let info = self.client.get_delegation(assignment.number).await;
+ info.map_err(|error| error.into_incomplete(assignment.number))
             }
             _ => Err(Error::unexpected_response()),
         }

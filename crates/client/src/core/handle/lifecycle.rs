@@ -175,7 +175,10 @@ impl Handle {
         }
     }
 
-    pub(super) fn close(&mut self, context: &mut Context, reason: Error) {
+    pub(super) fn close(&mut self, context: &mut Context, mut reason: Error) {
+        if self.is_creator && self.keys.is_none() {
+            reason = reason.into_incomplete(self.number);
+        }
         self.detach(context);
         while self.reject_first(context, reason.clone()) {}
         (self.phase, self.close_reason) = (Phase::Closed, Some(reason.clone()));
@@ -187,6 +190,7 @@ impl Handle {
         self.open_deadline = context.ledger.now + self.options.request.timeout;
         match result {
             Ok(Effect::Delegated { assignment, is_new: true }) => {
+                self.is_creator = true;
                 self.start_delegation(context, assignment)
             }
             Ok(Effect::Delegated { assignment, .. }) => self.locate(assignment.number, false),

@@ -127,6 +127,8 @@ pub(super) struct Handle {
     pub started: Option<Arc<Started>>,
     /// `None` until the first `Opened`.
     keys: Option<KeyList>,
+    /// This handle's `Delegate` transaction created the delegation.
+    is_creator: bool,
     holder_id: u64,
     attempt: u32,
     rank: Option<HolderRank>,
@@ -175,6 +177,7 @@ impl Handle {
             credential,
             started: None,
             keys: None,
+            is_creator: false,
             holder_id: context.ledger.random.random(),
             attempt: 0,
             rank: None,
