@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{self as protocol, DelegationInfo, DelegationNumber, Height, TransactionId};
+use leasehold_protocol::{
+    self as protocol, DelegationInfo, DelegationNumber, Height, TransactionId,
+};
 
 use crate::{Conflict, Rollback};
 
@@ -45,7 +47,9 @@ impl Error {
     pub fn get_code(&self) -> &'static str {
         match self {
             Self::Refused(error) => error.get_code(),
-            Self::OutcomeUnknown { .. } | Self::Incomplete { .. } | Self::Timeout(_) => "outcome_unknown",
+            Self::OutcomeUnknown { .. } | Self::Incomplete { .. } | Self::Timeout(_) => {
+                "outcome_unknown"
+            }
             Self::RolledBack(_) => "rolled_back",
             Self::Ended(_) => "stale_delegation",
             Self::Conflict(_) => "resume_conflict",

@@ -61,11 +61,19 @@ async fn plays_a_match_from_entry_fee_to_outcome() -> Result<()> {
 async fn reports_no_refusal_when_the_fee_is_paid_but_the_executor_is_silent() -> Result<()> {
     let fixture = Fixture::start(|options| options.proxies.client_to_executor = true)?;
     let delegate = |client: &Client| {
-        client.delegate("match").keys(["pool"]).transaction(increment("pool")).executor("executor-1").auto_revoke(false)
+        client
+            .delegate("match")
+            .keys(["pool"])
+            .transaction(increment("pool"))
+            .executor("executor-1")
+            .auto_revoke(false)
     };
     let partition = fixture.cluster.isolate_from_clients(NodeId::Executor(0))?;
     fixture.client.get_height().await?;
-    assert_error_code(delegate(&fixture.client.with_timeout(Duration::from_secs(4))).await, "outcome_unknown");
+    assert_error_code(
+        delegate(&fixture.client.with_timeout(Duration::from_secs(4))).await,
+        "outcome_unknown",
+    );
     drop(partition);
     assert_eq!(delegate(&fixture.client).await?.get_snapshot().get_integer("pool"), Some(1));
     Ok(())

@@ -220,7 +220,7 @@ impl HandleBuilder<NewDelegation> {
         match self.client.submit(Body::Delegate(self.subject.to_body()?)).await?.effect {
             Effect::Delegated { assignment, .. } => {
                 let info = self.client.get_delegation(assignment.number).await;
- info.map_err(|error| error.into_incomplete(assignment.number))
+                info.map_err(|error| error.into_incomplete(assignment.number))
             }
             _ => Err(Error::unexpected_response()),
         }
