@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::varint::{Reader, write_bytes, write_varint};
 use crate::{Error, Height};
 
-const BLOCK_VERSION: u8 = 1;
+const BLOCK_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {

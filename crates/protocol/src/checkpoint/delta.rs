@@ -2,11 +2,12 @@
 //!
 //! A delta starts with any number of [tables](super::table), each after `TABLE_MARKER`. Then come
 //! the selection of the other changed records, and groups of consecutive ones among them that are
-//! encoded in the same way. A group is a varint `8 * (record_count - 1) + kind`, the kind's fields,
-//! and the records' new bytes. A *shape* is a selection of byte offsets. It is sent once per delta,
-//! so records with the same layout cost nothing beyond their changed bytes.
+//! encoded in the same way. A group is a varint `8 * record_count + kind`, the kind's fields, and
+//! the records' new bytes. The last group has a `record_count` of 0, and takes the rest. A *shape*
+//! is a selection of byte offsets. It is sent once per delta, so records with the same layout cost
+//! nothing beyond their changed bytes.
 
-use super::selection::{Runs, Selection, decode_runs};
+use super::selection::{Runs, SELECT_ALL, Selection, decode_runs};
 use super::table::{TABLE_MARKER, TableEncoder, apply_table};
 use crate::limits::MAX_RECORD_BYTES;
 use crate::varint::{DecodeError, Reader, write_varint};
@@ -75,7 +76,11 @@ impl DeltaEncoder {
             self.changed_records.insert(index);
             self.changes.push((index as RecordIndex, method));
         }
-        self.changed_records.encode(&self.changed_records.to_runs(), output);
+        if self.changes.len() == base.len() && !base.is_empty() {
+            output.push(SELECT_ALL);
+        } else {
+            self.changed_records.encode(&self.changed_records.to_runs(), output);
+        }
         self.write_groups(current, output);
     }
 
@@ -117,12 +122,13 @@ impl DeltaEncoder {
     }
 
     fn write_groups(&self, current: &RecordSet, output: &mut Vec<u8>) {
-        let mut sent_shape_count = 0;
+        let (mut sent_shape_count, mut remaining_count) = (0, self.changes.len());
         for group in self.changes.chunk_by(|left, right| left.1 == right.1) {
             let method = group[0].1;
-            let write_header = |output: &mut Vec<u8>, kind| {
-                write_varint(output, (group.len() as u64 - 1) * KIND_COUNT + kind)
-            };
+            remaining_count -= group.len();
+            let record_count = if remaining_count == 0 { 0 } else { group.len() as u64 };
+            let write_header =
+                |output: &mut Vec<u8>, kind| write_varint(output, record_count * KIND_COUNT + kind);
             match method {
                 Method::Delete => write_header(output, KIND_DELETE),
                 Method::Overwrite => write_header(output, KIND_OVERWRITE),
@@ -174,6 +180,7 @@ pub fn apply_delta(base: &RecordSet, delta: &[u8]) -> Result<(RecordSet, Vec<Rec
     let mut is_resized = false;
     while !remaining.is_empty() {
         let (record_count, method) = read_group_header(&mut reader, &mut shapes)?;
+        let record_count = if record_count == 0 { remaining.len() } else { record_count };
         is_resized |= matches!(method, Method::Delete | Method::Resize(_));
         for &record in remaining.split_off(..record_count).ok_or(DecodeError)? {
             match method {
@@ -224,6 +231,6 @@ fn read_group_header(
     match method {
         Method::Resize(length) if length > MAX_RECORD_BYTES => Err(DecodeError),
         Method::Shape(index) if index >= shapes.len() => Err(DecodeError),
-        _ => Ok(((header / KIND_COUNT) as usize + 1, method)),
+        _ => Ok(((header / KIND_COUNT) as usize, method)),
     }
 }

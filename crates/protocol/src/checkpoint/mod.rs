@@ -1,6 +1,7 @@
 //! Checkpoints: the change of one delegation since its last committed state.
 
 mod delta;
+mod encoding;
 mod selection;
 mod table;
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{DelegationNumber, Error, HolderRank, RecordIndex, RecordSet, Sequence, SlotIndex};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "encoding::EncodedCheckpoint", into = "encoding::EncodedCheckpoint")]
 pub struct Checkpoint {
     pub delegation: DelegationNumber,
     /// Must equal the ledger's committed sequence.

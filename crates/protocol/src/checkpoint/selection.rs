@@ -1,14 +1,16 @@
 //! A set of small integers: the changed records of a delegation, or the changed bytes of a record.
 //!
 //! The encoding is the shorter of two forms. A varint `2 * n` is followed by `n` runs, each a gap
-//! and a length. A varint `2 * n + 1` is followed by a bitmap of `n` bytes. The empty
-//! set is a bitmap, so no encoding starts with 0.
+//! and a length. A varint `2 * n + 3` is followed by a bitmap of `n` bytes. The empty
+//! set is a bitmap, so no encoding starts with 0. `SELECT_ALL` stands for every possible element.
 
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
 use crate::varint::{DecodeError, Reader, get_varint_length, write_varint};
+
+pub(super) const SELECT_ALL: u8 = 1;
 
 pub(super) type Runs = SmallVec<[Range<usize>; 4]>;
 
@@ -104,14 +106,14 @@ impl Selection {
             iterate_run_fields(runs).for_each(|field| write_varint(output, field));
         } else {
             let byte_count = self.get_end().div_ceil(8);
-            write_varint(output, byte_count as u64 * 2 + 1);
+            write_varint(output, byte_count as u64 * 2 + 3);
             output.extend(self.0.iter().flat_map(|word| word.to_le_bytes()).take(byte_count));
         }
     }
 
     fn get_bitmap_length(&self) -> usize {
         let byte_count = self.get_end().div_ceil(8);
-        get_varint_length(byte_count as u64 * 2 + 1) + byte_count
+        get_varint_length(byte_count as u64 * 2 + 3) + byte_count
     }
 }
 
@@ -120,9 +122,11 @@ pub(super) fn decode_runs(reader: &mut Reader<'_>, limit: usize) -> Result<Runs,
     let header: u32 = reader.read_varint()?;
     let count = header as usize / 2;
     let mut runs = Runs::new();
-    if header % 2 == 1 {
+    if header == SELECT_ALL.into() {
+        runs.push(0..limit);
+    } else if header % 2 == 1 {
         let words = reader
-            .read_slice(count)?
+            .read_slice(count - 1)?
             .chunks(8)
             .map(|bytes| bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)));
         runs = Selection(words.collect()).to_runs();
