@@ -4,6 +4,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest, RequestId};
 use leasehold_protocol::{
     Body, Commit, Credit, DelegationNumber, DeltaEncoder, Ending, Error, Height, Time, Transaction,
@@ -26,6 +27,10 @@ const CHECKPOINT_BYTES: usize = 512;
 const MAX_MISFITS: u32 = 8;
 /// Covers scheduling delays between the planned start and the leader's receipt.
 const START_MARGIN: Duration = Duration::from_millis(10);
+/// A missed deadline loses the executor's part of a block, and an early start only adds itself to
+/// the commit lag. So the margin grows by a step with each miss, and halves in about 90 blocks.
+const MARGIN_STEP: Duration = Duration::from_millis(20);
+const MARGIN_DECAY_BLOCKS: u32 = 128;
 /// Separates reports of urgent work, each of which scans the schedule.
 const DEMAND_PERIOD: Duration = Duration::from_millis(40);
 
@@ -85,6 +90,10 @@ pub(super) struct Checkpointer {
     buffer: Vec<u8>,
     /// The elapsed time per write of recent plans, transactions in between included.
     time_per_write: Option<Duration>,
+    /// Is added to `START_MARGIN`.
+    extra_margin: Duration,
+    /// Since the last credit, a plan was cut short or a commit missed its block.
+    has_missed_deadline: bool,
     is_demand_stale: bool,
     next_demand_at: Time,
     commit_count: u64,
@@ -99,6 +108,15 @@ impl Checkpointer {
 
     pub fn has_plan(&self) -> bool {
         self.plan.is_some()
+    }
+
+    /// Returns how long before its deadline the next plan should end.
+    fn update_margin(&mut self) -> Duration {
+        if std::mem::take(&mut self.has_missed_deadline) {
+            self.extra_margin = (self.extra_margin + MARGIN_STEP).min(BLOCK_TIME / 2);
+        }
+        self.extra_margin -= self.extra_margin / MARGIN_DECAY_BLOCKS;
+        START_MARGIN + self.extra_margin
     }
 
     pub fn request_demand_report(&mut self) {
@@ -131,6 +149,7 @@ impl Engine {
         if let Some(mut plan) = self.checkpointer.plan.take_if(|plan| now >= plan.start_at) {
             // A late plan stops, but not before it has sent something.
             let is_late = now > plan.deadline && plan.spent_write_count > 0;
+            self.checkpointer.has_missed_deadline |= is_late;
             if !is_late && self.run_slice(&mut plan, now) {
                 self.checkpointer.plan = Some(plan);
             } else {
@@ -168,8 +187,9 @@ impl Engine {
         let write_count = credit.write_count.saturating_sub(has_renewal.into());
         let deadline = now + Duration::from_micros(credit.deadline_in_us.into())
             - self.voters.get_leader_round_trip();
+        let margin = self.checkpointer.update_margin();
         let start_at = match self.checkpointer.time_per_write {
-            Some(time_per_write) => deadline - START_MARGIN - time_per_write * write_count * 3 / 2,
+            Some(time_per_write) => deadline - margin - time_per_write * write_count * 3 / 2,
             None => now,
         };
         if write_count > 0 {
@@ -318,6 +338,7 @@ impl Engine {
         let commits = &mut self.checkpointer.sent_commits;
         let Some(position) = commits.iter().position(|commit| commit.id == id) else { return 0 };
         let commit = commits.remove(position);
+        self.checkpointer.has_missed_deadline |= height > commit.target_height;
         if let Some(lease) = &mut self.lease {
             lease.extend_fence(commit.send_time, height, expiry_height);
             lease.reference_height = lease.reference_height.max(commit.reference_height);
