@@ -45,11 +45,12 @@ impl Builder {
     }
 
     /// Keeps the credits from taking the writes that a class within its share is expected to need
-    /// before the seal. More arrivals than that wait one block, and are the latest ones.
+    /// before the seal. Half of the mean is almost always used, so it wastes nothing. The other
+    /// arrivals wait one block, and are the latest ones.
     pub(super) fn reserve_expected_arrivals(&mut self, block: &mut OpenBlock) {
         for (class, _) in self.queues.iter().filter(|(_, queue)| queue.get_write_count() == 0) {
             let expected = self.average_writes[*class] * OPEN_DURATION.div_duration_f64(BLOCK_TIME);
-            let write_count = (expected as u32).min(self.deficits[*class]);
+            let write_count = (expected as u32 / 2).min(self.deficits[*class]);
             block.reserved_writes += write_count.min(block.get_free_writes());
         }
     }
