@@ -5,22 +5,18 @@ use std::sync::Arc;
 use leasehold_protocol::limits::{MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::wire::{ChannelId, SlotClaim, SlotGrant, Snapshot, Watermark};
 use leasehold_protocol::{
-    Assignment, Checkpoint, Constraints, DelegationNumber, DeltaEncoder, Ending, Error, Grant,
-    Height, HolderRank, KeyList, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex,
-    SlotUpdate, Terms, Transition, Version, apply_overwrites, check_limit, prefetch_memory,
-    truncate_checksum,
+    Assignment, Checkpoint, Constraints, DeltaEncoder, Ending, Error, Grant, Height, HolderRank,
+    KeyList, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex, SlotUpdate, Terms,
+    Transition, apply_overwrites, check_limit, prefetch_memory, truncate_checksum,
 };
 use smallvec::SmallVec;
 
 use super::connection::ConnectionId;
+use super::version::CompactVersion;
 
 /// A delegation's position in the engine's tables. Reused after the delegation ends.
 pub(super) type DelegationIndex = usize;
 
-/// In `write_sequences`: the record still has the version of the grant.
-const UNCHANGED: Sequence = 0;
-/// In `write_sequences`: the record has no version.
-const ABSENT: Sequence = Sequence::MAX;
 /// A short patch takes about 16 bytes of a request and touches one cache line, so a buffer of up to
 /// this many bytes per request byte has about half of its lines touched.
 const PREFETCH_RATIO: usize = 8;
@@ -84,8 +80,7 @@ pub(super) struct PendingState {
 
 pub(super) struct Delegation {
     records: RecordSet,
-    /// Per record, the sequence of its last write, or `UNCHANGED` or `ABSENT`.
-    write_sequences: Box<[Sequence]>,
+    versions: Box<[CompactVersion]>,
     pub sequence: Sequence,
     /// Only grows, so that an index into it stays valid.
     pub slots: SmallVec<[Slot; 1]>,
@@ -100,7 +95,6 @@ pub(super) struct Delegation {
     pub owner: PrincipalId,
     pub terms: Terms,
     pub keys: KeyList,
-    granted_versions: Box<[Version]>,
     committed_records: Arc<RecordSet>,
     committed_sequence: Sequence,
     committed_height: Height,
@@ -111,7 +105,11 @@ impl Delegation {
         let Grant { assignment, owner, terms, sequence, slots, keys, records, versions } = grant;
         Self {
             records: records.to_compact(),
-            write_sequences: records.iter().map(|v| v.map_or(ABSENT, |_| UNCHANGED)).collect(),
+            versions: (records.iter().zip(versions))
+                .map(|(value, version)| {
+                    value.map_or(CompactVersion::ABSENT, |_| CompactVersion::from_grant(version))
+                })
+                .collect(),
             sequence,
             slots: slots.iter().map(|state| Slot::new(state.slot, state.rank, sequence)).collect(),
             ending: None,
@@ -122,7 +120,6 @@ impl Delegation {
             owner,
             terms,
             keys,
-            granted_versions: versions.into(),
             committed_records: records,
             committed_sequence: sequence,
             committed_height: assignment.start_height,
@@ -137,8 +134,8 @@ impl Delegation {
     pub fn prefetch_buffers(&self, request_bytes: usize) {
         let max_bytes = request_bytes * PREFETCH_RATIO;
         self.records.prefetch_records(max_bytes);
-        if size_of_val(&*self.write_sequences) <= max_bytes {
-            prefetch_memory(&*self.write_sequences);
+        if size_of_val(&*self.versions) <= max_bytes {
+            prefetch_memory(&*self.versions);
         }
     }
 
@@ -152,8 +149,9 @@ impl Delegation {
         scope: Option<&Scope>,
         max_value_bytes: usize,
     ) -> Result<usize, Error> {
-        let (sequence, write_sequences) = (self.sequence + 1, &mut *self.write_sequences);
-        let report_write = |record| write_sequences[usize::from(record)] = sequence;
+        let (sequence, versions) = (self.sequence + 1, &mut *self.versions);
+        let report_write =
+            |record| versions[usize::from(record)] = CompactVersion::from_sequence(sequence);
         let update_count =
             match apply_overwrites(&mut self.records, operations, scope, report_write) {
                 Some(update_count) => update_count,
@@ -175,16 +173,17 @@ impl Delegation {
         max_value_bytes: usize,
     ) -> Result<usize, Error> {
         let has_version = |record: RecordIndex, version| {
-            let index = usize::from(record);
-            let (sequence, granted) = (self.write_sequences[index], self.granted_versions[index]);
-            sequence != ABSENT && get_version(self.assignment.number, sequence, granted) == version
+            let current = self.versions[usize::from(record)];
+            current != CompactVersion::ABSENT
+                && current.to_version(self.assignment.number) == version
         };
         let constraints = Constraints { keys: &self.keys, scope, max_value_bytes, has_version };
         let changed = transition.apply_operations(&mut self.records, operations, &constraints)?;
         for &record in changed {
-            let is_present = self.records.get_value(record).is_some();
-            self.write_sequences[usize::from(record)] =
-                if is_present { self.sequence + 1 } else { ABSENT };
+            self.versions[usize::from(record)] = match self.records.get_value(record) {
+                Some(_) => CompactVersion::from_sequence(self.sequence + 1),
+                None => CompactVersion::ABSENT,
+            };
         }
         Ok(changed.len())
     }
@@ -245,8 +244,10 @@ impl Delegation {
     }
 
     pub fn take_snapshot(&self) -> Snapshot {
-        let versions = (self.write_sequences.iter().zip(&self.granted_versions))
-            .map(|(&sequence, &granted)| get_version(self.assignment.number, sequence, granted))
+        let versions = self
+            .versions
+            .iter()
+            .map(|version| version.to_version(self.assignment.number))
             .collect();
         Snapshot { sequence: self.sequence, records: self.records.clone(), versions }
     }
@@ -290,12 +291,5 @@ impl Delegation {
         for (slot, progress) in self.slots.iter_mut().zip(state.slots) {
             slot.committed = progress;
         }
-    }
-}
-
-fn get_version(delegation: DelegationNumber, sequence: Sequence, granted: Version) -> Version {
-    match sequence {
-        UNCHANGED | ABSENT => granted,
-        _ => Version::Executor { delegation, sequence },
     }
 }

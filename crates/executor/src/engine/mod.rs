@@ -11,6 +11,7 @@ mod packer;
 mod requests;
 mod schedule;
 mod upload;
+mod version;
 mod voters;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -1,0 +1,55 @@
+//! A record's version in 8 bytes, because a delegation keeps one per record.
+
+use leasehold_protocol::{DelegationNumber, Sequence, Version};
+
+const LEDGER_FLAG: u64 = 1 << 63;
+const INDEX_BITS: u32 = 24;
+
+/// A sequence of the record's own delegation, or `LEDGER_FLAG` with a height and an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct CompactVersion(u64);
+
+impl CompactVersion {
+    /// No transaction has sequence 0.
+    pub const ABSENT: Self = Self(0);
+
+    #[inline]
+    pub fn from_sequence(sequence: Sequence) -> Self {
+        Self(sequence)
+    }
+
+    /// The ledger has at most 2^24 transactions per block, and 2^39 blocks take 7,000 years.
+    pub fn from_grant(version: Version) -> Self {
+        match version {
+            Version::Ledger { height, index } => {
+                Self(LEDGER_FLAG | height << INDEX_BITS | u64::from(index))
+            }
+            Version::Executor { .. } => panic!("the ledger granted a record at version {version}"),
+        }
+    }
+
+    pub fn to_version(self, delegation: DelegationNumber) -> Version {
+        if self.0 & LEDGER_FLAG == 0 {
+            return Version::Executor { delegation, sequence: self.0 };
+        }
+        let index = (self.0 % (1 << INDEX_BITS)) as u32;
+        Version::Ledger { height: (self.0 ^ LEDGER_FLAG) >> INDEX_BITS, index }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restores_ledger_versions_at_the_limits() {
+        for (height, index) in [(0, 0), (1, 799), ((1 << 39) - 1, (1 << 24) - 1)] {
+            let version = Version::Ledger { height, index };
+            assert_ne!(CompactVersion::from_grant(version), CompactVersion::ABSENT);
+            assert_eq!(
+                CompactVersion::from_grant(version).to_version(DelegationNumber(1)),
+                version
+            );
+        }
+    }
+}
