@@ -45,7 +45,7 @@ impl Connector {
                 Either::Right(Box::new(stream.into()))
             }
         };
-        Ok(Stream { transport, _permit: None })
+        Ok(Stream::new(transport, None))
     }
 }
 

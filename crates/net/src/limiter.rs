@@ -1,10 +1,11 @@
 //! Limits on the connections of one listener.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,52 +24,96 @@ impl Default for ListenerLimits {
 #[derive(Debug)]
 pub struct ConnectionLimiter {
     limits: ListenerLimits,
-    counts: Arc<Mutex<ConnectionCounts>>,
+    table: Arc<Mutex<ConnectionTable>>,
 }
 
 #[derive(Debug, Default)]
-struct ConnectionCounts {
-    total: usize,
-    /// Has no entry of 0.
-    by_host: HashMap<IpAddr, usize>,
+struct ConnectionTable {
+    connection_count: usize,
+    last_id: u64,
+    /// Each host's eviction signals by permit ID. No host has an empty map.
+    hosts: HashMap<IpAddr, BTreeMap<u64, CancellationToken>>,
 }
 
-/// Counts as one connection until it is dropped.
+/// Counts as one connection until it is dropped or evicted.
 #[derive(Debug)]
 pub struct ConnectionPermit {
     host: IpAddr,
-    counts: Arc<Mutex<ConnectionCounts>>,
+    id: u64,
+    table: Arc<Mutex<ConnectionTable>>,
+    eviction: CancellationToken,
 }
 
 impl ConnectionLimiter {
     pub fn new(limits: ListenerLimits) -> Self {
-        Self { limits, counts: Arc::default() }
+        Self { limits, table: Arc::default() }
     }
 
     /// Returns `None` if a connection from `address` would exceed a limit.
     pub fn acquire_permit(&self, address: IpAddr) -> Option<ConnectionPermit> {
         let host = identify_host(address);
-        let mut counts = self.counts.lock().expect("no holder of the lock panics");
-        let host_count = counts.by_host.get(&host).copied().unwrap_or(0);
-        if counts.total >= self.limits.max_connections
-            || (host_count >= self.limits.max_connections_per_host && !host.is_loopback())
+        let mut table = lock_table(&self.table);
+        if table.connection_count >= self.limits.max_connections
+            || (table.count_connections(host) >= self.limits.max_connections_per_host
+                && !host.is_loopback())
         {
             return None;
         }
-        counts.total += 1;
-        counts.by_host.insert(host, host_count + 1);
-        Some(ConnectionPermit { host, counts: self.counts.clone() })
+        table.connection_count += 1;
+        table.last_id += 1;
+        let (id, eviction) = (table.last_id, CancellationToken::new());
+        table.hosts.entry(host).or_default().insert(id, eviction.clone());
+        Some(ConnectionPermit { host, id, table: self.table.clone(), eviction })
+    }
+
+    /// If the listener is full, evicts the newest connection of the host that has the most, unless
+    /// that would leave it fewer than `address` then has. So the hosts that fill a listener cannot
+    /// keep out an executor or a ledger node, which need few connections.
+    pub(crate) fn make_room(&self, address: IpAddr) {
+        let mut table = lock_table(&self.table);
+        if table.connection_count < self.limits.max_connections {
+            return;
+        }
+        let own_count = table.count_connections(identify_host(address));
+        let largest = table.hosts.iter().max_by_key(|(_, connections)| connections.len());
+        if let Some((&host, connections)) = largest
+            && connections.len() > own_count + 1
+            && let Some((&id, eviction)) = connections.last_key_value()
+        {
+            eviction.cancel();
+            table.remove_connection(host, id);
+        }
+    }
+}
+
+impl ConnectionTable {
+    fn count_connections(&self, host: IpAddr) -> usize {
+        self.hosts.get(&host).map_or(0, BTreeMap::len)
+    }
+
+    fn remove_connection(&mut self, host: IpAddr, id: u64) {
+        let Some(connections) = self.hosts.get_mut(&host) else { return };
+        self.connection_count -= usize::from(connections.remove(&id).is_some());
+        if connections.is_empty() {
+            self.hosts.remove(&host);
+        }
+    }
+}
+
+impl ConnectionPermit {
+    pub(crate) fn wait_for_eviction(&self) -> WaitForCancellationFutureOwned {
+        self.eviction.clone().cancelled_owned()
     }
 }
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        let mut counts = self.counts.lock().expect("no holder of the lock panics");
-        counts.total -= 1;
-        if let Some(host_count @ 2..) = counts.by_host.remove(&self.host) {
-            counts.by_host.insert(self.host, host_count - 1);
-        }
+        lock_table(&self.table).remove_connection(self.host, self.id);
     }
+}
+
+fn lock_table(table: &Mutex<ConnectionTable>) -> MutexGuard<'_, ConnectionTable> {
+    table.lock().expect("no holder of the lock panics")
 }
 
 /// One IPv6 host can use every address of its /64 network.

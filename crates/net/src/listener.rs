@@ -14,6 +14,7 @@ use tokio_util::either::Either;
 
 use crate::{
     ConnectionLimiter, ConnectionPermit, ListenerLimits, Stream, add_context, configure_socket,
+    report_eviction,
 };
 
 /// For the TLS handshake. Servers allow the same time again for the first message.
@@ -100,14 +101,14 @@ impl Listener {
         socket: TcpStream,
         address: SocketAddr,
     ) -> Option<(Stream, SocketAddr)> {
+        self.limiter.make_room(address.ip());
         let Some(permit) = self.limiter.acquire_permit(address.ip()) else {
             tracing::debug!(%address, "refused a connection above the listener's limits");
             return None;
         };
         configure_socket(&socket).ok()?;
         let Some(acceptor) = self.acceptor.clone() else {
-            let stream = Stream { transport: Either::Left(socket), _permit: Some(permit) };
-            return Some((stream, address));
+            return Some((Stream::new(Either::Left(socket), Some(permit)), address));
         };
         self.handshakes.spawn(async move {
             accept_tls(acceptor, socket, permit)
@@ -125,6 +126,9 @@ async fn accept_tls(
     socket: TcpStream,
     permit: ConnectionPermit,
 ) -> io::Result<Stream> {
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
-    Ok(Stream { transport: Either::Right(Box::new(stream.into())), _permit: Some(permit) })
+    let stream = tokio::select! {
+        result = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)) => result??,
+        () = permit.wait_for_eviction() => return Err(report_eviction()),
+    };
+    Ok(Stream::new(Either::Right(Box::new(stream.into())), Some(permit)))
 }

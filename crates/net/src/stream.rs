@@ -10,15 +10,32 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
+use tokio_util::sync::WaitForCancellationFutureOwned;
 
 use crate::ConnectionPermit;
 
 /// TLS buffers what is written, so a writer calls `flush` when it has nothing more to send.
 #[derive(Debug)]
 pub struct Stream {
-    pub(crate) transport: Either<TcpStream, Box<TlsStream<TcpStream>>>,
+    transport: Transport,
     /// Counts an accepted connection against its listener's limits until the stream is dropped.
-    pub(crate) _permit: Option<ConnectionPermit>,
+    _permit: Option<ConnectionPermit>,
+    /// Once it completes, reading fails.
+    eviction: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
+}
+
+pub(crate) type Transport = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+impl Stream {
+    pub(crate) fn new(transport: Transport, permit: Option<ConnectionPermit>) -> Self {
+        let eviction = permit.as_ref().map(|permit| Box::pin(permit.wait_for_eviction()));
+        Self { transport, _permit: permit, eviction }
+    }
+}
+
+pub(crate) fn report_eviction() -> io::Error {
+    let message = "the listener is full, and this host has the most connections";
+    io::Error::new(io::ErrorKind::ConnectionAborted, message)
 }
 
 /// Disables Nagle's algorithm, and enables keepalive so that a vanished peer frees its permit.
@@ -37,6 +54,9 @@ impl AsyncRead for Stream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.eviction.as_mut().is_some_and(|future| future.as_mut().poll(context).is_ready()) {
+            return Poll::Ready(Err(report_eviction()));
+        }
         Pin::new(&mut self.transport).poll_read(context, buffer)
     }
 }

@@ -177,15 +177,26 @@ impl Generator<'_> {
         };
         save_toml(&directory.join("node.toml"), &config)?;
         fs::copy(self.directory.join(GENESIS_FILE), directory.join(GENESIS_FILE))?;
-        for file in self.genesis.import.iter().chain(&self.genesis.backup) {
-            let link = directory.join(file.path.file_name().context("a path has no file name")?);
-            if !link.try_exists()? {
-                fs::hard_link(&file.path, &link)
-                    .or_else(|_| fs::copy(&file.path, link).map(drop))?;
-            }
-        }
+        self.link_first_state(&directory)?;
         write_endpoints(&directory, ledger.host, network.http_port, 1)?;
         write_unit(&directory, name, "ledger")
+    }
+
+    /// Makes the chain's import or backup the only one in a node's `directory`.
+    fn link_first_state(&self, directory: &Path) -> Result<()> {
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_stored = name.starts_with("import-") || name.starts_with("backup-");
+            if is_stored && name.ends_with(".bin") {
+                fs::remove_file(path)?;
+            }
+        }
+        for file in self.genesis.import.iter().chain(&self.genesis.backup) {
+            let link = directory.join(file.path.file_name().context("a path has no file name")?);
+            fs::hard_link(&file.path, &link).or_else(|_| fs::copy(&file.path, link).map(drop))?;
+        }
+        Ok(())
     }
 
     fn write_executor(&self, executor: &ExecutorHost) -> Result<()> {
