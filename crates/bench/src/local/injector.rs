@@ -107,12 +107,16 @@ impl Injector<'_> {
             faults.push(Fault { action, executors, voters, is_outage, start, end, recovered_at });
             faults.len() - 1
         };
-        let result = self.begin_fault(action, &nodes).and_then(|partitions| {
+        let partitions = self.begin_fault(action, &nodes).and_then(|partitions| {
             self.run.sleep_until(start + to_nanos(event.duration_s));
-            drop(partitions);
-            self.end_fault(action, &nodes)
+            let mut draining =
+                nodes.iter().filter(|_| action == Action::Drain && !self.run.is_over());
+            draining.try_for_each(|&node| self.cluster.wait_for_exit(node, EXIT_TIMEOUT))?;
+            Ok(partitions)
         });
+        // Announced first, or a new match on a restarted executor would count as interrupted.
         lock(&self.run.faults)[index].end = self.run.clock.read();
+        let result = partitions.map(drop).and_then(|()| self.end_fault(action, &nodes));
         lock(&self.faulted_nodes).retain(|node| !nodes.contains(node));
         if target.is_ledger() {
             nodes.iter().for_each(|&node| self.wait_for_recovery(node));
@@ -213,10 +217,7 @@ impl Injector<'_> {
             Action::Partition | Action::PartitionClients => Ok(()),
             Action::Pause => self.cluster.resume_node(node),
             _ if self.run.is_over() => Ok(()),
-            _ => {
-                self.cluster.wait_for_exit(node, EXIT_TIMEOUT)?;
-                self.cluster.restart_node(node)
-            }
+            _ => self.cluster.restart_node(node),
         })
     }
 
