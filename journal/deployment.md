@@ -1,0 +1,52 @@
+# Deployment and operations
+
+The aim was that an operator can go from a list of hosts to a secure cluster, and keep it running, from one page.
+
+## One host list, generated again for every change
+
+`init` could have been a one-time generator with further commands for replicas, executor hosts and certificates. Instead it is
+repeatable: it keeps the chain, the signing keys and the authority, and writes everything else anew. Adding a replica, adding an
+executor host, renaming a voter and restoring a backup are then one code path. Replicas have an explicit number, because with a list
+position, removing one would change the index that the others have in their data directories.
+
+## The guide is the test
+
+`tests/operations/drill.sh` extracts the code blocks of `docs/operations.md` and runs them. Each host has its own network, mount and PID
+namespaces, `ssh` enters them, and a stand-in for `systemctl` runs the generated unit's command as its user. Real systemd is not
+exercised: the units are only checked with `systemd-analyze verify`.
+
+The first version of the guide had the rolling restart as a shell loop. It passed, because the drill runs under `set -e`. In an
+operator's shell the loop would have restarted the next voter after the safety check had failed. It is now `manage restart`.
+
+One run with 5,000 matches (2.48 million updates/s, TLS, release build, 32 cores shared with other work) covered two rolling restarts of
+every node, two leadership transfers, the destruction and replacement of the leader's machine at a new address, a new executor host,
+rotations of the authority and of two signing keys, a replica and a backup, all within 58 s:
+
+| Violations | Reverts | Lost ticks | Acknowledged ticks | Longest pause of a match | Worst commit lag |
+|---|---|---|---|---|---|
+| 0 | 0 | 0 | 99.3% | 0.80 s | 2.25 s |
+
+All five voters of the restored chain logged the backup's state hash.
+
+## A backup is the serialized state
+
+The state is copy-on-write, so a node can stream one height from a low-priority thread while it executes later blocks. Copying a data
+directory would need the log as well, and would carry the old chain's ID, terms and votes. The state hash leaves out the chain ID, so that a
+restore can be verified by equality. Data directories have the chain ID in their name, so a restore deletes nothing.
+
+## Certificates do not expire
+
+The fault model lets wall clocks jump, and all certificates of a deployment would expire on the same day. The price is that revoking one
+means replacing the authority: three rolling restarts, which the drill performs. Ledger and executor certificates have one authority and differ
+in their extended key usage, so a profile needs one file, and an executor's host still cannot open the peer port.
+
+## Rotation has two commands
+
+Adding the new key and removing the old one in a single transaction is simpler, but it would stop a running executor's renewals and end the
+tokens of running matches. So `key rotate` adds and `key retire` removes. Retired key files are kept, because an older backup knows only them.
+
+## The commit lag alert
+
+The first rule used the ledger's histogram of the time between a delegation's checkpoints. An idle delegation sends none, so a quiet
+game would have raised it. The rule now uses the executors' age of the oldest uncommitted transaction. Likewise the budget alert leaves out
+periodic checkpoints, which use the whole budget at any peak by design.

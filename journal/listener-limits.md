@@ -1,0 +1,46 @@
+# Listener limits and the cost of TLS
+
+An anonymous client must not be able to delay blocks or renewals, or to exhaust a node's memory.
+
+## A full listener
+
+The first version had a total limit (8,192) and one per host (1,024). Eight hosts could then fill a restarted ledger node before the executors
+reconnected.
+
+| Option | Hosts that keep out an executor host with 32 connections |
+|---|---|
+| Fixed limits | 8 |
+| A host may hold no more than remain free, as in a switch's shared buffer | 12, computed for hosts that take their share in turn |
+| When full, evict from the host with the most connections | about 256 (8,192 / 32) before it loses its first connection |
+
+The second looked sufficient, because a test in which 100 hosts connected in rotation passed. That order is the kindest: one after the other,
+each host halves what is left. Eviction was built instead. It costs one check of a cancellation token per read. An executor's own listener
+has fixed limits only, because its lease does not depend on it.
+
+## Memory
+
+A frame's header may claim 1 MiB, so connections times frame size is 8 GiB. Frames above 32 KiB therefore draw on one budget, and small ones
+never wait for it. With 1,000 connections per listener that each sent all but one byte of a 1 MiB request, the peak resident memory in three runs was
+360, 357 and 354 MiB on the ledger node, and 667, 476 and 630 MiB on the executor (`crates/cli/tests/security/bad_input.rs`).
+
+The executor's metrics port first used `axum::serve`, which sets no timeout for a request's headers. It now serves one request per connection
+under one timeout.
+
+## A flood
+
+`crates/cli/tests/security/flood.rs` sends the leader forged signatures, reads of 1,024 keys and TLS handshakes from 48 connections, as fast as
+it takes them. In two runs of 35 blocks on a shared 32-core machine the leader used 6.0 cores. A watcher saw a mean block interval of 400.0 and
+401.4 ms, and a longest of 413 and 420 ms. No lease expired.
+
+## TLS
+
+A quarter of `peak-hot` (10,000 matches, 5 million updates/s, 12,500 reads/s, 2 executors, 10 s), alternately without and with `--tls`. The machine's
+32 cores had a load of 80 to 130 from other work, so latencies say nothing, and CPU time varies with that load more than with TLS.
+
+| CPU cores, three pairs | Plain | TLS |
+|---|---|---|
+| Executors | 0.30, 0.45, 0.42 | 0.31, 0.51, 0.53 |
+| Ledger nodes | 1.89, 3.14, 2.74 | 1.78, 3.75, 4.19 |
+| Load generator | 0.86, 1.20, 1.16 | 0.79, 1.35, 1.44 |
+
+The full `peak-hot` with `--tls` on that machine had no violation and no revert, but was invalid, because the generator got too little CPU.
