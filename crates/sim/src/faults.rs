@@ -27,7 +27,7 @@ const PAUSE_RECOVERY_BLOCKS: Height = 15;
 /// Returns `None` if the fault has no target at present.
 type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 25] = [
+pub const FAULTS: [(&str, StartFault); 26] = [
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
@@ -38,6 +38,7 @@ pub const FAULTS: [(&str, StartFault); 25] = [
     }),
     ("fault.ledger_old_disk", |faults, world| faults.lose_disk(pick_ledger(world)?, true, world)),
     ("fault.ledger_disk_loss_in_quorum", Faults::isolate_minority_for_disk_loss),
+    ("fault.ledger_disk_loss_beside_deposed_leader", Faults::pause_leader_for_disk_loss),
     ("fault.ledger_partition", Faults::partition_ledger),
     ("fault.ledger_one_way_partition", Faults::partition_one_way),
     ("fault.ledger_slow_disk", Faults::slow_disk),
@@ -67,8 +68,8 @@ enum Undo {
     RestoreCredits(ProcessIndex),
     EndExecutorFault(ProcessIndex),
     KillDraining(ProcessIndex),
-    /// The second step of `isolate_minority_for_disk_loss`, with the voters in this order.
-    LoseDiskInQuorum([ProcessIndex; VOTERS.end]),
+    /// The second step of a fault: this voter loses its disk, and can reach only the listed ones.
+    LoseDiskBeside(ProcessIndex, Vec<ProcessIndex>),
 }
 
 pub struct Faults {
@@ -198,14 +199,16 @@ impl Faults {
                 world.stop_process(index);
                 world.start_process(index);
             }
-            Undo::LoseDiskInQuorum(voters) if context.accepts_new_work => {
-                self.end_time = context.now + context.draw_duration(0..500_000);
+            Undo::LoseDiskBeside(index, mut side) if context.accepts_new_work => {
+                self.end_time = context.now + context.draw_duration(0..300_000);
                 let has_copy = context.rng.random();
-                self.lose_disk(voters[2], has_copy, world);
+                self.lose_disk(index, has_copy, world);
                 self.end_time += world.context.draw_duration(2_000_000..8_000_000);
-                self.separate_groups(&voters[..3], &voters[3..], world);
+                side.push(index);
+                let others: Vec<_> = VOTERS.filter(|voter| !side.contains(voter)).collect();
+                self.separate_groups(&side, &others, world);
             }
-            Undo::LoseDiskInQuorum(_) => {}
+            Undo::LoseDiskBeside(..) => {}
         }
     }
 
@@ -325,7 +328,17 @@ impl Faults {
         }
         self.end_time = world.context.now + world.context.draw_duration(1_000_000..4_000_000);
         self.separate_groups(&voters[..2], &voters[2..], world);
-        self.add_undo(Undo::LoseDiskInQuorum(voters))
+        self.add_undo(Undo::LoseDiskBeside(voters[2], voters[..2].to_vec()))
+    }
+
+    /// A voter loses its disk, and can reach only a leader that does not know of its successor.
+    fn pause_leader_for_disk_loss(&mut self, world: &mut World) -> Option<()> {
+        let leader = find_leader(world).filter(|index| world.processes[*index].is_running())?;
+        let others: Vec<_> = shuffle_voters(world).into_iter().filter(|it| *it != leader).collect();
+        self.end_time = world.context.now + world.context.draw_duration(1_000_000..4_000_000);
+        self.separate_groups(&[leader], &others, world);
+        self.pause(leader, world);
+        self.add_undo(Undo::LoseDiskBeside(others[0], vec![leader]))
     }
 
     fn partition_ledger(&mut self, world: &mut World) -> Option<()> {

@@ -96,6 +96,7 @@ impl LedgerNode {
             }
             None => (LogPosition::default(), context.checker.get_state_at(0).clone()),
         };
+        context.checker.record_start(process, position);
         Self {
             process,
             incarnation,
@@ -374,6 +375,7 @@ impl LedgerNode {
                 }
             }
             Action::Restore(position) => {
+                context.checker.record_position(self.process, position);
                 self.queue_delivery(context, Delivery::Restore(self.snapshots[&position].clone()));
             }
             Action::Deliver(event) => {

@@ -22,6 +22,9 @@ pub struct LogHistory {
     entries: BTreeMap<LogPosition, EntryHistory>,
     committed_terms: BTreeMap<LogIndex, Term>,
     delivered_terms: [BTreeMap<LogIndex, Term>; LEDGER_NODES.end],
+    /// For each node, what had committed when it started, and the greatest position it has had since.
+    start_positions: [LogPosition; LEDGER_NODES.end],
+    greatest_positions: [LogPosition; LEDGER_NODES.end],
     leaders: BTreeMap<Term, ProcessIndex>,
     seal_times: BTreeMap<(Height, Term), Time>,
     /// The term of each committed block.
@@ -71,11 +74,27 @@ impl Checker {
         }
     }
 
+    pub fn record_start(&mut self, process: ProcessIndex, restart_point: LogPosition) {
+        let last_commit = self.log.committed_terms.last_key_value();
+        self.log.start_positions[process] =
+            last_commit.map(|(&index, &term)| LogPosition { term, index }).unwrap_or_default();
+        self.log.greatest_positions[process] = restart_point;
+    }
+
+    pub fn record_position(&mut self, process: ProcessIndex, position: LogPosition) {
+        self.log.greatest_positions[process] = position.max(self.log.greatest_positions[process]);
+    }
+
     pub fn check_event(&mut self, process: ProcessIndex, event: &Event) {
         match *event {
             Event::Appended(Entry { position, .. }) => {
                 self.log.delivered_terms[process].insert(position.index, position.term);
+                self.record_position(process, position);
             }
+            Event::Recovered if VOTERS.contains(&process) => assert!(
+                self.log.greatest_positions[process] >= self.log.start_positions[process],
+                "recovery: voter {process} lacks entries that committed before it started"
+            ),
             Event::Committed { index } => {
                 let term = self.log.delivered_terms[process][&index];
                 for new_index in self.get_commit_index() + 1..=index {
