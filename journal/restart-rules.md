@@ -22,6 +22,9 @@ replaces it (`minimum_that_a_crash_removed_is_replaced`).
 The alternative, a new node ID through a membership change, needs a quorum to make the change, and an
 operator who knows that a disk is old. It was not built.
 
+Each rule is shown to matter by an injected bug (see `simulator.md`): a vote below the minimum, two answers instead
+of four, a barrier without a quorum, and a single round.
+
 ## Process IDs instead of dropped connections
 
 The starting design has the leader drop a restarted node's old connections. That puts a safety rule in the
