@@ -193,11 +193,11 @@ impl<'a> Meter<'a> {
                     }
                     TickOutcome::NeverAcknowledged => (Metric::Applied, Nanos::MAX),
                     TickOutcome::NeverResolved => (Metric::CommitLag, Nanos::MAX),
-                    TickOutcome::Reverted { applied_at, is_lost } => {
+                    TickOutcome::Reverted { applied_at, reverted_at, is_lost } => {
                         let applied_at = is_measured.then_some(applied_at);
                         return self.count_reverted_tick(
                             lineage,
-                            scheduled_at,
+                            [scheduled_at, reverted_at],
                             applied_at,
                             is_lost,
                         );
@@ -248,12 +248,12 @@ impl<'a> Meter<'a> {
     fn count_reverted_tick(
         &mut self,
         lineage: LineageId,
-        scheduled_at: Nanos,
+        [scheduled_at, reverted_at]: [Nanos; 2],
         applied_at: Option<Nanos>,
         is_lost: bool,
     ) {
         let Some((interruption, is_sampled)) =
-            self.find_interruption(lineage, scheduled_at, self.now)
+            self.find_interruption(lineage, scheduled_at, reverted_at)
         else {
             return self.partial.add_failure("a tick was reverted, but no delegation of its match");
         };

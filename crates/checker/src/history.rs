@@ -212,9 +212,11 @@ pub enum TickOutcome {
     Committed {
         applied_at: Nanos,
     },
-    /// Acknowledged, and then rolled back or replayed. `is_lost` if it is not in the final state.
+    /// Acknowledged, and first rolled back or replayed at `reverted_at`. `is_lost` if it is not in
+    /// the final state.
     Reverted {
         applied_at: Nanos,
+        reverted_at: Nanos,
         is_lost: bool,
     },
     NeverAcknowledged,

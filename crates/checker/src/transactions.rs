@@ -61,17 +61,19 @@ struct TickState {
     number: Option<u32>,
     unacknowledged_count: u16,
     unresolved_count: u16,
-    was_reverted: bool,
+    reverted_at: Option<Nanos>,
     is_lost: bool,
 }
 
 impl TickState {
     fn get_outcome(&self) -> TickOutcome {
         let Self { applied_at, is_lost, .. } = *self;
-        match self {
+        match *self {
             Self { unacknowledged_count: 1.., .. } => TickOutcome::NeverAcknowledged,
             Self { unresolved_count: 1.., .. } => TickOutcome::NeverResolved,
-            Self { was_reverted: true, .. } => TickOutcome::Reverted { applied_at, is_lost },
+            Self { reverted_at: Some(reverted_at), .. } => {
+                TickOutcome::Reverted { applied_at, reverted_at, is_lost }
+            }
             _ => TickOutcome::Committed { applied_at },
         }
     }
@@ -199,7 +201,7 @@ impl TransactionLog {
             number,
             unacknowledged_count: total + u16::from(!is_complete),
             unresolved_count: total,
-            was_reverted: false,
+            reverted_at: None,
             is_lost: false,
         });
     }
@@ -250,7 +252,9 @@ impl TransactionLog {
                     tick.report(ObservationKind::Acknowledged { update_count }, observer);
                 }
             }
-            tick.was_reverted |= !is_applied && run.was_acknowledged;
+            if !is_applied && run.was_acknowledged {
+                tick.reverted_at.get_or_insert(at);
+            }
             if run.is_resolved() {
                 let count = u64::from(run.count);
                 self.unresolved_count -= count;
