@@ -19,12 +19,22 @@ export class Cluster {
     process.on("exit", () => this.#children.forEach((child) => child.kill("SIGKILL")));
   }
 
-  async start(executorCount) {
-    const log = `${this.directory}/dev.log`;
+  /** Draws another port range if `leasehold dev` finds a port in use. */
+  async #startDevCommand(executorCount) {
     const basePort = 10000 + 100 * randomInt(200); // Below the ephemeral ports.
+    const log = `${this.directory}/dev-${basePort}.log`;
     const options = ["--dir", this.directory, "--executors", executorCount];
     const dev = this.spawnProcess([this.binary, "dev", ...options, "--base-port", basePort], log);
-    await waitUntil("`leasehold dev`", 60000, () => /^ready/m.test(readFileSync(log, "utf8")));
+    const findVerdict = () => /^(ready|error).*/m.exec(readFileSync(log, "utf8"))?.[0];
+    const verdict = await waitUntil("`leasehold dev`", 60000, findVerdict);
+    if (verdict.startsWith("ready")) return dev;
+    if (!verdict.includes("in use")) throw new Error(verdict);
+    await dev.exited;
+    return this.#startDevCommand(executorCount);
+  }
+
+  async start(executorCount) {
+    const dev = await this.#startDevCommand(executorCount);
     this.nodes = JSON.parse(readFileSync(`${this.directory}/nodes.json`, "utf8"));
     this.voters = this.nodes.filter((node) => node.role === "ledger");
     this.executors = this.nodes.filter((node) => node.role === "executor");

@@ -81,11 +81,12 @@ async function createClients({ directory }, runCommand, sockets) {
     return socket;
   };
   const key = await readFile(`${directory}/audit.key`, "utf8");
-  const createClient = (key) => new Client({ ...profile, createSocket, key });
+  const createClient = (key, timeoutMs) => new Client({ ...profile, createSocket, key, timeoutMs });
   return {
     client: createClient(key),
     otherClient: createClient(key),
     playerClient: createClient(),
+    shortTimeoutClient: createClient(key, 2000),
   };
 }
 
@@ -119,6 +120,7 @@ async function runCluster(cluster, recordEvent, options, context) {
   }
   load.kill("SIGKILL");
   await recordFinalState(context);
+  recordEvent("final_state_recorded");
 }
 
 async function recordHistory(options, directory) {
@@ -146,6 +148,11 @@ async function recordHistory(options, directory) {
 async function checkFile(path) {
   const events = [];
   for await (const line of createInterface(createReadStream(path))) events.push(JSON.parse(line));
+  if (!events.some(({ type }) => type === "final_state_recorded")) {
+    const failures = events.filter(({ type }) => type === "failure");
+    console.log("FAILED: the run ended before the final state that the checks need", failures);
+    return false;
+  }
   const { violations, summary } = checkHistory(events);
   console.log(summary);
   for (const [check, findings] of Object.entries(violations)) {

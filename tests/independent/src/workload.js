@@ -61,11 +61,15 @@ class Match {
     // Each repetition of the request, concurrent or late, must not charge the fee again.
     const repeatRequest = async () =>
       (await this.#delegate(this.context.otherClient, { ...terms, slot: null }))?.close();
+    // A single request with a short timeout shows whether a refusal is true to the ledger.
+    const isSingleRequest = this.mode === "manual";
+    const client = isSingleRequest ? this.context.shortTimeoutClient : this.context.client;
     const [handle] = await Promise.all([
-      this.#delegate(this.context.client, { ...terms, ...this.options }),
-      repeatRequest(),
+      this.#delegate(client, { ...terms, ...this.options }),
+      isSingleRequest || repeatRequest(),
     ]);
     if (handle) await this.#play(this.#addWriter(handle));
+    else await this.#waitUntilRequestsExpire();
     await this.#endName();
     await Promise.all(this.#pending);
     this.#writers.forEach((writer) => writer.handle.close());
@@ -79,8 +83,19 @@ class Match {
       this.recordEvent("delegate", { ...fields, code: "ok", origin: handle.assignment.origin });
       return handle;
     } catch (error) {
+      this.isGrantUnknown ||= error.code === "outcome_unknown";
       this.recordEvent("delegate", { ...fields, code: error.code, message: error.message });
     }
+  }
+
+  /** A request whose outcome is unknown can still be granted, for at most 150 blocks. */
+  async #waitUntilRequestsExpire() {
+    const { client } = this.context;
+    const lastHeight = (await waitUntil("a height", 180000, () => client.getHeight())) + 150;
+    await waitUntil(`the expiry of the requests for ${this.name}`, 600000, async () => {
+      const hasExpired = (await client.getHeight()) > lastHeight;
+      return !this.isGrantUnknown || hasExpired || (await client.getDelegation(this.name));
+    });
   }
 
   #addWriter(handle) {
@@ -199,10 +214,11 @@ async function runTables(context, workerIndex, isDirectOnly) {
 /** Writes to tables that are mostly delegated, and sometimes just reverted. */
 async function runContender(context) {
   const random = createRandom(`${context.seed}/contender`);
+  const writer = { ...context, client: context.shortTimeoutClient };
   const pending = [];
   while (!context.isStopping) {
     const table = random.pick(context.currentTables);
-    if (table?.nextIndex < MARK_COUNT - 64) pending.push(writeDirectly(context, table, random));
+    if (table?.nextIndex < MARK_COUNT - 64) pending.push(writeDirectly(writer, table, random));
     await sleep(3000 / context.tableCount);
   }
   await Promise.all(pending);
