@@ -211,15 +211,15 @@ async function runTables(context, workerIndex, isDirectOnly) {
   }
 }
 
-/** Writes to tables that are mostly delegated, and sometimes just reverted. */
+/** Writes to a third of the tables. A write after a revert abandons the match; the rest resume. */
 async function runContender(context) {
   const random = createRandom(`${context.seed}/contender`);
   const writer = { ...context, client: context.shortTimeoutClient };
   const pending = [];
   while (!context.isStopping) {
-    const table = random.pick(context.currentTables);
+    const table = context.currentTables[random.drawInteger(Math.ceil(context.tableCount / 3))];
     if (table?.nextIndex < MARK_COUNT - 64) pending.push(writeDirectly(writer, table, random));
-    await sleep(3000 / context.tableCount);
+    await sleep(6000 / context.tableCount);
   }
   await Promise.all(pending);
 }
