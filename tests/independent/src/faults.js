@@ -66,7 +66,7 @@ async function runSequence(context, name, faults, deadline, resolveFault) {
     if (queue.length === 0) queue.push(...random.shuffle(faults));
     const { nodes, ...fault } = await resolveFault(queue.shift(), random);
     fault.durationMs = Math.ceil(Math.min(fault.durationMs, deadline - performance.now()));
-    await injectFault(context, nodes, fault);
+    if (fault.durationMs > 0) await injectFault(context, nodes, fault);
   }
 }
 
