@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leasehold_protocol::limits::{MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::wire::{ChannelId, SlotClaim, SlotGrant, Snapshot, Watermark};
 use leasehold_protocol::{
     Assignment, Checkpoint, Constraints, DeltaEncoder, Ending, Error, Grant, Height, HolderRank,
     KeyList, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex, SlotUpdate, Terms,
-    Transition, apply_overwrites, check_limit, prefetch_memory, truncate_checksum,
+    Transition, apply_delta_in_place, apply_overwrites, check_limit, prefetch_memory,
+    truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -72,7 +74,8 @@ impl Slot {
 
 /// What becomes the committed state if a checkpoint commits.
 pub(super) struct PendingState {
-    records: Arc<RecordSet>,
+    /// Smaller than a copy of the records, and lets the committed ones stay where they are.
+    delta: Bytes,
     sequence: Sequence,
     /// Parallel to the slots that existed at the snapshot.
     slots: SmallVec<[SlotProgress; 1]>,
@@ -95,7 +98,7 @@ pub(super) struct Delegation {
     pub owner: PrincipalId,
     pub terms: Terms,
     pub keys: KeyList,
-    committed_records: Arc<RecordSet>,
+    committed_records: RecordSet,
     committed_sequence: Sequence,
     committed_height: Height,
 }
@@ -120,7 +123,7 @@ impl Delegation {
             owner,
             terms,
             keys,
-            committed_records: records,
+            committed_records: Arc::unwrap_or_clone(records),
             committed_sequence: sequence,
             committed_height: assignment.start_height,
         }
@@ -266,9 +269,8 @@ impl Delegation {
         encoder: &mut DeltaEncoder,
         buffer: &mut Vec<u8>,
     ) -> (Checkpoint, PendingState) {
-        let records = self.records.to_compact();
         buffer.clear();
-        encoder.encode_delta(&self.committed_records, &records, buffer);
+        encoder.encode_delta(&self.committed_records, &self.records, buffer);
         let mut slots: Vec<_> = self.slots.iter().filter_map(Slot::get_update).collect();
         slots.sort_unstable_by_key(|update| update.slot);
         let checkpoint = Checkpoint {
@@ -276,16 +278,19 @@ impl Delegation {
             base_sequence: self.committed_sequence,
             transaction_count: self.sequence - self.committed_sequence,
             slots,
-            checksum: truncate_checksum(records.compute_checksum()),
+            checksum: truncate_checksum(self.records.compute_checksum()),
             ending: self.ending.clone(),
             delta: buffer.clone().into(),
         };
         let slots = self.slots.iter().map(Slot::get_progress).collect();
-        (checkpoint, PendingState { records: Arc::new(records), sequence: self.sequence, slots })
+        let state =
+            PendingState { delta: checkpoint.delta.clone(), sequence: self.sequence, slots };
+        (checkpoint, state)
     }
 
     pub fn commit_state(&mut self, state: PendingState, height: Height) {
-        self.committed_records = state.records;
+        apply_delta_in_place(&mut self.committed_records, &state.delta)
+            .expect("the ledger applied this delta to the same records");
         self.committed_sequence = state.sequence;
         self.committed_height = height;
         for (slot, progress) in self.slots.iter_mut().zip(state.slots) {

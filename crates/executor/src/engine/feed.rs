@@ -15,8 +15,9 @@ use super::schedule::Urgency;
 
 /// The work of one call, in bytes of granted records.
 const SLICE_BYTES: usize = 192 * 1024;
-/// What an event or a committed checkpoint counts toward a slice.
+/// What an event and a committed checkpoint count toward a slice.
 const EVENT_BYTES: usize = 512;
+const CHECKPOINT_BYTES: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Feed {
@@ -62,7 +63,8 @@ impl Engine {
         match event {
             LeaseEvent::Granted(grant) => return self.add_delegation(grant),
             LeaseEvent::Committed { id, expiry_height, failures } => {
-                return EVENT_BYTES * self.confirm_commit(id, height, expiry_height, &failures);
+                return CHECKPOINT_BYTES
+                    * self.confirm_commit(id, height, expiry_height, &failures);
             }
             LeaseEvent::OwnerKeys { owner, keys } => self.set_owner_keys(owner, keys),
             LeaseEvent::TermsChanged { number, terms } => self.set_terms(number, terms),

@@ -164,15 +164,26 @@ impl DeltaEncoder {
 
 /// Returns the records that result from `delta`, and the indexes of those that it changes.
 pub fn apply_delta(base: &RecordSet, delta: &[u8]) -> Result<(RecordSet, Vec<RecordIndex>), Error> {
-    let mut reader = Reader(delta);
     let mut records = base.to_compact();
-    let mut changed = Vec::with_capacity(base.len().min(64));
+    let mut changed = apply_delta_in_place(&mut records, delta)?;
+    changed.sort_unstable();
+    changed.dedup();
+    Ok((records, changed))
+}
+
+/// Returns the changed indexes in no order, with repeats. An error leaves `records` half changed.
+pub fn apply_delta_in_place(
+    records: &mut RecordSet,
+    delta: &[u8],
+) -> Result<Vec<RecordIndex>, Error> {
+    let mut reader = Reader(delta);
+    let mut changed = Vec::with_capacity(records.len().min(64));
     while let [TABLE_MARKER, rest @ ..] = reader.0 {
         reader.0 = rest;
-        apply_table(&mut reader, &mut records, &mut changed)?;
+        apply_table(&mut reader, records, &mut changed)?;
     }
     let table_record_count = changed.len();
-    for run in decode_runs(&mut reader, base.len())? {
+    for run in decode_runs(&mut reader, records.len())? {
         changed.extend(run.start as RecordIndex..run.end as RecordIndex);
     }
     let mut shapes = Vec::new();
@@ -207,9 +218,10 @@ pub fn apply_delta(base: &RecordSet, delta: &[u8]) -> Result<(RecordSet, Vec<Rec
     if !reader.0.is_empty() {
         return Err(Error::Malformed(format!("a delta has {} trailing bytes", reader.0.len())));
     }
-    changed.sort_unstable();
-    changed.dedup();
-    Ok((if is_resized { records.to_compact() } else { records }, changed))
+    if is_resized {
+        *records = records.to_compact();
+    }
+    Ok(changed)
 }
 
 fn read_group_header(

@@ -6,7 +6,7 @@ mod selection;
 mod table;
 
 use bytes::Bytes;
-pub use delta::{DeltaEncoder, apply_delta};
+pub use delta::{DeltaEncoder, apply_delta, apply_delta_in_place};
 use serde::{Deserialize, Serialize};
 
 use crate::{DelegationNumber, Error, HolderRank, RecordIndex, RecordSet, Sequence, SlotIndex};
