@@ -19,4 +19,5 @@ mod writes;
 pub use memory_disk::MemoryDisk;
 pub use message::{Body, Message, RaftKind, RaftMessage};
 pub use node::Consensus;
+pub use reads::READ_BATCH_INTERVAL;
 pub use types::*;

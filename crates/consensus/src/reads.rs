@@ -14,7 +14,7 @@ use crate::{Action, Body, Consensus, LogPosition, ProcessId, ReadId, Term};
 
 /// The least time between two requests of a node, or two rounds of a leader. It bounds the message
 /// rate under load, and does not delay a read on an idle node.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+pub const READ_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The oldest round is dropped beyond this. Its requests are retried.
 const MAX_ROUNDS: usize = 4096;
@@ -68,7 +68,7 @@ impl Consensus {
         } else if leader != client.sent_to || (client.has_unsent_reads && self.is_leader()) {
             Time::ZERO
         } else if client.has_unsent_reads {
-            client.sent_time + BATCH_INTERVAL
+            client.sent_time + READ_BATCH_INTERVAL
         } else {
             client.sent_time + RETRY_INTERVAL
         }
@@ -128,7 +128,7 @@ impl Consensus {
         let committed = self.get_commit_position();
         let server = &mut self.read_server;
         server.last_round += 1;
-        server.next_round_time = self.now + BATCH_INTERVAL;
+        server.next_round_time = self.now + READ_BATCH_INTERVAL;
         let number = server.last_round;
         server.confirmed_rounds[usize::from(self.config.node)] = number;
         if server.rounds.len() == MAX_ROUNDS {

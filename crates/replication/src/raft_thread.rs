@@ -12,7 +12,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    Action, Consensus, Entry, Event, LogIndex, LogWrite, Message, ReadId, Status, Term, WriteId,
+    Action, Consensus, Entry, Event, LogIndex, LogWrite, Message, READ_BATCH_INTERVAL, ReadId,
+    Status, Term, WriteId,
 };
 use leasehold_protocol::{NodeIndex, Time};
 use tokio::sync::oneshot;
@@ -29,7 +30,8 @@ const MAX_INPUT_BATCH: usize = 64;
 pub(crate) enum Input {
     Message(NodeIndex, Message),
     Propose(Term, Bytes),
-    Read(oneshot::Sender<LogIndex>),
+    /// `InputSender::reads` is no longer empty.
+    Reads,
     Persisted(WriteId),
     Loaded(LogIndex, Vec<Entry>),
     Delivered,
@@ -44,12 +46,23 @@ pub(crate) enum Input {
 pub(crate) struct InputSender {
     pub(crate) sender: Sender<Input>,
     pub(crate) queued_message_count: Arc<AtomicUsize>,
+    /// Only the first read of a batch wakes the Raft thread.
+    pub(crate) reads: Arc<Mutex<Vec<oneshot::Sender<LogIndex>>>>,
 }
 
 impl InputSender {
     /// Has no effect once the Raft thread has stopped.
     pub(crate) fn send(&self, input: Input) {
         drop(self.sender.send(input));
+    }
+
+    pub(crate) fn send_read(&self, read: oneshot::Sender<LogIndex>) {
+        let mut reads = lock(&self.reads);
+        reads.push(read);
+        if reads.len() == 1 {
+            drop(reads);
+            self.send(Input::Reads);
+        }
     }
 
     pub(crate) fn send_message(&self, from: NodeIndex, message: Message) {
@@ -73,6 +86,8 @@ pub(crate) struct RaftThread {
     pub(crate) writes: Sender<(LogWrite, Option<WrittenSnapshot>)>,
     pub(crate) loads: Sender<(LogIndex, LogIndex)>,
     pub(crate) deliveries: Sender<Delivery>,
+    pub(crate) has_new_reads: bool,
+    pub(crate) next_read_time: Time,
     pub(crate) waiting_reads: VecDeque<(ReadId, oneshot::Sender<LogIndex>)>,
     /// The files for the undispatched writes with a restart point, and for the restores, in order.
     pub(crate) restart_points: VecDeque<WrittenSnapshot>,
@@ -86,7 +101,9 @@ impl RaftThread {
             while let Some(action) = self.consensus.poll_action() {
                 self.dispatch_action(action);
             }
-            let first = inputs.recv_timeout(self.consensus.get_deadline() - Time::read_clock());
+            let read_time = if self.has_new_reads { self.next_read_time } else { Time::MAX };
+            let deadline = self.consensus.get_deadline().min(read_time);
+            let first = inputs.recv_timeout(deadline - Time::read_clock());
             let now = Time::read_clock();
             for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUT_BATCH)) {
                 if self.handle_input(now, input).is_break() {
@@ -94,11 +111,22 @@ impl RaftThread {
                     return;
                 }
             }
+            if self.has_new_reads && now >= self.next_read_time {
+                self.request_reads(now);
+            }
             if now >= self.consensus.get_deadline() {
                 self.consensus.handle_timeout(now);
                 while self.waiting_reads.pop_front_if(|(_, read)| read.is_closed()).is_some() {}
             }
         }
+    }
+
+    /// The reads are taken before the request, so that it follows the start of each.
+    fn request_reads(&mut self, now: Time) {
+        let reads = std::mem::take(&mut *lock(&self.transport.inputs.reads));
+        let id = self.consensus.request_read(now);
+        self.waiting_reads.extend(reads.into_iter().map(|read| (id, read)));
+        (self.has_new_reads, self.next_read_time) = (false, now + READ_BATCH_INTERVAL);
     }
 
     fn publish_status(&self) {
@@ -118,7 +146,7 @@ impl RaftThread {
                 consensus.handle_message(now, from, message);
             }
             Input::Propose(term, data) => consensus.propose(now, term, data),
-            Input::Read(read) => self.waiting_reads.push_back((consensus.request_read(now), read)),
+            Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),
             Input::Loaded(first, entries) => consensus.handle_loaded(now, first, entries),
             Input::Delivered => consensus.handle_delivered(),

@@ -79,7 +79,8 @@ impl Replication {
         application: impl Application,
     ) -> io::Result<Self> {
         let (sender, input_receiver) = mpsc::channel();
-        let inputs = InputSender { sender, queued_message_count: Arc::default() };
+        let inputs =
+            InputSender { sender, queued_message_count: Arc::default(), reads: Arc::default() };
         let (transport, runtimes) = start_transport(&config, &storage, &inputs)?;
         let (writes, write_receiver) = mpsc::channel();
         let (loads, load_receiver) = mpsc::channel();
@@ -99,6 +100,8 @@ impl Replication {
             writes,
             loads,
             deliveries,
+            has_new_reads: false,
+            next_read_time: Time::ZERO,
             waiting_reads: Default::default(),
             restart_points: Default::default(),
             restores: Default::default(),
@@ -145,7 +148,7 @@ impl Replication {
     /// share their messages, and a call waits through an election.
     pub async fn read_index(&self) -> Result<LogIndex, Unavailable> {
         let (sender, receiver) = oneshot::channel();
-        self.inputs.send(Input::Read(sender));
+        self.inputs.send_read(sender);
         let result = tokio::time::timeout(READ_TIMEOUT, receiver).await;
         result.ok().and_then(Result::ok).ok_or(Unavailable)
     }
