@@ -7,8 +7,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Less input than this is processed faster than other threads wake up.
 pub const PARALLEL_MIN_BYTES: usize = 64 * 1024;
-/// A block is no faster with 32 threads than with 8: see `journal/ledger-state.md`.
-const MAX_THREADS: usize = 8;
+/// More threads shorten a block by a few milliseconds, but take the cores from the reads that
+/// arrive meanwhile: see `journal/read-latency.md`.
+const MAX_THREADS: usize = 3;
 
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
