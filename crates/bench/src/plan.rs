@@ -134,6 +134,8 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
     // The cost of each step on a generator thread, in microseconds.
     const UPDATE_US: f64 = 0.03;
     const TRANSACTION_US: f64 = 0.15;
+    const CANDIDATE_US: f64 = 0.1;
+    const UPDATE_KIB_US: f64 = 2.0;
     const TICK_US: f64 = 4.0;
     const SOCKET_WRITE_US: f64 = 12.0;
     const READ_US: f64 = 15.0;
@@ -155,7 +157,12 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
         };
         let started_count = if index == 0 { sum_counts(Action::StartMatches) } else { 0.0 };
         let ticks_per_s = (f64::from(group.count) + started_count) * group.ticks_per_s;
-        total_us += ticks_per_s * (TICK_US + update_count * UPDATE_US + shape_us);
+        let update_us = UPDATE_US + f64::from(group.update_bytes / 1024) * UPDATE_KIB_US;
+        // A tick that updates only some records draws them from all.
+        let candidate_count =
+            if group.update_fraction < 1.0 { group.get_mean_record_count() } else { 0.0 };
+        total_us += ticks_per_s
+            * (TICK_US + update_count * update_us + candidate_count * CANDIDATE_US + shape_us);
     }
     (total_us / BUDGET_US_PER_S).ceil().max(1.0) as u32
 }
