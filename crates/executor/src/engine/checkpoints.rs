@@ -18,7 +18,7 @@ use super::schedule::{Candidate, Urgency};
 use super::upload::UploadMonitor;
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
-const VALIDITY_BLOCKS: u64 = 140;
+const VALIDITY_BLOCKS: u64 = 3;
 /// The record bytes that one call encodes, which take about 0.15 ms.
 const SLICE_BYTES: usize = 128 * 1024;
 /// What a checkpoint counts toward a slice, besides its record bytes.
@@ -193,7 +193,7 @@ impl Engine {
             None => now,
         };
         if write_count > 0 {
-            let plan = Plan::new(credit.height, write_count, start_at.min(now), deadline);
+            let plan = Plan::new(credit.height, write_count, start_at, deadline);
             self.checkpointer.plan = Some(plan);
         }
     }

@@ -101,12 +101,6 @@ impl Engine {
         if !self.feed.has_pending_blocks() {
             self.resend_commits(false);
             let has_demand = self.report_demand(now);
-            // Every due checkpoint goes into the leader's queue at once.
-            if !self.checkpointer.has_plan() {
-                let (height, write_count, deadline_in_us) = (height + 1, 1_000_000, 10_000_000);
-                let credit = leasehold_protocol::Credit { height, write_count, deadline_in_us };
-                self.accept_credit(credit, now);
-            }
             self.schedule_renewal(has_demand, now);
             self.maintain_lease(now);
         }

@@ -10,8 +10,8 @@ use leasehold_protocol::{Error, LeaseId, SignedTransaction};
 
 use super::Allowance;
 
-const LEASE_LIMIT_BLOCKS: u32 = 1000;
-const TOTAL_LIMIT_BLOCKS: u32 = 1000;
+const LEASE_LIMIT_BLOCKS: u32 = 2;
+const TOTAL_LIMIT_BLOCKS: u32 = 8;
 /// Renewals are exempt from the limits in writes, so that a backlog of checkpoints expires no lease.
 const MAX_LEASE_RENEWALS: u32 = 8;
 
@@ -83,7 +83,7 @@ impl CommitQueue {
                 let is_taken = fits && select(commit);
                 if is_taken {
                     allowance.write_count -= commit.write_count;
-                } else if !fits {
+                } else if !fits && !allowance.may_skip {
                     allowance.write_count = 0;
                 }
                 is_taken

@@ -58,7 +58,7 @@ impl Builder {
             return;
         }
         // Renewals go before larger commits, and both leave room for the expiries.
-        for is_renewal in [true] {
+        for is_renewal in [true, false] {
             let mut allowance = block.allow_free_writes();
             if !is_renewal {
                 allowance.write_count = allowance.write_count.saturating_sub(overdue.len() as u32);

@@ -151,7 +151,7 @@ impl Builder {
         is_renewal: bool,
     ) -> Result<(), Error> {
         let write_count = self.parameters.budget.count_writes(transaction.get_footprint());
-        let is_renewal = is_renewal && write_count == 0;
+        let is_renewal = is_renewal && write_count == 1;
         self.credits.record_commit(lease);
         self.commits.push_commit(QueuedCommit { lease, write_count, is_renewal, transaction })
     }
@@ -164,7 +164,6 @@ impl Builder {
         demand: Demand,
     ) {
         self.credits.record_demand(now, lease, connection, demand);
-        self.credits.remove_account(lease, connection);
     }
 
     pub fn cancel_demand(&mut self, lease: LeaseId, connection: ConnectionId) {
