@@ -34,8 +34,6 @@ const MARGIN_DECAY_BLOCKS: u32 = 128;
 /// Separates reports of urgent work, each of which scans the schedule.
 const DEMAND_PERIOD: Duration = Duration::from_millis(40);
 
-pub(super) const SHARE_REQUEST: RequestId = RequestId::MAX;
-
 /// The spending of one credit or of one renewal.
 struct Plan {
     target_height: Height,
@@ -99,8 +97,6 @@ pub(super) struct Checkpointer {
     is_demand_stale: bool,
     next_demand_at: Time,
     commit_count: u64,
-    /// The part of the share that has not been spent.
-    share_balance: f64,
     upload: UploadMonitor,
 }
 
@@ -177,32 +173,6 @@ impl Engine {
         let has_demand = demand.min_write_count > 0;
         self.voters.send_to_leader(LedgerRequest::Demand(demand));
         has_demand
-    }
-
-    pub(super) fn request_leases(&mut self) {
-        let consistency = leasehold_protocol::Consistency::MinHeight(0);
-        let query = leasehold_protocol::Query::Leases(None);
-        self.voters.send_to_leader(LedgerRequest::Query { id: SHARE_REQUEST, consistency, query });
-    }
-
-    /// Takes a part of the next block in proportion to this lease's delegations, less the commits
-    /// that the last block had no room for.
-    pub(super) fn compute_share(&mut self, leases: &[leasehold_protocol::LeaseInfo], now: Time) {
-        let budget = self.parameters.budget;
-        let total: u32 = leases.iter().map(|lease| lease.delegation_count).sum();
-        let fraction = self.delegations.len() as f64 / f64::from(total.max(1));
-        let commits = self.checkpointer.sent_commits.iter();
-        let backlog_bytes: usize = commits.map(|commit| commit.encoding.len()).sum();
-        let backlog = (backlog_bytes as u32).div_ceil(budget.max_write_bytes);
-        let demand = self.schedule.compute_demand(now, |cost| count_minimum_writes(&budget, cost));
-        let balance = &mut self.checkpointer.share_balance;
-        *balance += fraction * f64::from(budget.get_block_writes());
-        let share = *balance as u32;
-        if share >= demand.min_write_count {
-            *balance -= f64::from(share);
-            let (height, write_count) = (self.feed.height + 1, share.saturating_sub(backlog));
-            self.accept_credit(Credit { height, write_count, deadline_in_us: 340_000 }, now);
-        }
     }
 
     pub(super) fn accept_credit(&mut self, credit: Credit, now: Time) {

@@ -101,7 +101,6 @@ impl Engine {
         if !self.feed.has_pending_blocks() {
             self.resend_commits(false);
             let has_demand = self.report_demand(now);
-            self.request_leases();
             self.schedule_renewal(has_demand, now);
             self.maintain_lease(now);
         }

@@ -201,9 +201,6 @@ impl Engine {
                 self.start_registration(id, height, parameters, now);
             }
             LedgerResponse::Answer { id, answer: Answer::Leases(leases), .. } => {
-                if id == checkpoints::SHARE_REQUEST {
-                    self.compute_share(&leases, now);
-                }
                 if self.voters.is_lease_query(id) && leases.is_empty() {
                     self.abandon_lease();
                 }

@@ -164,7 +164,6 @@ impl Builder {
         demand: Demand,
     ) {
         self.credits.record_demand(now, lease, connection, demand);
-        self.credits.remove_account(lease, connection);
     }
 
     pub fn cancel_demand(&mut self, lease: LeaseId, connection: ConnectionId) {
@@ -192,6 +191,8 @@ impl Builder {
         self.add_guaranteed_shares(renewal_writes);
         self.serve_guaranteed_shares(now, &mut block);
         self.reserve_expected_arrivals(&mut block);
+        self.serve_surplus(now, &mut block);
+        self.trim_deficits(now);
         // The other half of the spare writes is for a burst of transactions before the seal.
         let credits =
             self.credits.issue_credits(state.get_height() + 1, block.get_free_writes() / 2);
@@ -211,7 +212,6 @@ impl Builder {
         self.apply_credited_commits(&mut block, &renewed_leases);
         self.serve_guaranteed_shares(now, &mut block);
         self.serve_surplus(now, &mut block);
-        self.trim_deficits(now);
         for (class, queue) in &self.queues {
             let average = &mut self.average_writes[*class];
             *average += AVERAGE_GAIN * (f64::from(block.queued_writes[*class]) - *average);
