@@ -90,24 +90,8 @@ impl<'a> Operation<'a> {
     }
 
     /// Appends the encoding to `output`.
-    #[inline(always)]
+    #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
-        // The commonest operation has four one-byte fields, which one append covers.
-        if let Self::Patch { record, offset, bytes } = *self
-            && (usize::from(record) | offset as usize | bytes.len()) < 0x80
-        {
-            output.extend([
-                OperationKind::Patch as u8,
-                record as u8,
-                offset as u8,
-                bytes.len() as u8,
-            ]);
-            return output.extend_from_slice(bytes);
-        }
-        self.encode_fields(output);
-    }
-
-    fn encode_fields(&self, output: &mut Vec<u8>) {
         let (kind, record) = self.get_header();
         output.push(kind as u8);
         write_varint(output, record.into());
