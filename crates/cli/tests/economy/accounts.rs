@@ -48,6 +48,10 @@ impl Account {
         self.0.iter().flat_map(|count| count.to_le_bytes()).collect()
     }
 
+    pub fn pay_fee(&mut self) {
+        self.0[0] -= 1;
+    }
+
     /// Gives `buyer` one of this account's items, if it has any, for one gold.
     pub fn sell_item(&mut self, buyer: &mut Self, random: &mut impl Rng) {
         let items: Vec<usize> = (1..=ITEM_COUNT).filter(|&item| self.0[item] > 0).collect();

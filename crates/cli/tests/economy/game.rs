@@ -123,7 +123,11 @@ fn play_tick(game: &Delegation, accounts: &mut [Account], random: &mut StdRng) -
     let indexes = [indexes.index(0), indexes.index(1)];
     let [seller, buyer] = accounts.get_disjoint_mut(indexes).expect("the indexes differ");
     seller.sell_item(buyer, random);
-    indexes.into_iter().fold(Transaction::new(), |transaction, index| {
+    // Overwrites alone would converge on the memory's totals, even from stale memory. The fee is
+    // added to the pool instead, so one stale, lost or repeated tick changes the total for good.
+    seller.pay_fee();
+    let fee = Transaction::new().add(game.get_keys().get_key(MATCH_PLAYER_COUNT as u16), 1);
+    indexes.into_iter().fold(fee, |transaction, index| {
         transaction.put(game.get_keys().get_key(index as u16), accounts[index].encode())
     })
 }
