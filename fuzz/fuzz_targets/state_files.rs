@@ -1,0 +1,39 @@
+//! State snapshots, which backups also are, and genesis imports.
+#![no_main]
+
+use leasehold_ledger_state::State;
+use leasehold_protocol::{ChainId, Genesis, Parameters, Permission, Principal, PublicKey, import};
+
+/// A frame's length and checksum. All zero, they end a snapshot.
+const FRAME_HEADER_BYTES: usize = 12;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let _ = import::read_records(&[b"LSHDIMP\x01", input].concat()[..], |key, _| {
+        assert!(!key.is_empty());
+        Ok(())
+    });
+    let _ = State::read_snapshot(&[b"LSHDSTA\x01", input].concat()[..]);
+
+    // With a valid checksum, `input` reaches the decoders of the rows and pages.
+    let principal = Principal {
+        name: "p".into(),
+        keys: vec![PublicKey([1; 32])],
+        permissions: vec![Permission::Administer],
+    };
+    let genesis = Genesis {
+        chain_id: ChainId([0; 8]),
+        parameters: Parameters::default(),
+        principals: vec![principal],
+        import_hash: None,
+    };
+    let state = State::from_genesis(&genesis, None).unwrap();
+    let mut snapshot = Vec::new();
+    state.write_snapshot(&mut snapshot).unwrap();
+    let checksum = xxhash_rust::xxh3::xxh3_64(input).to_le_bytes();
+    let frame = [&(input.len() as u32).to_le_bytes()[..], &checksum, input].concat();
+    let end = snapshot.len() - FRAME_HEADER_BYTES;
+    snapshot.splice(end..end, frame);
+    if let Ok(loaded) = State::read_snapshot(&snapshot[..]) {
+        assert_eq!(loaded.get_hash(), state.get_hash());
+    }
+});
