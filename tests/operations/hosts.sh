@@ -3,13 +3,13 @@
 # Simulated hosts. Each has its own processes, address, /etc, /var/lib and /usr/local/bin.
 # The caller runs in its own mount, network and PID namespaces, in a scratch directory.
 
-# Connects the caller to 10.77.0.0/24, and puts an `ssh` that enters a host into `bin`.
+# Connects the caller to 10.213.0.0/24, and puts an `ssh` that enters a host into `bin`.
 create_network() {
     mkdir -p bin hosts overlays
     mount -t tmpfs overlays overlays
     ip link set lo up
     ip link add name switch type bridge
-    ip address add 10.77.0.1/24 dev switch
+    ip address add 10.213.0.1/24 dev switch
     ip link set switch up
     echo '127.0.0.1 localhost' >host-names
     mount --bind host-names /etc/hosts
@@ -50,11 +50,11 @@ start_host() {
         mount --bind $directory/bin /usr/local/bin
         mount --bind $directory/state /var/lib
         ip link set lo up
-        ip address add 10.77.0.$number/24 dev eth0
+        ip address add 10.213.0.$number/24 dev eth0
         ip link set eth0 up"
     # In place, because every host has this file mounted. No line ever gets shorter or moves.
     local line
-    line=$(printf '%-12s %s' "10.77.0.$number" "$name")
+    line=$(printf '%-12s %s' "10.213.0.$number" "$name")
     awk -v name="$name" -v line="$line" \
         '$2 == name { $0 = line; found = 1 } { print } END { if (!found) print line }' \
         host-names >host-names.new

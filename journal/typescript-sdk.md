@@ -1,0 +1,23 @@
+# The TypeScript SDK
+
+## A native implementation
+
+The Rust SDK's core does no I/O, so it could run as WebAssembly. A native SDK was chosen, without building
+the other: it is debuggable in a browser, needs no build step for users, and is a second implementation against which the
+protocol's rules are checked. The price is logic that exists twice. Two tests guard it: both sides encode the
+vectors of `crates/protocol/tests/vectors.txt`, and the benchmark's checker reads this SDK's history under faults.
+
+## Building a tick
+
+`bench/matches.js` drives 500 matches at 10 ticks/s, with 50 patches per tick. On a machine at a load of about 25:
+
+| Transaction builder | p50 | p99 |
+|---|---|---|
+| One closure and two copies of the value per operation; one buffer per message | 2.03 ms | 44 ms |
+| Operations encoded at once into one buffer, with gaps for the record indexes; one buffer per connection | 1.67 ms | 19 ms |
+
+## A refusal that was not one
+
+`delegate` reported `unavailable` when the ledger had granted the delegation but the executor did not answer in
+time. A refusal promises that nothing changed, and here the fee was charged. The independent check found it. It
+is now `outcome_unknown`, and repeating the call opens the same delegation.
