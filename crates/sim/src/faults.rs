@@ -180,6 +180,8 @@ impl Faults {
     fn undo_fault(&mut self, undo: Undo, world: &mut World) {
         let context = &mut world.context;
         match undo {
+            // A machine without power must stay down, or it would run with its links blocked.
+            Undo::Start(index) if self.has_pending_start(index) => {}
             Undo::Start(index) => world.start_process(index),
             Undo::Resume(index) => {
                 context.write_trace(index, format_args!("resume"));
@@ -239,6 +241,10 @@ impl Faults {
         self.undos.iter().any(|(_, undo)| is_degradation(undo))
     }
 
+    fn has_pending_start(&self, index: ProcessIndex) -> bool {
+        self.undos.iter().any(|(_, undo)| matches!(undo, Undo::Start(other) if *other == index))
+    }
+
     fn add_undo(&mut self, undo: Undo) -> Option<()> {
         self.undos.push((self.end_time, undo));
         Some(())
@@ -291,9 +297,6 @@ impl Faults {
     fn cut_power(&mut self, count: usize, world: &mut World) -> Option<()> {
         let end_time = self.end_time;
         for index in shuffle_voters(world).into_iter().take(count) {
-            if world.processes[index].get_ledger().is_none() {
-                continue;
-            }
             self.end_time = end_time + world.context.draw_duration(0..1_000_000);
             let others: Vec<_> = (LEDGER_NODES.end..PROCESS_COUNT).collect();
             self.separate_groups(&[index], &others, world);

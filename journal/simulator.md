@@ -1,0 +1,66 @@
+# The simulator
+
+`docs/simulator.md` says what it runs and checks. This is why, and what it found.
+
+## Transactions that mark themselves
+
+A checker needs to know which transactions a state includes. Sequence numbers would tell, but they come from the
+code under test. Here each transaction also adds 1 to a two-bit counter of its own, in a record of its match.
+A counter that falls is a lost commit, a 2 is a duplicate, and since transfers commute, the counters alone give
+every balance and item. One comparison per block thus covers atomicity, single writers and conservation, with no
+search over histories.
+
+## Cost
+
+A run has about 167 blocks and 130,000 events. 3,000 runs took 264 s on 6 threads of a busy machine: 0.5 core-seconds
+each. Signatures were expected to dominate, and a switch to skip them was planned. They were 13% of the profile, against
+23% for executing blocks on six nodes and a flat remainder. That does not justify a way to turn verification off
+in production code.
+
+## What it found
+
+| Finding | First seen | Resolution |
+|---|---|---|
+| An executor that was told to drain while its `Register` was in flight exited at once. The lease was created, received delegations, and expired. | P5, in the first 1,000 runs | The drain waits for the registration. |
+| An executor without delegations that is told to drain during a ledger outage exits without telling the ledger, which may then place a delegation on its lease. | P5, 3 of 1,000 runs | Kept: nothing was applied, so no play is lost, and the alternative is to hold up a shutdown for the whole outage. The checker counts that exit as a fault of the executor. |
+| Overlapping power losses restarted a voter with its links to the executors still blocked. It won an election, and their leases expired. | P5, 1 of 3,000 runs after a partial fix | A bug of the fault injector. It does show a limit: followers do not forward commits, so an executor that reaches only followers loses its lease. |
+| The checker required the ledger to keep the checkpoint of a delegation that had timed out. | P1, 8 of 100 runs | A bug of the checker. |
+
+No run has broken P1 to P4 on unpatched code. The first workload never reached a forced revert after a revoke, or a
+stale checkpoint: small checkpoints travel in renewals, and a delayed commit is refused for its lease or validity
+before its delegation numbers are read. The counters showed it. Large records, lost credits, and old checkpoints in
+current commits reach both.
+
+## Injected bugs
+
+`scripts/check-injected-bugs`, with seeds from 0. The seed is the lowest that failed, and changes with the code.
+
+| Bug | Seed | Detected by |
+|---|---|---|
+| `acknowledgement-before-sync` | 0 | Durability: a commit with two synced copies |
+| `barrier-without-quorum` | 27 | Two leaders in one term |
+| `checkpoint-applied-in-halves` | 0 | Conservation |
+| `direct-write-to-delegated-record` | 0 | Conservation |
+| `early-restart-point` | 1 | P5: a node cannot replay a live lease's feed |
+| `late-expiry` | 1 | P4 |
+| `late-self-fence` (20%) | 101 | P2: applied after the lease ended |
+| `local-read-on-deposed-leader` | 2 | P3 |
+| `no-delay-after-election` | 1 | Budget: blocks 205 ms apart |
+| `no-delegation-number-check` | 15 | P1: a transfer commits after its rollback |
+| `no-leader-change` | 0 | P5 |
+| `no-self-fence` | 9 | P2 |
+| `no-transaction-number-check` | 0 | P1: a transfer takes effect twice |
+| `one-poll-round` | none in 1,000 | A scripted test only |
+| `read-before-publication` | 0 | P3 |
+| `resume-after-change` | 2 | Conservation |
+| `slot-epochs-ignored` | 0 | P1: an outcome differs from the ledger |
+| `stale-replication-progress` | 2 | An assertion of raft-rs |
+| `two-poll-answers` | 3 | A recovered voter lacks committed entries |
+| `vote-from-old-disk` | 12 | Two entries commit at one index |
+
+Three were missed at first. `early-restart-point` passed 500 runs: to cost a lease, a healthy executor must miss the
+very block of the snapshot. The checker now tests the invariant itself. `barrier-without-quorum` passed 1,000, until a
+fault put a disk loss beside a leader that did not know of its successor. `one-poll-round` is still missed. It needs
+a follower to answer the poll before it stores an entry and then stay silent to the polling node, while the leader
+commits that entry and loses its own disk. Random faults are weak at orderings of that depth, so the two-round rule rests
+on its scripted test.
