@@ -182,7 +182,7 @@ impl Generator<'_> {
         let Some(session) = game.session.take() else { return };
         let is_live = game.ended_at.is_none();
         let overlap = overlap.map(|(_, record)| record);
-        let is_expected = match error {
+        let is_refused_overlap = match error {
             Error::Refused(protocol::Error::Delegated { key, .. }) => {
                 overlap.is_some_and(|record| self.run.plan.format_key(record) == *key)
             }
@@ -190,13 +190,19 @@ impl Generator<'_> {
             Error::Refused(protocol::Error::TooLarge { .. }) => overlap.is_some(),
             _ => false,
         };
-        if !is_expected {
+        let is_temporary = matches!(error.get_code(), "overloaded" | "unavailable" | "expired");
+        if !is_refused_overlap && (!is_temporary || session.delegation != 0) {
             // Its records are not reused, because they may be locked.
             self.output.statistics.add_failure(format!("a delegation failed: {error}"));
             return self.remove_match(id);
         }
-        self.output.increment_counter("overlaps_refused");
-        overlap.into_iter().for_each(|record| self.record_event(Event::Refused { record }));
+        match overlap.filter(|_| is_refused_overlap) {
+            Some(record) => {
+                self.output.increment_counter("overlaps_refused");
+                self.record_event(Event::Refused { record });
+            }
+            None => self.output.count_error("delegate", error),
+        }
         self.population
             .return_records(session.records.iter().copied().filter(|&r| Some(r) != overlap));
         if is_live { self.request_delegation(id, None) } else { self.remove_match(id) }

@@ -122,7 +122,7 @@ fn validate_event(
     event: &ScenarioEvent,
     table: &Table,
 ) -> Result<(), InvalidKey> {
-    table.check_value("at_s", event.at_s, 0.0..=scenario.duration_s)?;
+    table.check_value("at_s", event.at_s, 0.0..=scenario.duration_s + scenario.drain_s)?;
     table.check_value("duration_s", event.duration_s, SECONDS)?;
     table.check_value("count", event.count, 1..=MAX_COUNT)?;
     let loses_disk = event.action.loses_disk();
