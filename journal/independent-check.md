@@ -1,0 +1,83 @@
+# Independent check
+
+`tests/independent` was written from the promises and the user docs, without reading the implementation. It uses
+the TypeScript SDK, the HTTP API and the command line.
+
+```sh
+npm ci && npm run independent-check -- --duration 300 --seed 1           # 5,000 background matches
+npm run independent-check -- --matches 40000 --executors 8 --dir peak    # Peak load; keeps the history
+npm run independent-check -- --check peak/history.jsonl                  # Checks a history again
+```
+
+## Promises
+
+| Check | Promise | Source |
+|---|---|---|
+| P1 outcomes | Each transaction has an outcome that agrees with the ledger. A refusal changed nothing. | P1, SDK errors |
+| P1 durability | Nothing that a read or a notice showed disappears. | P1 |
+| P1 rollbacks | A rollback's state is the last checkpoint. Only `reverted` loses transactions. | P1, life cycle |
+| P1 replay | A replay is announced, and loses nothing if the match continues. | P1, SDK |
+| P2 single writer | Delegations and direct writes never overlap. A free record is not refused. | P2 |
+| P2 acknowledgement after end | No `applied` for a transaction sent after any client saw the ending block. | P2 |
+| P3 whole checkpoints | A read has one lock, and exactly the first `sequence` transactions. | P3 |
+| P3 freshness | Ledger reads are linearizable on every node. An executor's read has what it acknowledged. | P3, SDK |
+| P4 recovery time | A failed executor's delegations end within 15 s. Only time without three voters is excluded. | P4 |
+| P5 healthy reverts | Every revert has an executor fault or an explicit revoke. A drain or a pause under 3 s is no cause. | P5, operations |
+| budget | Each charge follows the formula, a block has at most 800 writes, and seals are 400 ms apart. | Write budget |
+| conservation | Wallets and the item match the transactions in the same read. None applies twice or in part. | Transactions |
+| name outcomes | One outcome per name, with the result of `finish`, in a feed without gaps. | Life cycle |
+| idempotent delegates | One fee and one origin per name, for concurrent and late repetitions. A refused request locked nothing. | Life cycle, SDK errors |
+| fencing | A displaced holder writes nothing. | Writer slots |
+| watches | Every block in order or an explicit `gap`, with the same values as reads. | Event streams |
+| agreement | Equal state hashes at every polled height, and equal final reads on all five nodes. | Status |
+| liveness | No node exits by itself, each recovers within 120 s, and every request ends. | Operations |
+| coverage | The run had its load, full blocks, an executor fault, and 90% of its blocks audited. | |
+
+## Method
+
+Every recorded transaction adds 1 to its own byte of a `marks` record, transfers between wallets, and sometimes moves an item
+under a guard. Any read therefore names the transactions that it contains, so the checker needs no model of the order of
+concurrent writers. One process records all events, so there is one clock.
+
+Matches are manual, auto-resumed, replayed, shared with a token holder, or taken over by a second client. They finish, are revoked and
+resumed, are abandoned, or time out. Direct writes race with them, some with a 2 s timeout. `leasehold bench --profile` supplies load
+only, but P4 and P5 are checked on its delegations too.
+
+Ledger faults and executor faults run concurrently: kills of one to five voters, two empty or old disks (also while all five are
+down), pauses, drains, silent partitions through loopback proxies, and dropped client connections.
+`test/checks.test.js` alters a valid history in 45 ways, and each check must report its own.
+
+Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way partitions, an executor that is cut from
+its clients only, replicas, TLS, and the Rust SDK's outcomes. `items` and `delegations` of a charge are the node's own figures, because
+the encoding is not public; `bytes` is measured. Seal times are the leader's. A run has only 1 to 22 replays among the recorded matches.
+
+## Runs
+
+All on one 32-core machine that other work kept at a load average of 50 to 160. The median block had 800 writes in each.
+
+| Seed | Seconds | Median matches | Faults | Committed on executors | Reads | Longest lock (P4) | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | 240 | 5,053 | 35 | 59,732 | 18,723 | 7.3 s | Passed |
+| 2 | 240 | 5,040 | 33 | 56,539 | 22,264 | 8.8 s | Passed |
+| 3 | 180 | 5,081 | 25 | 43,304 | 17,565 | 8.0 s | **A refused request took effect** |
+| 4 | 90 | 40,248 | 11 | 25,351 | 21,960 | 6.5 s | Passed |
+| 5 | 210 | 5,046 | 28 | 45,186 | 17,291 | 6.9 s | Passed |
+| 6 | 210 | 5,056 | 25 | 49,868 | 20,621 | 8.7 s | Passed |
+
+Seeds 1 and 2 ran before the short timeouts were added, and seeds 4 to 6 with the fixed SDK. The short form in `npm test` took 59 s on two
+cores with a debug binary.
+
+## Findings
+
+1. `delegate` threw `unavailable` after the ledger had locked the keys and charged the fee, if the executor did not answer in time.
+   The docs say that only `outcome_unknown` may have taken effect. A manual test found it. The recorded runs had missed it, because 30 s
+   timeouts outlast every fault, so some requests now have 2 s, and seed 3 reproduced it. Fixed in c6dd2b4.
+2. The tutorial said that a rerun charges once, but its program chose a new name on each run. The text is corrected.
+3. Wording of the guarantees: health was defined by reaching the leader, which makes P5 empty during an outage; P4 excluded slow
+   elections; and the README allowed any failure except lying, although at most two disks may be lost.
+
+## Mistakes in the check
+
+- It abandoned matches through a token holder's handle, which has no key, and reported a missing outcome. It now uses the owner's.
+- A paused node got SIGHUP when the shell that had started the run in the background exited. Use `setsid` for background runs.
+- Racing direct writes abandoned most reverted matches before they could replay. They now aim at a third of the tables.
