@@ -43,4 +43,6 @@ A quarter of `peak-hot` (10,000 matches, 5 million updates/s, 12,500 reads/s, 2 
 | Ledger nodes | 1.89, 3.14, 2.74 | 1.78, 3.75, 4.19 |
 | Load generator | 0.86, 1.20, 1.16 | 0.79, 1.35, 1.44 |
 
-The full `peak-hot` with `--tls` on that machine had no violation and no revert, but was invalid, because the generator got too little CPU.
+The full `peak-hot` with `--tls` ran twice on that machine. Both runs had no violation and no revert, and both were invalid, because the
+generator got too little CPU. At a load of up to 150 it could not send all ticks. At a load of about 55 it sent 19.98 million updates/s with a p99
+scheduling delay of 182 ms: every limit in seconds held (p99 commit lag 3.39 s), and the two in milliseconds did not. The executors used 1.72 cores.
