@@ -183,6 +183,28 @@ fn disconnects_slow_http_clients_and_serves_others_meanwhile() {
 }
 
 #[test]
+fn bounds_the_large_responses_that_clients_do_not_read() {
+    run_system(
+        |options| options.executor_count = 0,
+        async |system| {
+            system.client.write(Transaction::new().put("k", vec![0; MAX_RECORD_BYTES])).await?;
+            let http = system.create_http(NodeId::Ledger(0));
+            let path = format!("/v1/records?{}", ["key=k"; 1024].join("&"));
+            // Each response has 85 MiB, of which the test reads only the headers.
+            let unread = (0..5).map(|_| http.send_get(&path)).collect::<Result<Vec<_>>>()?;
+            assert!(unread.iter().all(|response| response.status() == 200));
+            assert_refused(http.send_get(&path), 429, "overloaded", "large responses");
+            http.get_json("/v1/records?key=absent")?;
+            let is_accepted = async || {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                Ok((http.send_get(&path)?.status() == 200).then_some(()))
+            };
+            wait_until("the stalled clients to be disconnected", is_accepted).await
+        },
+    );
+}
+
+#[test]
 fn names_a_mistyped_scenario_key_and_writes_no_report() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let scenario = "name = \"typo\"\nseed = 1\n\n[cluster]\nexecuter_count = 2\n";

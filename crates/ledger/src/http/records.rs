@@ -11,6 +11,13 @@ use utoipa::{IntoParams, PartialSchema, ToSchema};
 use super::error::{ApiResult, JsonBody, Query};
 use super::server::{ReadParameters, Server, Shared, check_page_length, read_answer};
 
+/// A read of this many keys has at most 4 MiB of values.
+const MAX_SMALL_READ_KEYS: usize = 64;
+/// The JSON of one record, without its key and its value.
+const RECORD_OVERHEAD_BYTES: usize = 160;
+/// The JSON of a control character.
+const MAX_ESCAPE_BYTES: usize = 6;
+
 #[derive(Deserialize)]
 #[serde(transparent)]
 pub(super) struct Key(String);
@@ -112,8 +119,28 @@ async fn serve_records(server: &Server, keys: Vec<Key>, min_height: Option<u64>)
         return Err(Error::Invalid("a read needs at least one `key`".to_owned()).into());
     }
     let query = protocol::Query::Records(KeyList::new(&keys)?);
-    read_answer!(let (height, Answer::Records(records)) = server, min_height, query);
-    server.respond_with(&RecordsResponse { height, records: convert_records(keys, &records) })
+    let respond = |height, answer| {
+        let Answer::Records(records) = answer else { unreachable!("the query reads records") };
+        let key_bytes: usize = keys.iter().map(String::len).sum();
+        let max_bytes = records.values.get_value_bytes() / 3 * 4
+            + key_bytes * MAX_ESCAPE_BYTES
+            + (keys.len() + 1) * RECORD_OVERHEAD_BYTES;
+        let create_body = || RecordsResponse { height, records: convert_records(&keys, &records) };
+        server.respond_within(max_bytes, create_body)
+    };
+    if keys.len() <= MAX_SMALL_READ_KEYS {
+        let (height, answer) = server.run_query(min_height, query).await?;
+        return respond(height, answer);
+    }
+    // The node's state is at least as new as this answer from now on.
+    server.run_query(min_height, protocol::Query::Parameters).await?;
+    let read_state = || {
+        let state = server.node.get_state();
+        let state =
+            state.ok_or_else(|| Error::Unavailable("this node is recovering".to_owned()))?;
+        respond(state.get_height(), state.answer_query(&query)?)
+    };
+    server.run_large_read(read_state).await
 }
 
 /// Lists the records with a key prefix

@@ -2,15 +2,17 @@
 
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use leasehold_net::Connector;
 use leasehold_protocol::{Answer, Consistency, Error, Height, NodeRole, Query};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::activity::Activity;
@@ -26,6 +28,9 @@ const MAX_UNSENT_BYTES: usize = 512 * 1024 * 1024;
 const STREAM_SHARE_PERCENT: usize = 75;
 /// A read waits for a `min_height` that is at most this far above the node's height.
 const MAX_WAIT_BLOCKS: u64 = 5;
+/// Each takes a core, and up to three copies of its 64 MiB.
+const MAX_LARGE_READS: usize = 2;
+const LARGE_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER_MS: u32 = 1000;
 const DEFAULT_PAGE_LENGTH: u32 = 100;
 const MAX_PAGE_LENGTH: u32 = 1000;
@@ -40,6 +45,7 @@ pub(super) struct Server {
     pub metrics: Metrics,
     unsent_bytes: Arc<Semaphore>,
     streams: Arc<Semaphore>,
+    large_reads: Semaphore,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -53,7 +59,7 @@ pub(super) struct ReadParameters {
 /// Owns the memory of a response together with its share of `MAX_UNSENT_BYTES`.
 struct ChargedOutput {
     bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl AsRef<[u8]> for ChargedOutput {
@@ -82,6 +88,7 @@ impl Server {
             metrics: Metrics::register(&node),
             unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
             streams: Arc::new(Semaphore::new(max_streams)),
+            large_reads: Semaphore::new(MAX_LARGE_READS),
             node,
         }))
     }
@@ -115,25 +122,54 @@ impl Server {
     }
 
     pub fn respond_with(&self, body: &impl Serialize) -> ApiResult {
-        let bytes = serde_json::to_vec(body).expect("the API's types have string keys");
-        Ok(([(CONTENT_TYPE, "application/json")], self.charge_output(bytes)?).into_response())
+        Ok(create_json_response(self.charge_output(encode_json(body, 0))?))
+    }
+
+    /// Charges `max_bytes` before `create_body` runs, so that a refusal costs no encoding.
+    pub fn respond_within<T: Serialize>(
+        &self,
+        max_bytes: usize,
+        create_body: impl FnOnce() -> T,
+    ) -> ApiResult {
+        let _permit = self.reserve_output(max_bytes)?;
+        let bytes = encode_json(&create_body(), max_bytes);
+        Ok(create_json_response(Bytes::from_owner(ChargedOutput { bytes, _permit })))
     }
 
     pub fn charge_output(&self, bytes: Vec<u8>) -> Result<Bytes, Error> {
-        if bytes.len() <= SMALL_OUTPUT_BYTES {
-            return Ok(bytes.into());
-        }
-        let byte_count = bytes.len().min(MAX_UNSENT_BYTES) as u32;
-        match self.unsent_bytes.clone().try_acquire_many_owned(byte_count) {
-            Ok(permit) => Ok(Bytes::from_owner(ChargedOutput { bytes, _permit: permit })),
-            Err(_) => Err(report_overload("too many large responses are being sent")),
-        }
+        let _permit = self.reserve_output(bytes.len())?;
+        Ok(Bytes::from_owner(ChargedOutput { bytes, _permit }))
+    }
+
+    fn reserve_output(&self, byte_count: usize) -> Result<Option<OwnedSemaphorePermit>, Error> {
+        let permits = self.unsent_bytes.clone();
+        (byte_count > SMALL_OUTPUT_BYTES)
+            .then(|| permits.try_acquire_many_owned(byte_count.min(MAX_UNSENT_BYTES) as u32))
+            .transpose()
+            .map_err(|_| report_overload("too many large responses are being sent"))
+    }
+
+    /// Runs `work`, which may take a tenth of a second, without delaying other requests.
+    pub async fn run_large_read(&self, work: impl FnOnce() -> ApiResult) -> ApiResult {
+        let _permit = (timeout(LARGE_READ_TIMEOUT, self.large_reads.acquire()).await)
+            .map_err(|_| report_overload("too many large reads are waiting"))?;
+        tokio::task::block_in_place(work)
     }
 
     pub fn admit_stream(&self) -> Result<OwnedSemaphorePermit, Error> {
         (self.streams.clone().try_acquire_owned())
             .map_err(|_| report_overload("too many event streams and sockets are open"))
     }
+}
+
+fn encode_json(body: &impl Serialize, capacity: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(capacity);
+    serde_json::to_writer(&mut bytes, body).expect("the API's types have string keys");
+    bytes
+}
+
+fn create_json_response(body: Bytes) -> Response {
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 fn report_overload(reason: &str) -> Error {
