@@ -252,14 +252,20 @@ impl<'a> Meter<'a> {
         applied_at: Option<Nanos>,
         is_lost: bool,
     ) {
-        let Some((interruption, is_sampled)) =
-            self.find_interruption(lineage, scheduled_at, reverted_at)
+        // A tick that was replayed after one fault can be lost in the next.
+        if is_lost
+            && let Some((interruption, false)) =
+                self.find_interruption(lineage, scheduled_at, self.now)
+        {
+            interruption.lost_ticks += 1;
+        }
+        let Some((interruption, _)) = self.find_interruption(lineage, scheduled_at, reverted_at)
         else {
             return self.partial.add_failure("a tick was reverted, but no delegation of its match");
         };
         interruption.merge(&Interruption {
             reverted_ticks: 1,
-            lost_ticks: u64::from(is_lost && !is_sampled),
+
             earliest_reverted_ack_at: applied_at,
             ..Interruption::default()
         });
