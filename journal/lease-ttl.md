@@ -38,6 +38,8 @@ Sixteen pauses show that false reverts occur at 10; they are too few to give a r
 | Replay | Writable (s) | Resumed (s) | Ticks reverted | Ticks lost | Direct write p99 (s) |
 |---|---|---|---|---|---|
 | On | 6.46 | 6.43 | 222,043 | 0 | 0.70 |
+| Off | 6.29 | 6.06 | 268,707 | 266,657 | 0.68 |
 
+Without replay, each of the 13,246 reverts lost 20 ticks on average, which is 2 s of play. Lost ticks exclude the sampled matches.
 These runs were invalid for their limits in milliseconds: the generator's own p99 delay was above 2 ms. An earlier run, which had
 no scheduling priority over the machine's other work, was starved of CPU: its reads took up to 7 s, and writable took 11.0 s.

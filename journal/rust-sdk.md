@@ -30,7 +30,8 @@ handle refuses.
 
 The test application (`crates/cli/tests/economy`) at first did not detect a server that ignored its rollback: later ticks overwrote
 the inconsistent records before a checkpoint showed them. Each tick now also adds a fee to the pool, which makes the error
-permanent, and the same mutation fails the default run.
+permanent, and the same mutation fails the default run. That version passed 10 minutes with 168 faults: 2,221 matches, of which 270
+continued on a successor and 45 ended in a conflict, 608 crashes of the payout service, and 268 repeated payments refused.
 
 ## Replay
 
