@@ -178,6 +178,10 @@ impl Connections {
         pop_flagged(&mut self.backlog_queue, &mut self.table, |c| &mut c.is_in_backlog_queue)
     }
 
+    pub fn has_notices(&self) -> bool {
+        !self.notice_queue.is_empty()
+    }
+
     pub fn has_runnable_backlog(&self) -> bool {
         !self.backlog_queue.is_empty()
     }

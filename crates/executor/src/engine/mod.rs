@@ -238,6 +238,11 @@ impl Engine {
         self.connections.poll_notices()
     }
 
+    /// If false, `poll_notice_connection` returns `None`.
+    pub fn has_notices(&self) -> bool {
+        self.connections.has_notices()
+    }
+
     /// Appends the connection's pending messages, which form one payload, to `output`.
     /// A driver whose socket is full postpones this call, which applies backpressure.
     pub fn take_output(&mut self, id: ConnectionId, now: Time, output: &mut Vec<u8>) {

@@ -29,8 +29,9 @@ const READ_BYTES: usize = 64 * 1024;
 const ACCEPTS_PER_ROUND: usize = 16;
 /// The connections with only notices that are written to at a time.
 const NOTICES_PER_STEP: usize = 8;
-/// The longest that clients keep the engine's tasks waiting, apart from one turn.
-const TASK_PERIOD: Duration = Duration::from_micros(400);
+/// The engine's tasks run when no client has input, and otherwise after this time. So a block's
+/// checkpoints use idle time instead of queueing clients, and still get a sixth of a busy core.
+const TASK_PERIOD: Duration = Duration::from_millis(1);
 const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 /// For the buffers of all clients together. Above it, the largest user is disconnected.
 const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
@@ -54,7 +55,6 @@ pub(super) struct EventLoop {
     /// Clients that wait for a turn. An entry counts only while the client's `is_queued` is set.
     read_queue: VecDeque<ClientIndex>,
     buffered_bytes: usize,
-    has_notices: bool,
     links: Links,
     events: mpsc::Receiver<Event>,
     signal_count: u32,
@@ -93,7 +93,6 @@ impl EventLoop {
             connection_clients: Vec::new(),
             read_queue: VecDeque::new(),
             buffered_bytes: 0,
-            has_notices: false,
             links,
             events,
             signal_count: 0,
@@ -114,7 +113,8 @@ impl EventLoop {
         // Clients should learn the successors from here, which saves them a query to the ledger.
         let exit_at = self.context.now + EXIT_TIMEOUT;
         while self.context.now < exit_at
-            && (self.has_notices || self.clients.iter().any(|entry| entry.1.has_unsent_output()))
+            && (self.context.engine.has_notices()
+                || self.clients.iter().any(|entry| entry.1.has_unsent_output()))
         {
             self.run_round(&mut events, exit_at)?;
         }
@@ -124,7 +124,9 @@ impl EventLoop {
 
     /// Waits for events, and gives each client that has input one turn.
     fn run_round(&mut self, events: &mut Events, max_deadline: Time) -> io::Result<()> {
-        let is_busy = self.has_notices || self.is_listener_readable || !self.read_queue.is_empty();
+        let is_busy = self.context.engine.has_notices()
+            || self.is_listener_readable
+            || !self.read_queue.is_empty();
         let deadline =
             self.context.engine.get_deadline().min(self.timeout_scan_at).min(max_deadline);
         let timeout = if is_busy { Duration::ZERO } else { deadline - self.context.now };
@@ -142,6 +144,9 @@ impl EventLoop {
         if self.is_listener_readable {
             self.accept_clients();
         }
+        if self.read_queue.is_empty() {
+            self.run_tasks();
+        }
         for _ in 0..self.read_queue.len() {
             if self.context.now >= self.tasks_at {
                 self.run_tasks();
@@ -149,7 +154,6 @@ impl EventLoop {
             let Some(index) = self.read_queue.pop_front() else { break };
             self.run_turn(index);
         }
-        self.run_tasks();
         Ok(())
     }
 
@@ -271,10 +275,10 @@ impl EventLoop {
         }
         self.enforce_limits();
         self.write_responses();
-        self.has_notices = (0..NOTICES_PER_STEP).all(|_| {
-            let id = self.context.engine.poll_notice_connection();
-            id.map(|id| self.write_client(self.connection_clients[id])).is_some()
-        });
+        for _ in 0..NOTICES_PER_STEP {
+            let Some(id) = self.context.engine.poll_notice_connection() else { break };
+            self.write_client(self.connection_clients[id]);
+        }
         self.context.now = Time::read_clock();
         self.tasks_at = self.context.now + TASK_PERIOD;
     }
