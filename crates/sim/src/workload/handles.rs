@@ -281,6 +281,7 @@ impl Workload {
         let will_resume = |target: &Match| {
             self.handles.values().any(|it| it.resumes_automatically && it.get_name() == target.name)
         };
+        let budget = context.checker.get_state().get_parameters().budget;
         let numbers: Vec<_> = (context.matches.iter())
             .filter(|target| target.owner == self.process && !will_resume(target))
             .filter_map(|target| find_latest_delegation(context, target))
@@ -288,6 +289,8 @@ impl Workload {
                 it.end.as_ref().is_some_and(|end| end.continuation == Continuation::Resumable)
             })
             .map(|delegation| delegation.assignment.number)
+            // Under the strict budget each one costs a write.
+            .take(budget.get_max_transaction_writes() as usize)
             .collect();
         if !numbers.is_empty() {
             self.submit_body(context, now, Body::Close(numbers), Request::Control);
