@@ -27,3 +27,20 @@ and start time, and the merge drops only those that a fault explains. Local and 
 interruption begins at an announced fault or after 1 s without an ack.
 
 **All matches are handed back before the final comparison.** Every record is then free and has one expected value, on each node.
+
+## What went wrong
+
+All runs were on one 32-core virtual machine that other work shared, at load averages of 20 to 170.
+
+| Symptom | Wrong guess | Cause | Change |
+|---|---|---|---|
+| Read p99 of 1.1 to 1.3 s at the peak, with a scheduling delay of only 10 to 27 ms | The ledger's reads | The generator's `select!` preferred its timer, which a busy thread always finds ready, so answers waited unread | Every turn serves all three sources. The next `peak-hot` runs had a read p99 within 25 ms of the ack's. |
+| Stalls of 200 to 380 ms when matches resumed | A quadratic step in the resume | Page faults, and the replay burst in the SDK. The first touch of a 2 MiB page takes 0.06 ms if the host backs it, and 6 to 13 ms if not. `perf` showed up to 59% of a quarter second in the kernel's page clearing. | The run touches its expected memory first, and the allocator keeps freed memory. Page clearing left the steady-state profile; its effect on the p99 was not measured by itself. |
+| A scheduling delay of 67 ms at `nice -20`, with generators 40% busy | The generator | With scheduler autogroups, niceness counts only within a session | None in the product. With the autogroup's priority raised it was 4.7 ms at load 60. |
+| `resume_s` of 15.6 s in `fleet`, where no match paused for more than 7.1 s | A lost resume | The fault ended only after all 100 restarts, so a new match on the first restarted executor counted as interrupted since the kill | The fault ends before the restarts. |
+| Replayed ticks under a partition that reverted nothing; then 3,558 lost ticks with replay on | A revoke that rolled back | A tick that one fault replays can still be uncommitted at the next. Its lag belongs to the first fault, and its loss (as a sampled match) to the second. | The two are attributed separately. |
+
+## Does it detect anything?
+
+Unit tests make each kind of mistake in an otherwise correct history. On a real cluster, changing the readers to local reads without
+ReadIndex made `smoke` fail with 37 stale reads, and deleting the `written` events from a recorded history gave 180 violations.
