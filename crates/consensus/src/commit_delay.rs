@@ -12,7 +12,7 @@ use leasehold_protocol::{NodeIndex, Time};
 use crate::{Body, Consensus, LogIndex, RaftMessage};
 
 /// What a slow or failed node can add to a commit. It then lags, and is no longer waited for.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(50);
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(80);
 
 impl Consensus {
     pub(crate) fn report_executed(&mut self, index: LogIndex) {
