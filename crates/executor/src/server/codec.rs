@@ -17,6 +17,8 @@ const HTTP_PREFIX: &[u8; 4] = b"GET ";
 const MAX_UPGRADE_BYTES: usize = 16 * 1024;
 const BAD_REQUEST: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\n\
     This port serves the Leasehold executor protocol, directly or over WebSocket.\n";
+/// The header and the mask of a client's WebSocket control frame.
+const CONTROL_HEADER_BYTES: usize = 6;
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 4 * 1024;
 
@@ -116,7 +118,13 @@ impl Codec {
                     output,
                 };
                 while let Some(message) = read_message(context, &mut stream)? {
-                    self.websocket_bytes = 0;
+                    // A control frame may arrive between the fragments of an incomplete message.
+                    self.websocket_bytes = match &message {
+                        Message::Ping(payload) | Message::Pong(payload) => self
+                            .websocket_bytes
+                            .saturating_sub(CONTROL_HEADER_BYTES + payload.len()),
+                        _ => 0,
+                    };
                     match message {
                         Message::Binary(payload) => handle_payload(&payload)?,
                         Message::Text(_) => {
@@ -273,5 +281,38 @@ impl Write for MemoryStream<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UPGRADE: &[u8] = b"GET / HTTP/1.1\r\nhost: localhost\r\nconnection: upgrade\r\n\
+        upgrade: websocket\r\nsec-websocket-version: 13\r\n\
+        sec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    const PING: &[u8] = b"\x89\x81\0\0\0\0p";
+    const FIRST_FRAGMENT: &[u8] = b"\x02\x82\0\0\0\0ab";
+    const LAST_FRAGMENT: &[u8] = b"\x80\x81\0\0\0\0c";
+
+    #[test]
+    fn a_ping_does_not_complete_a_fragmented_message() {
+        let (mut codec, mut payloads) = (Codec::new(None).unwrap(), Vec::new());
+        let steps = [
+            (UPGRADE, false),
+            (PING, false),
+            (FIRST_FRAGMENT, true),
+            (PING, true),
+            (LAST_FRAGMENT, false),
+        ];
+        for (index, (input, is_partial)) in steps.into_iter().enumerate() {
+            let collect_payload = |payload: &[u8]| {
+                payloads.push(payload.to_vec());
+                Ok(())
+            };
+            codec.decode_payloads(input, &mut Vec::new(), collect_payload).unwrap();
+            assert_eq!(codec.has_partial_payload(), is_partial, "after input {index}");
+        }
+        assert_eq!(payloads, [b"abc"]);
     }
 }
