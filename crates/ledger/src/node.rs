@@ -25,6 +25,8 @@ use crate::http::start_http_server;
 use crate::metrics::Metrics;
 use crate::sequencer_thread::{InputSender, SequencerThread};
 
+/// The client listener and the HTTP listener.
+const PUBLIC_LISTENER_COUNT: usize = 2;
 const INPUT_QUEUE_LENGTH: usize = 8;
 /// Holds the requests that arrive while the sequencer executes one block.
 const COMMAND_QUEUE_LENGTH: usize = 16_384;
@@ -36,9 +38,10 @@ const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 ///
 /// `required_poll_answers` overrides [`leasehold_consensus::Config::required_poll_answers`].
 pub fn run_ledger(
-    config: LedgerConfig,
+    mut config: LedgerConfig,
     required_poll_answers: Option<usize>,
 ) -> anyhow::Result<()> {
+    config.limits = config.limits.fit_open_file_limit(PUBLIC_LISTENER_COUNT);
     let genesis = config.load_genesis()?;
     let (storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let (position, state) = load_state(&genesis, snapshot)?;

@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
+
+/// File descriptors that clients cannot take: for the log, snapshots and links to other nodes.
+const RESERVED_DESCRIPTORS: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -18,6 +22,29 @@ pub struct ListenerLimits {
 impl Default for ListenerLimits {
     fn default() -> Self {
         Self { max_connections: 8192, max_connections_per_host: 1024 }
+    }
+}
+
+impl ListenerLimits {
+    /// Lowers `max_connections` until `listener_count` full listeners fit the process's limit on
+    /// open files. Otherwise clients could cause `EMFILE` for a log segment or a link to a voter.
+    pub fn fit_open_file_limit(self, listener_count: usize) -> Self {
+        let limit = getrlimit(Resource::Nofile).current;
+        let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
+        self.fit_descriptors(listener_count, limit)
+    }
+
+    fn fit_descriptors(self, listener_count: usize, open_file_limit: usize) -> Self {
+        let available_count = open_file_limit - RESERVED_DESCRIPTORS.min(open_file_limit / 2);
+        let max_connections = self.max_connections.min(available_count / listener_count);
+        if max_connections < self.max_connections {
+            tracing::warn!(
+                open_file_limit,
+                max_connections,
+                "RLIMIT_NOFILE lowers max_connections"
+            );
+        }
+        Self { max_connections, ..self }
     }
 }
 
@@ -145,5 +172,18 @@ mod tests {
         assert!(acquire("192.0.2.2").is_none());
         drop(first);
         assert!(acquire("192.0.2.1").is_some());
+    }
+
+    #[test]
+    fn full_listeners_leave_descriptors_for_files_and_links() {
+        let fit = |listener_count, open_file_limit| {
+            ListenerLimits::default()
+                .fit_descriptors(listener_count, open_file_limit)
+                .max_connections
+        };
+        assert_eq!(fit(2, 4096), 1792);
+        assert_eq!(fit(1, 1024), 512);
+        assert_eq!(fit(2, 256), 64);
+        assert_eq!(fit(2, usize::MAX), ListenerLimits::default().max_connections);
     }
 }

@@ -88,7 +88,7 @@ impl EventLoop {
             listener,
             is_listener_readable: false,
             tls,
-            limiter: ConnectionLimiter::new(config.limits),
+            limiter: ConnectionLimiter::new(config.limits.fit_open_file_limit(1)),
             clients: Slab::new(),
             connection_clients: Vec::new(),
             read_queue: VecDeque::new(),

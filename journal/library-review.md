@@ -1,0 +1,46 @@
+# The drivers, read against their libraries
+
+The simulator runs the protocol logic, but not the threads, files and sockets around it. This is a reading of
+those drivers. Nothing was measured, and only the two fixes were run, as unit tests.
+
+## What was read against what
+
+| Code | Against | Checked |
+|---|---|---|
+| `consensus` | raft 0.7.0 source: `become_leader`, `hup`, `restore`, `load_state`, `maybe_send_append`, `maybe_commit_by_vote`, `slice`, `maybe_persist`, `maybe_persist_snap` | Their assertions hold with asynchronous writes. Votes and append responses wait for the sync. `Log::entries` may answer the scan for membership changes with no entries. |
+| `replication` | The semantics of `fdatasync`, `rename`, `unlink` and `ftruncate` | A new segment, a renamed snapshot and each unlink have a directory sync. The log is synced before its snapshot is installed. A failed write or sync is never retried or acknowledged. Short writes are continued. |
+| `executor/src/server` | rustls 0.23.49 source (`read_tls`), tungstenite 0.29.0 source (`read_frame`), edge-triggered epoll | The self-fence's clock is `CLOCK_BOOTTIME`, read after the socket. Plaintext is drained before each `read_tls`. |
+| `net`, `ledger`, `client/src/driver` | The cancellation, flush and waker rules of tokio, without its source | `read_frame` is cancel-safe. TLS output is flushed. A request is never served from an older view. No panic was found that a client's input reaches. |
+
+Of `ledger/src/http`, the connection, WebSocket, stream, record and transaction code was read, and the other handlers were not.
+
+## Fixed
+
+1. **Clients could take every file descriptor.** A node raises its soft `RLIMIT_NOFILE`, but nothing compared the hard
+   limit with `max_connections` (2 x 8,192 on a ledger node). Under a hard limit of 4,096, idle anonymous connections
+   would make the next log segment or snapshot fail with `EMFILE`, which stops the node, and would keep an executor from
+   reconnecting to a voter. The public listeners now leave 512 descriptors.
+2. **A WebSocket ping reset the executor's count of an incomplete message.** tungstenite returns control frames between
+   fragments. The fragments, up to 1 MiB per connection, then had no timeout and did not count toward the 512 MiB limit.
+
+## Open
+
+- tungstenite's buffers keep the capacity of the largest message in each direction. The executor does not count that
+  capacity, so idle WebSocket connections can hold about 1 MiB of input buffer each.
+- The 512 reserved descriptors are not a strict bound: the peer listener accepts 1,024 connections, and each HTTP
+  submission on a follower opens one to the leader.
+- A frame's header alone takes its share of the ledger's 128 MiB `FrameBudget` for 10 s. About 128 anonymous connections
+  can therefore delay other anonymous requests above 32 KiB. Executors are exempt.
+- After a restart, `Log` counts only the entries after the restart point, and older segments are removed only by its next
+  compaction. A node that always restarts before it has appended `retained_log_bytes` never removes a segment.
+- The executor's client listener refuses connections when it is full. It does not evict the largest host, as `Listener` does.
+
+## Two changes of the simulator after failing seeds
+
+Both diffs were read, and the seeds were not run again. Neither changes a check or a limit.
+
+- `43ca794` keeps a voter down until its last pending restart, and lets a power loss include a voter that is already down.
+  It removes one accidental fault: a running leader that its peers reach and the executors do not. That fault does expire
+  the leases of running executors. `docs/guarantees.md` excludes it from P5: a healthy executor reaches every running voter.
+- `f110b27` limits the workload's `Close` to the writes of one transaction, and the rest follow in later ones. The liveness
+  check still applies. The limit also shortens these batches under the default budget, where a write holds 64 delegations.
