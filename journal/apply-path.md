@@ -1,0 +1,54 @@
+# The executor's apply path
+
+The target is 20 million updates/s on one core, with sockets and checkpoints: 50 ns per update for everything.
+The first engine took 49 to 67 ns per update for applying alone.
+
+All figures come from `crates/executor/examples/measure_engine.rs` on a 32-vCPU EPYC virtual machine with a load
+average of 20 to 80. "Batched" is 40,000 matches with 50 updates per transaction. "Single" is 15,000 matches with one.
+
+## Measuring on a busy machine
+
+The same binary varied by a factor of 2 between cores, so the first comparisons below are only indications.
+What worked: pin all variants to **one** core at the same time, and count thread CPU time. They then share the
+noise, and two repetitions agree within 2%. They also share the caches, so the absolute values are high.
+
+## Changes
+
+Each row adds to the previous one. One run each, at the same time on different cores.
+
+| Change | Batched, ns per update | Single, ns per update |
+|---|---|---|
+| General path with an undo log | 62.8 | 122.2 |
+| Overwrites are validated first and then written, without an undo log, with inline short copies | 48.4 | 75.3 |
+| `Apply` and varints of up to 3 bytes are decoded inline instead of through serde | 34.1 | 54.6 |
+| The next delegations are prefetched | 21.4 | 52.3 |
+
+The undo log read every old byte, so each update waited for memory. A store does not wait.
+The second change touches one decode per 50 updates in the batched shape, so most of its gain there must be noise.
+
+Variants on one core, without huge pages unless stated:
+
+| Variant | Batched (two repetitions) | Single |
+|---|---|---|
+| No prefetch | 50.2, 50.8 | 70.1 |
+| One load per cache line, which is what safe code can do | 37.1, 37.2 | 51.8 |
+| **Prefetch instruction, all lines of a delegation at once** | 30.7, 30.1 | 48.8 |
+| Prefetch instruction, one line per applied update | 33.7, 33.5 | 43.5 |
+| The same with huge pages | 23.9, 24.2 | 36.9 |
+
+- The prefetch instruction gains 18% over loads, which is the reason for the `unsafe` block in `prefetch.rs`.
+- **Wrong guess:** the profile had 25% of the time in the prefetch loop, stalled on the limit of outstanding misses,
+  so spreading the prefetches over the previous transaction should have hidden it. It lost 10% in the batched
+  shape and gained 11% in the other, and needed a cursor in every signature. It was dropped.
+- A buffer is prefetched only if the request has at least one byte per 8 of it. A player's 10 patches do not load 3 KB.
+
+## Memory per match
+
+| Change | Peak resident memory, 40,000 matches |
+|---|---|
+| A snapshot per checkpoint in flight, and 32 bytes of versions per record | 513 MB |
+| Versions in 8 bytes (1.3 KB per match, computed), and the committed delta applied to the base in place | 433 MB |
+
+Applying the delta raised a checkpoint's cost from 9.1 to 10.0 us. In a cluster, the whole process has a peak of
+448 MiB at 40,000 matches (11.5 KiB each), 187 MiB at 15,000 and 85 MiB at 5,000, of which 9 MiB are the program's file.
+With snapshots, the anonymous memory at 5,000 matches crept from 91 to 107 MB in 16 minutes of churn.
