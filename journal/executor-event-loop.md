@@ -29,8 +29,10 @@ spend its credit sends fewer checkpoints, and its lease is unaffected.
 
 The engine's longest slice was 7 to 10 ms in some runs and 1 ms in others. The cause was the first touch of a huge page
 that the host had not backed. Without huge pages the longest slice was 1.3 to 2.1 ms, but an update cost 33.6 ns instead of 24.
-So an executor keeps freed memory, which leaves faults only while it grows, and uses huge pages from 256 delegations
-on. Before that rule, an executor with 40 matches had a peak of 20 MB, which matters with 1,000 on one machine.
+So an executor keeps freed memory, which leaves faults only while it grows. It first used huge pages from 256 delegations on.
+At 5,000 matches that peaked at 94 MiB instead of 76 MiB, and the p99 rose to 17 ms (quiet) in the second in which 1,000
+resumed matches loaded. Now it uses them only while it grows beyond 8,192 delegations. They are disallowed again
+afterwards, or the kernel would merge the first small pages in the background, with the same stalls.
 
 ## Overload
 

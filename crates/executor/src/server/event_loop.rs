@@ -18,6 +18,7 @@ use super::Event;
 use super::client::{Client, Context};
 use super::codec::Codec;
 use super::links::{LinkEvent, Links};
+use super::process::HugePagePolicy;
 use crate::engine::{Engine, LedgerAction};
 
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -37,8 +38,6 @@ const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
 /// How long a drained executor keeps sending its last messages.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// From this many delegations on, the process uses huge pages.
-const HUGE_PAGE_DELEGATIONS: usize = 256;
 
 type ClientIndex = usize;
 
@@ -58,7 +57,7 @@ pub(super) struct EventLoop {
     links: Links,
     events: mpsc::Receiver<Event>,
     signal_count: u32,
-    uses_huge_pages: bool,
+    huge_pages: HugePagePolicy,
     tasks_at: Time,
     timeout_scan_at: Time,
 }
@@ -71,6 +70,7 @@ impl EventLoop {
         tls: Option<Arc<ServerConfig>>,
         links: Links,
         events: mpsc::Receiver<Event>,
+        huge_pages: HugePagePolicy,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(bind_socket(config.listen, tls.is_some())?);
         poll.registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
@@ -96,7 +96,7 @@ impl EventLoop {
             links,
             events,
             signal_count: 0,
-            uses_huge_pages: false,
+            huge_pages,
             tasks_at: Time::ZERO,
             timeout_scan_at: Time::ZERO,
         })
@@ -268,11 +268,6 @@ impl EventLoop {
                 }
             }
         }
-        if !self.uses_huge_pages && self.context.engine.count_delegations() >= HUGE_PAGE_DELEGATIONS
-        {
-            self.uses_huge_pages = true;
-            super::process::allow_huge_pages(true);
-        }
         self.enforce_limits();
         self.write_responses();
         for _ in 0..NOTICES_PER_STEP {
@@ -316,6 +311,7 @@ impl EventLoop {
             return;
         }
         self.timeout_scan_at = self.context.now + TIMEOUT_SCAN_PERIOD;
+        self.huge_pages.update_setting(self.context.engine.count_delegations());
         self.is_listener_readable = true;
         let expired: Vec<_> = (self.clients.iter_mut())
             .filter_map(|(index, client)| client.check_timeout(&mut self.context).then_some(index))

@@ -56,7 +56,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     if let Some(core) = config.core {
         process::pin_to_core(core)?;
     }
-    process::allow_huge_pages(false);
+    let huge_pages = process::HugePagePolicy::new();
     let engine = Engine::new(EngineConfig {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
@@ -90,7 +90,8 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     }
     let connector = Connector::new(config.load_client_tls()?);
     let links = Links::new(&config, connector, runtime.handle().clone(), sender);
-    let result = EventLoop::new(&config, engine, poll, tls, links, events)?.run_until_drained();
+    let result =
+        EventLoop::new(&config, engine, poll, tls, links, events, huge_pages)?.run_until_drained();
     runtime.shutdown_background();
     result
 }
