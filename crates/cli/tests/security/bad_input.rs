@@ -97,7 +97,7 @@ async fn every_listener_closes_oversized_truncated_and_slow_input() -> Result<()
     let post = "POST /v1/transactions HTTP/1.1\r\ncontent-type: application/json\r\ncontent-length";
     let ledger_http = &http_addresses[0];
     cases.extend([
-        (client, ledger_http, format!("{post}: 999999999\r\n\r\n").into(), Silence, " 413 "),
+        (client, ledger_http, format!("{post}: 999999999\r\n\r\n").into(), Silence, "too_large"),
         (client, ledger_http, format!("{post}: 999\r\n\r\n{{").into(), Drip, ""),
         (peer, peer_address, vec![0xff; 4], Silence, ""),
         (peer, peer_address, vec![200, 0, 0, 0], Drip, ""),
