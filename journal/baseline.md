@@ -17,5 +17,5 @@ each unchanged scenario file, on a 32-core AMD EPYC virtual machine that ran not
 | `executor_cpu_cores` | 3.06 | 2.94 | 2.95 |
 
 The baseline already has deltas, credits and classes. Full-state checkpoints in round robin would have been
-thrown away within the hour, and the wire format had to be right for the final scheduler anyway. So the gains
+replaced at once, and the wire format had to be right for the final scheduler anyway. So the gains
 of those mechanisms are measured by removing them, not against this tag.

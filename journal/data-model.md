@@ -46,6 +46,6 @@ This is why transactions are valid for seconds, not minutes.
 
 ## No ledger watch per handle
 
-The starting design has each handle watch its delegation. With 40,000 handles that is work in every block for
+The first plan had each handle watch its delegation. With 40,000 handles that is work in every block for
 an event that is rare. The SDKs instead poll the ledger in batches, and only while an executor is silent,
 disconnected or suspended. A read at `MinHeight(h + 1)` makes that a long poll.

@@ -1,7 +1,7 @@
 # The executor's event loop
 
 "Busy" figures are from a 32-vCPU EPYC virtual machine with a load average of 50 to 150, where only CPU time and large
-differences mean anything. "Quiet" figures are from an idle machine of the same kind. Each is one run unless stated.
+differences mean anything. "Idle" figures are from an idle machine of the same kind. Each is one run unless stated.
 
 ## Structure
 
@@ -12,7 +12,7 @@ differences mean anything. "Quiet" figures are from an idle machine of the same 
 
 ## Checkpoint slices must use idle time
 
-The first loop alternated 0.4 ms of clients with one slice of checkpoints. At 40,000 matches (quiet) it used 0.85 cores,
+The first loop alternated 0.4 ms of clients with one slice of checkpoints. At 40,000 matches (idle machine) it used 0.85 cores,
 and had a median acknowledgement of 0.8 ms but a p99 of 33 ms. A block's 5,000 checkpoints take about 50 ms of CPU.
 While they were encoded, clients had half of the core and needed two thirds, so a queue grew in every block.
 **Wrong guess:** that short slices were enough. Their share of the core matters, not their length.
@@ -30,7 +30,7 @@ spend its credit sends fewer checkpoints, and its lease is unaffected.
 The engine's longest slice was 7 to 10 ms in some runs and 1 ms in others. The cause was the first touch of a huge page
 that the host had not backed. Without huge pages the longest slice was 1.3 to 2.1 ms, but an update cost 33.6 ns instead of 24.
 So an executor keeps freed memory, which leaves faults only while it grows. It first used huge pages from 256 delegations on.
-At 5,000 matches that peaked at 94 MiB instead of 76 MiB, and the p99 rose to 17 ms (quiet) in the second in which 1,000
+At 5,000 matches that peaked at 94 MiB instead of 76 MiB, and the p99 rose to 17 ms (idle machine) in the second in which 1,000
 resumed matches loaded. Now it uses them only while it grows beyond 8,192 delegations. They are disallowed again
 afterwards, or the kernel would merge the first small pages in the background, with the same stalls.
 

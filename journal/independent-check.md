@@ -70,7 +70,7 @@ cores with a debug binary.
 ## Findings
 
 1. `delegate` threw `unavailable` after the ledger had locked the keys and charged the fee, if the executor did not answer in time.
-   The docs say that only `outcome_unknown` may have taken effect. A manual test found it. The recorded runs had missed it, because 30 s
+   The docs say that only `outcome_unknown` may have taken effect. A one-off test found it. The recorded runs had missed it, because 30 s
    timeouts outlast every fault, so some requests now have 2 s, and seed 3 reproduced it. Fixed in c6dd2b4.
 2. The tutorial said that a rerun charges once, but its program chose a new name on each run. The text is corrected.
 3. Wording of the guarantees: health was defined by reaching the leader, which makes P5 empty during an outage; P4 excluded slow

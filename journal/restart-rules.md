@@ -27,7 +27,7 @@ of four, a barrier without a quorum, and a single round.
 
 ## Process IDs instead of dropped connections
 
-The starting design has the leader drop a restarted node's old connections. That puts a safety rule in the
+The first plan had the leader drop a restarted node's old connections. That puts a safety rule in the
 driver, where the simulator does not run it. Every message now carries its sender's process ID and the one
 that the sender last saw from the receiver.
 

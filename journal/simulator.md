@@ -27,10 +27,22 @@ in production code.
 | The workload closed four delegations in one transaction, where the strict budget allowed three, and repeated the refused request forever. | Liveness, 1 of 50,000 runs | A bug of the workload. The SDK halves its own batches after that refusal. |
 | The checker required the ledger to keep the checkpoint of a delegation that had timed out. | P1, 8 of 100 runs | A bug of the checker. |
 
-No run has broken P1 to P4 on unpatched code. The first workload never reached a forced revert after a revoke, or a
+No run has failed the checks of P1 to P4, as they stand, on unpatched code. The first workload never reached a forced revert after a revoke, or a
 stale checkpoint: small checkpoints travel in renewals, and a delayed commit is refused for its lease or validity
 before its delegation numbers are read. The counters showed it. Large records, lost credits, and old checkpoints in
 current commits reach both.
+
+## The three relaxed checks, read against the promises
+
+A separate reading of the checks and the code. No seed was run again.
+
+| Relaxation | Verdict |
+|---|---|
+| P5 counts a drain's exit as an executor fault | The check was wrong: a process that has exited is not healthy, and it held no delegation, so nothing applied is lost. The exemption is wider than that case: it covers any exit while suspended, and the restarted process for 21 blocks. Delegations placed on the stale lease wait for its expiry. |
+| P1 compares a rollback only with a checkpoint that the ledger still has | The check was wrong to require retention, but the skip hides a limit. Both SDKs then report the ledger's current records as the kept state, and a later write may have changed them. The Rust SDK gets there without a 10-minute delay if a successor finishes or times out first. A state from a successor is not compared either. Outcomes and marks are still checked, other values are not. Comparing with the checker's own state at the end height would close the gap in the check. |
+| P4 allows 5 s for each election after the first | P4 promises one election, so an allowance is right, but 5 s is 2 s too much. The grace period is counted from the expiry height, so it adds 5 blocks once, however often the leader changes. The worst case is 21 blocks (8.4 s) plus the time without a leader: two elections of 3 s fit in 15 s, where the check allows 20 s. Its clock also stops during slow-disk and datagram faults, which P4 does not exclude, so P4 is untested there. |
+
+`docs/guarantees.md` states these limits.
 
 ## Injected bugs
 
