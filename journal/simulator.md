@@ -77,3 +77,6 @@ fault put a disk loss beside a leader that did not know of its successor. `one-p
 a follower to answer the poll before it stores an entry and then stay silent to the polling node, while the leader
 commits that entry and loses its own disk. Random faults are weak at orderings of that depth, so the two-round rule rests
 on its scripted test.
+
+After that review the allowance became 3 s. The ledger now also keeps the checkpoint of a successor that finishes or times out, so
+the rollback comparison requires the checkpoint instead of skipping without it.

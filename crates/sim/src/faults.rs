@@ -234,7 +234,7 @@ impl Faults {
         }
     }
 
-    /// Whether the ledger's disks and datagrams work normally.
+    /// Whether a ledger disk is slow, or datagrams between ledger nodes are disturbed.
     pub fn is_ledger_degraded(&self) -> bool {
         let is_degradation =
             |undo: &Undo| matches!(undo, Undo::RestoreDiskSpeed(_) | Undo::RestoreDatagrams);

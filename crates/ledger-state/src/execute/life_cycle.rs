@@ -105,10 +105,14 @@ impl PendingBlock {
             true => self.log.counts.reverted += 1,
             false => self.log.counts.returned += 1,
         }
-        // A client may still need the values to which it was rolled back.
+        // A client may still need the values to which it was rolled back. Those can be a finished
+        // successor's, if it ends while the client is replaying on it.
+        let is_first = self.get_row(number).assignment.origin == number;
         let (task, due_height) = match end.continuation {
-            Continuation::Terminal(_) => (Task::Archive, end.height),
-            Continuation::Successor(_) => (Task::Archive, end.height + RESUMABLE_BLOCKS),
+            Continuation::Terminal(_) if is_first => (Task::Archive, end.height),
+            Continuation::Terminal(_) | Continuation::Successor(_) => {
+                (Task::Archive, end.height + RESUMABLE_BLOCKS)
+            }
             Continuation::Resumable => (Task::Abandon, end.height + RESUMABLE_BLOCKS),
         };
         self.schedule_task(task, due_height, &number.0.to_be_bytes());

@@ -14,8 +14,8 @@ use crate::context::{Counters, ProcessIndex};
 use crate::genesis::get_executor_name;
 
 const MAX_REVERT_TIME: Duration = Duration::from_secs(15);
-/// P4 covers one election. Each further one adds its 3 s, and the new leader's grace period.
-const EXTRA_ELECTION_TIME: Duration = Duration::from_secs(5);
+/// P4 covers one election. Each further one adds its 3 s.
+const EXTRA_ELECTION_TIME: Duration = Duration::from_secs(3);
 /// The registration of a process that has died can still be included for this many blocks.
 const REGISTER_VALIDITY_BLOCKS: u64 = 10;
 

@@ -73,11 +73,11 @@ impl Handle {
                 && !lost.iter().any(|id| kept.contains(id)),
             "P1: the state after a rollback of {name} contradicts the outcomes"
         );
-        // The ledger keeps no checkpoint of a delegation that finished or timed out.
         let answer = context.checker.get_state().answer_query(&Query::Checkpoint(state.delegation));
-        if state.delegation == rollback.delegation
-            && let Ok(Answer::Checkpoint(Some(checkpoint))) = answer
-        {
+        let Ok(Answer::Checkpoint(checkpoint)) = answer else { unreachable!("{answer:?}") };
+        // A rollback on a successor has the executor's state, not a checkpoint.
+        if state.is_committed {
+            let checkpoint = checkpoint.expect("P1: the ledger has the checkpoint of a rollback");
             assert!(
                 checkpoint.sequence == state.sequence && *checkpoint.records == state.values,
                 "P1: a rollback of {name} is not to the last committed checkpoint"
