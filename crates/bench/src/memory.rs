@@ -12,8 +12,9 @@ const BASE_BYTES: f64 = 64e6;
 /// What the generator, the SDK and the checker need for a match, beside copies of its records.
 const MATCH_BYTES: f64 = 30e3;
 const RECORD_COPY_COUNT: f64 = 4.0;
-/// A replay buffer holds a match's ticks from its last checkpoint until a resume.
-const REPLAY_BUFFER_S: f64 = 8.0;
+/// A replay buffer holds a match's ticks from its last checkpoint until a resume, and its capacity
+/// is up to twice that.
+const REPLAY_BUFFER_S: f64 = 24.0;
 const MAX_THREAD_COUNT: usize = 8;
 
 /// Touches and frees about as much memory as `shard_count` shards will need. If the allocator

@@ -137,6 +137,8 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
     const CANDIDATE_US: f64 = 0.1;
     const UPDATE_KIB_US: f64 = 2.0;
     const TICK_US: f64 = 4.0;
+    /// Includes slack for the burst in which a resumed match sends all its buffered ticks.
+    const REPLAY_US: f64 = 4.0;
     const SOCKET_WRITE_US: f64 = 12.0;
     const READ_US: f64 = 15.0;
     const SIGNED_WRITE_US: f64 = 60.0;
@@ -157,12 +159,13 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
         };
         let started_count = if index == 0 { sum_counts(Action::StartMatches) } else { 0.0 };
         let ticks_per_s = (f64::from(group.count) + started_count) * group.ticks_per_s;
+        let tick_us = TICK_US + f64::from(group.replay) * REPLAY_US;
         let update_us = UPDATE_US + f64::from(group.update_bytes / 1024) * UPDATE_KIB_US;
         // A tick that updates only some records draws them from all.
         let candidate_count =
             if group.update_fraction < 1.0 { group.get_mean_record_count() } else { 0.0 };
         total_us += ticks_per_s
-            * (TICK_US + update_count * update_us + candidate_count * CANDIDATE_US + shape_us);
+            * (tick_us + update_count * update_us + candidate_count * CANDIDATE_US + shape_us);
     }
     (total_us / BUDGET_US_PER_S).ceil().max(1.0) as u32
 }
