@@ -105,8 +105,6 @@ impl Cluster {
     pub fn propose(&mut self, leader: NodeIndex, data: impl Into<Bytes>) -> LogIndex {
         let (now, term) = (self.now, self.get_node(leader).leading_term.unwrap());
         self.get_consensus(leader).propose(now, term, data.into());
-        // The leader holds a commit for up to 80 ms while a follower has not executed the entry.
-        self.take_step();
         self.take_step();
         self.get_consensus(leader).get_status().last_index
     }

@@ -41,6 +41,8 @@ fn wiped_member_of_a_quorum_elects_no_leader_that_lacks_its_entry() {
     let [a, b, c, d, e] = cluster.sort_voters();
     cluster.isolated = vec![d, e];
     let index = cluster.propose(a, "entry");
+    // The leader holds the commit briefly for the two followers that cannot execute the entry.
+    cluster.run_for_seconds(1);
     assert_eq!(cluster.get_consensus(a).get_status().commit_index, index);
     cluster.wipe_node(c);
     cluster.isolated = vec![a, b];
