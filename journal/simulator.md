@@ -80,3 +80,9 @@ on its scripted test.
 
 After that review the allowance became 3 s. The ledger now also keeps the checkpoint of a successor that finishes or times out, so
 the rollback comparison requires the checkpoint instead of skipping without it.
+
+## A rollback to an older checkpoint
+
+Seed 127435 was the one failure in a sweep of 87,500. A displaced handle that was closing asked for the checkpoint while its
+delegation was still active. The answer was delayed past the delegation's end, and the handle reported that older checkpoint as the
+kept state. The SDK now asks again if an answer precedes the last checkpoint of an ended delegation.

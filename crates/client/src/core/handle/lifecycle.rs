@@ -321,7 +321,13 @@ impl Handle {
             return;
         }
         let is_rolling_back = self.recovery == Recovery::RollbackToCheckpoint;
+        let precedes_end =
+            matches!(&self.phase, Phase::Ended(info) if height < info.committed_height);
         match answer {
+            // A closing handle may have asked while the delegation was still committing.
+            Answer::Checkpoint(_) if is_rolling_back && precedes_end => {
+                self.fetch(context, Query::Checkpoint(number))
+            }
             Answer::Checkpoint(Some(state)) if is_rolling_back => {
                 self.report_rollback(context, to_committed_state(number, state), true);
             }
