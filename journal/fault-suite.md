@@ -1,0 +1,56 @@
+# The fault suite on real processes
+
+`scenarios/faults/` covers every action and target, so that each promise is tested under load. All runs below were on one 32-core
+virtual machine that other work shared, once each unless stated. None had a violation or a healthy revert.
+
+## 5,000 matches of all three client shapes, on a saturated ledger
+
+| Scenario | Result |
+|---|---|
+| `executors` | 11 faults. Writable within 6.8 s, resumed within 7.3 s. |
+| `leader`, `followers`, `all-voters` | 7, 7 and 5 faults, without any revert. |
+| `outage` | 30 s without a ledger: no revert, no rolled-back tick, `tick_fraction` 0.975. |
+| `random` | Stopped at 877 s, by which no violation had been counted. It has no report and no final comparison. |
+
+The first limit on `tick_fraction` in `outage` was 0.99, which no system can meet: 15 matches a second arrive during the outage, and
+the ticks that they miss are 2% of all. A run with a 15 s outage showed this (0.985), and the limit is now 0.97.
+
+## 40,000 matches
+
+Seconds until the records were writable, and in parentheses until the last match had resumed. Replay was on, and no tick was lost.
+
+| Case | `recovery-hot` | `recovery-rewrite` | `recovery-strict` |
+|---|---|---|---|
+| The leader dies just before the lease would expire | 8.6 (8.8) | 8.5 (8.5) | 8.4 (14.0) |
+| An executor is cut off from its clients only | 4.4 (4.6) | 7.5 (7.6) | 9.8 (15.0) |
+| The busiest executor dies 9 s after another | 5.8 (6.1) | 5.8 (6.1) | 6.0 (12.4; 21.0 for the first one's matches) |
+| Half of the executors die | 5.9 (6.9) | 5.7 (6.2) | 6.0 (19.2) |
+
+The strict budget charges a write for every resumed delegation, so 15,000 resumes cannot take less than 7.5 s.
+
+`rolling-restart` rolled nothing back, and its longest pause was 0.59 s. `election` reverted nothing, with a `tick_fraction` of 0.9996.
+
+## `storm`
+
+| Generator threads | Writable | Resumed | Direct write p99 | Ack p99 | Scheduling delay p99 | Verdict |
+|---|---|---|---|---|---|---|
+| 7 | 6.28 s | 6.19 s | 0.68 s | 12.3 ms | 3.9 ms | invalid |
+| 7 | 6.28 s | 6.03 s | 0.65 s | 10.7 ms | 3.5 ms | invalid |
+| 10 | 6.12 s | 6.13 s | 0.66 s | 3.2 ms | 1.1 ms | passed |
+| 10 | 6.25 s | 6.03 s | 0.69 s | 2.1 ms | 0.8 ms | passed |
+| 10 | 6.26 s | 6.22 s | 0.70 s | 4.9 ms | 1.8 ms | passed |
+
+With 7 threads a generator was 80 to 90% busy and still took page faults for replay buffers, so a replaying match now counts as more
+work and memory. The machine also became quieter between the two groups, so the gain of that change alone is not known.
+
+## `fleet`
+
+| Run | Commit lag p99 | Writable | Resumed | Commit overhead | Verdict |
+|---|---|---|---|---|---|
+| At load 175, before a fix to the measurement of `resume_s` | 5.62 s | 6.31 s | 15.6 s | 7.0% | failed |
+| At load 73 | 3.68 s | 6.00 s | 6.56 s | 6.4% | passed |
+| At load 84 | 3.68 s | 5.95 s | 6.39 s | 6.4% | passed |
+
+The scenario has no limit on acks, and they are slow: 63 ms at the median and 142 ms at p99, with 465,000 context switches a second.
+Reads, which touch no executor, are as slow. So the delay is probably in the generator threads, each of which serves 1,000 connections
+and competes with 1,000 processes for a core. That was not confirmed.
