@@ -17,3 +17,23 @@ about 60 ms pass from a snapshot to its commit.
 | Commits wait for the followers' execution | `3f68c5a` | Costs about 13 ms: see [read-latency.md](read-latency.md) |
 
 Not built: executing commits as they arrive, which would save up to 13 ms at the seal, and larger commits, which would save 0.1% in headers.
+
+## The baseline against the result
+
+`baseline` (`7ef0de5`) and `fa2225a` ran alternately on a dedicated 32-core machine. The runs of `peak-hot` measured 25 s.
+
+| `peak-hot` | Baseline | Result |
+|---|---|---|
+| p99 commit lag | 3.44, 3.41, 3.40 s | 3.27, 3.27, 3.27 s |
+| Worst commit lag | 3.64, 3.98, 3.96 s | 3.98, 3.93, 3.62 s |
+| Read p99 | 17.6, 13.3, 12.6 ms | 11.3, 10.9, 11.0 ms |
+| Applied p99 | 2.3, 2.2, 2.2 ms | 1.9, 1.9, 2.1 ms |
+| Direct write p99 | 0.48, 0.46, 0.46 s | 0.56, 0.55, 0.57 s |
+| Runs that met every limit | 2 of 3 | 3 of 3 |
+
+Direct writes pay 0.09 s for it. The smaller reserve makes more of them wait a block, and each commit waits for the followers.
+
+| One run of the whole file at `fa2225a` | Floor | p99 lag | Worst lag | Read p99 | Applied p99 | Baseline's p99 lag, in an earlier run |
+|---|---|---|---|---|---|---|
+| `peak-rewrite`, passes | 15.6 s | 16.81 s | 17.94 s | 8.5 ms | 2.1 ms | 17.08 s |
+| `peak-strict`, passes | 20.0 s | 21.34 s | 22.35 s | 7.6 ms | 1.9 ms | 21.41 s |

@@ -14,10 +14,12 @@ and a quorum stores it sooner. Every read in between waits, since its read index
 | All five, with the hold's limit raised from 50 to 80 ms | `6d87dc3` | Read p99 11.7 ms, with TLS on |
 
 Each figure is from one run. The first row is from a shared machine at a fifth of the budget, the others from a dedicated 32-core machine.
+In three later alternating runs the baseline had 12.6 to 17.6 ms and the result 10.9 to 11.3 ms, so the single run at 14.3 ms is within the
+baseline's range, and only the five changes together are a measured gain.
 
 ## Wrong guesses
 
-- The hold was expected to remove the tail by itself, and the first three changes gained only 2 ms. The rest was CPU: all five nodes
+- The hold was expected to remove the tail by itself, but the first three changes left it at 14.3 ms. The likely rest was CPU: all five nodes
   execute a block at the same moment, and 32 threads left no core for the ten or so wake-ups of a read.
 - `nice` was expected to isolate a benchmark on a shared machine. With scheduler autogroups it has no effect between terminals.
 - Serving a read from the previous block if the new one does not touch its keys was rejected without a trial: the answer's height
