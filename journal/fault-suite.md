@@ -15,6 +15,19 @@ virtual machine that other work shared, once each unless stated. None had a viol
 The first limit on `tick_fraction` in `outage` was 0.99, which no system can meet: 15 matches a second arrive during the outage, and
 the ticks that they miss are 2% of all. A run with a 15 s outage showed this (0.985), and the limit is now 0.97.
 
+## Independent review of two changed tests
+
+Both verdicts come from reading the code, without a run.
+
+- **`outage` (6e8a152): the test was wrong, and the new limit is slightly looser.** 5,000 / 330 s = 15.2 arrivals a second wait 15 s on
+  average and miss 68,000 of 3,750,000 ticks, so the maximum `tick_fraction` is 0.982. The limit 0.97 leaves a margin of 0.012 where
+  0.99 intended 0.010; 0.972 would be equal, and the measured 0.975 meets both. The 15 s run is no proof, because its arrivals explain
+  only 0.005 of a 75 s window. `max_reverts` and `max_reverted_ticks` were already 0, and the outage exclusion applies to neither.
+- **`wiped_member_of_a_quorum_elects_no_leader_that_lacks_its_entry` (69ef197): the test was wrong, and is as strict on safety.** It
+  expected a commit within 10 ms, but the leader holds one for `MAX_COMMIT_DELAY` (80 ms) when an up-to-date follower is partitioned.
+  The partition lasts through the added second, so exactly three voters store the entry before the wipe, and no assertion changed.
+  The test now bounds the commit's latency only by 1 s, which is not its subject.
+
 ## 40,000 matches
 
 Seconds until the records were writable, and in parentheses until the last match had resumed. Replay was on, and no tick was lost.
