@@ -66,3 +66,22 @@ and wakes the client's thread (13%). Every exchange takes 3 segments, because th
 
 None reaches half of Valkey's cost, even without checkpoints and tokens. What could: a gateway that multiplexes players onto
 few connections, which turns this shape into the first, or a datagram transport without the third segment. Neither was built.
+
+## Capacity
+
+Matches per core at a p99 acknowledgement of 5 ms (quiet), from `scripts/compare-capacity --seconds 2`, with busy-polling
+clients. Leasehold's column has scenario runs with shortened windows, not a search. All predate the rule on idle time above.
+
+| Shape | Bare server | Valkey, per record | Valkey, one value per match | Leasehold |
+|---|---|---|---|---|
+| Match server | 89,443 | 3,750 | 20,000 | 40,000 at a p99 of 32.7 ms |
+| Single update | 44,721 | 1,073 | | 15,000 at 4.8 ms |
+| Per player | 1,398 | 800 | | 900 at 5.9 ms; 800 at 7.9 and 3.8 ms |
+
+With that rule, a full `one-core` run (busy, load average 50) had a p99 of 4.64 ms and a p99.9 of 7.1 ms at 0.79 cores.
+**The cost:** its p99 commit lag was 4.56 s, against 3.3 s before and a limit of 4.5 s. The probable cause is that the idle time
+between a credit and its deadline does not cover 5,000 checkpoints, so that part of the credit stays unspent. A cheaper checkpoint
+(10 us now), or a greater share of the core when a plan is behind, has not been tried.
+
+At 40,000 matches the executor's profile was: applying 25%, waiting in prefetches 23%, and the rest in the kernel and in
+checkpoints. The bare server has no checkpoints and reaches a record without the two dependent misses.
