@@ -86,3 +86,8 @@ the rollback comparison requires the checkpoint instead of skipping without it.
 Seed 127435 was the one failure in a sweep of 87,500. A displaced handle that was closing asked for the checkpoint while its
 delegation was still active. The answer was delayed past the delegation's end, and the handle reported that older checkpoint as the
 kept state. The SDK now asks again if an answer precedes the last checkpoint of an ended delegation.
+
+Requiring the checkpoint had also extended the comparison to successors, and seeds 163286 and 190724 failed on that. In both, the
+successor was active, and another writer committed while the answer was in flight, so the check compared with a later checkpoint than
+any client could have. A successor's checkpoint may now be older than the ledger's, never newer or different at the same sequence.
+The reverted delegation's own checkpoint must still match exactly.

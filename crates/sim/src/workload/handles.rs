@@ -78,8 +78,12 @@ impl Handle {
         // A rollback on a successor has the executor's state, not a checkpoint.
         if state.is_committed {
             let checkpoint = checkpoint.expect("P1: the ledger has the checkpoint of a rollback");
+            // Other writers may commit on a successor while the answer is on its way.
+            let is_superseded =
+                state.delegation != rollback.delegation && checkpoint.sequence > state.sequence;
             assert!(
-                checkpoint.sequence == state.sequence && *checkpoint.records == state.values,
+                is_superseded
+                    || checkpoint.sequence == state.sequence && *checkpoint.records == state.values,
                 "P1: a rollback of {name} is not to the last committed checkpoint"
             );
         }
