@@ -91,3 +91,7 @@ Requiring the checkpoint had also extended the comparison to successors, and see
 successor was active, and another writer committed while the answer was in flight, so the check compared with a later checkpoint than
 any client could have. A successor's checkpoint may now be older than the ledger's, never newer or different at the same sequence.
 The reverted delegation's own checkpoint must still match exactly.
+
+Review, from the code and traces: the failing check was wrong. Both answers were current when served (sequence 5 at height 145, 12 at 66).
+The new check is at least as strict as before 2f7029e, since the SDK reports an ended delegation only with `is_committed`. Remaining gaps: a
+superseded successor checkpoint is checked only for its marks, and P1's Limits row does not say that it may be older than the latest one.
