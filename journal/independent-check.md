@@ -81,3 +81,8 @@ cores with a debug binary.
 - It abandoned matches through a token holder's handle, which has no key, and reported a missing outcome. It now uses the owner's.
 - A paused node got SIGHUP when the shell that had started the run in the background exited. Use `setsid` for background runs.
 - Racing direct writes abandoned most reverted matches before they could replay. They now aim at a third of the tables.
+
+## On the last code
+
+Seed 7 ran for 90 s at 40,000 matches on `c6e5739`, the last change to the servers and the SDKs, with 11 faults that included
+all five voters with an empty and an old disk. All 19 checks passed, and the longest lock was 8.1 s.
