@@ -67,3 +67,15 @@ work and memory. The machine also became quieter between the two groups, so the 
 The scenario has no limit on acks, and they are slow: 63 ms at the median and 142 ms at p99, with 465,000 context switches a second.
 Reads, which touch no executor, are as slow. So the delay is probably in the generator threads, each of which serves 1,000 connections
 and competes with 1,000 processes for a core. That was not confirmed.
+
+## 30 minutes of random faults
+
+Four complete runs of `faults/random.toml`, each on its own 8-core machine, had no violation and no healthy revert.
+
+| Code | Seeds | Reverts after faults | Worst time until writable |
+|---|---|---|---|
+| `8074cb2` | 1, 2 | 114,132 and 106,288 | 11.3 s and 19.7 s |
+| `50d1c4e` | 1, 3 | 109,779 and 105,637, in 175 and 167 faults | 12.8 s and 16.8 s |
+
+`writable_s` is wall time, and faults on the ledger overlap those on executors. The checker's P4 rule leaves out the time without three
+voters, and found no late revert. Three small fixes followed these runs: `448e9ad`, `2f7029e` and `c6e5739`.

@@ -95,3 +95,97 @@ The reverted delegation's own checkpoint must still match exactly.
 Review, from the code and traces: the failing check was wrong. Both answers were current when served (sequence 5 at height 145, 12 at 66).
 The new check is at least as strict as before 2f7029e, since the SDK reports an ended delegation only with `is_committed`. Remaining gaps: a
 superseded successor checkpoint is checked only for its marks, and P1's Limits row does not say that it may be older than the latest one.
+
+## 100,008 runs
+
+Seeds 100000 to 200007 all passed on `90be124`, after the last change to the servers and the SDKs. `executor.checkpoint_failed` is not
+among the paths that a run is required to reach, and none did.
+
+```
+client.applied                                     126,198,484
+client.applied_without_ack                              10,836
+client.buffer_full                                  19,983,913
+client.closed                                        9,076,224
+client.committed                                    28,984,939
+client.control                                       3,779,247
+client.displaced                                       367,441
+client.opened                                        5,707,170
+client.read                                         78,878,257
+client.read_failed                                   9,230,027
+client.rejected                                     37,222,086
+client.replay_failed                                       148
+client.replayed                                         65,253
+client.resume_conflict                                 388,685
+client.revoke_completed                                870,570
+client.rolled_back                                     312,937
+client.snapshot                                      5,693,006
+client.update                                       55,014,668
+client.watch_block                                  44,044,944
+client.watch_ended                                      19,459
+client.write_committed                               5,167,897
+client.write_outcome_unknown                         2,439,049
+client.write_refused                                 9,485,175
+delegation.finished                                  1,934,926
+delegation.lease_expired                               576,985
+delegation.moved                                       372,811
+delegation.moved_without_successor                      10,085
+delegation.revoked_and_returned                        796,642
+delegation.revoked_and_reverted                         15,321
+delegation.successor                                 1,135,443
+delegation.timed_out                                   783,940
+executor.checkpoint_failed                                   0
+executor.commit_expired                                123,823
+executor.drained                                       311,370
+executor.lease_lost                                     33,910
+executor.stale_commit                                  197,805
+executor.suspended                                   1,232,735
+fault.client_cut_from_ledger                           361,530
+fault.client_kill                                      359,948
+fault.client_pause                                     362,714
+fault.connection_delay                                 362,277
+fault.connection_reset                                 360,298
+fault.executor_credit_loss                             361,139
+fault.executor_cut_from_clients                        359,405
+fault.executor_cut_from_ledger                         363,502
+fault.executor_drain                                   363,374
+fault.executor_kill                                    361,031
+fault.executor_pause                                   361,617
+fault.ledger_disk_loss_beside_deposed_leader           170,596
+fault.ledger_disk_loss_in_quorum                       444,859
+fault.ledger_empty_disk                                315,711
+fault.ledger_kill                                      375,987
+fault.ledger_leadership_transfer                       166,947
+fault.ledger_old_disk                                  291,236
+fault.ledger_one_way_partition                         365,316
+fault.ledger_partition                                 378,522
+fault.ledger_pause                                     368,568
+fault.ledger_power_loss                                380,597
+fault.ledger_power_loss_all                            424,976
+fault.ledger_power_loss_three                          424,227
+fault.ledger_slow_disk                                 367,729
+fault.ledger_unreliable_network                        370,576
+fault.random_links                                     366,097
+ledger.election                                      1,396,045
+ledger.log_compacted                                   626,274
+ledger.log_loaded                                    5,661,814
+ledger.log_truncated                                   246,377
+ledger.minimum_from_leader                           3,458,164
+ledger.refused_delegated                            26,546,388
+ledger.refused_expired                                 405,136
+ledger.refused_gap                                     108,313
+ledger.refused_lease_ended                               4,612
+ledger.refused_overloaded                            4,220,401
+ledger.refused_stale_delegation                        221,595
+ledger.restart_from_snapshot                           328,622
+ledger.snapshot_fetch_unused                             6,655
+ledger.snapshot_restored                                56,083
+ledger.torn_write                                       53,339
+ledger.undecided                                     1,242,779
+ledger.unsynced_writes_lost                            107,125
+network.duplicate                                   14,540,085
+network.loss                                        29,089,384
+network.reorder                                     14,544,863
+network.stream_delay                                12,431,021
+run.blocks                                          16,690,761
+run.events                                      13,148,192,393
+```
