@@ -37,3 +37,6 @@ Direct writes pay 0.09 s for it. The smaller reserve makes more of them wait a b
 |---|---|---|---|---|---|---|
 | `peak-rewrite`, passes | 15.6 s | 16.81 s | 17.94 s | 8.5 ms | 2.1 ms | 17.08 s |
 | `peak-strict`, passes | 20.0 s | 21.34 s | 22.35 s | 7.6 ms | 1.9 ms | 21.41 s |
+
+Further runs of the whole files at `1cda9d7` passed too: `peak-rewrite` twice, with a p99 lag of 16.81 s in both and a read p99 of 11.9 and
+8.7 ms, and `peak-strict` once, with 21.34 s and 7.1 ms.
