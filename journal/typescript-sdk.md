@@ -21,3 +21,8 @@ vectors of `crates/protocol/tests/vectors.txt`, and the benchmark's checker read
 `delegate` reported `unavailable` when the ledger had granted the delegation but the executor did not answer in
 time. A refusal promises that nothing changed, and here the fee was charged. The independent check found it. It
 is now `outcome_unknown`, and repeating the call opens the same delegation.
+
+## Shared buffers
+
+On an idle machine the p99 was 10.5 ms (one run of 30 s), above the target of 10 ms. Each tick allocated three `ArrayBuffer`s. With
+small arrays cut from shared 32 KiB buffers it was 6.3, 6.6 and 6.0 ms (20 s each). The collector was the suspect, and was not profiled.

@@ -11,12 +11,23 @@ export function decodeText(encoding: Uint8Array): string {
   return textDecoder.decode(encoding);
 }
 
+const SLAB_BYTES = 32 * 1024;
+let slab = new Uint8Array(0);
+let slabOffset = 0;
+
+/** Small arrays share a buffer: the collector's pauses grow with the number of buffers. */
+function allocateBytes(length: number): Uint8Array<ArrayBuffer> {
+  if (length > SLAB_BYTES / 4) return new Uint8Array(length);
+  if (slabOffset + length > slab.length) [slab, slabOffset] = [new Uint8Array(SLAB_BYTES), 0];
+  return slab.subarray(slabOffset, (slabOffset += length));
+}
+
 export class Writer {
   #buffer: Uint8Array<ArrayBuffer>;
   length = 0;
 
   constructor(capacity = 64) {
-    this.#buffer = new Uint8Array(capacity);
+    this.#buffer = allocateBytes(capacity);
   }
 
   writeByte(value: number): void {
@@ -41,7 +52,8 @@ export class Writer {
 
   /** Returns a copy of what was written, and starts over. */
   takeBytes(): Uint8Array<ArrayBuffer> {
-    const written = this.#buffer.slice(0, this.length);
+    const written = allocateBytes(this.length);
+    written.set(this.#buffer.subarray(0, this.length));
     this.length = 0;
     return written;
   }
