@@ -22,11 +22,11 @@ Of `ledger/src/http`, the connection, WebSocket, stream, record and transaction 
    reconnecting to a voter. The public listeners now leave 512 descriptors.
 2. **A WebSocket ping reset the executor's count of an incomplete message.** tungstenite returns control frames between
    fragments. The fragments, up to 1 MiB per connection, then had no timeout and did not count toward the 512 MiB limit.
+3. **tungstenite's buffers kept the capacity of the largest message in each direction,** and no limit counted it: see
+   `listener-limits.md`.
 
 ## Open
 
-- tungstenite's buffers keep the capacity of the largest message in each direction. The executor does not count that
-  capacity, so idle WebSocket connections can hold about 1 MiB of input buffer each.
 - The 512 reserved descriptors are not a strict bound: the peer listener accepts 1,024 connections, and each HTTP
   submission on a follower opens one to the leader.
 - A frame's header alone takes its share of the ledger's 128 MiB `FrameBudget` for 10 s. About 128 anonymous connections

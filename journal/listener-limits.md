@@ -26,6 +26,21 @@ never wait for it. With 1,000 connections per listener that each sent all but on
 The executor's metrics port first used `axum::serve`, which sets no timeout for a request's headers. It now serves one request per connection
 under one timeout.
 
+## WebSocket buffers
+
+tungstenite 0.29 reserves a frame's whole length when it sees the header, copies each outgoing message into one vector, and shrinks neither.
+An idle socket therefore kept its largest request (1 MiB) and its largest response, which is 64 MiB on a ledger node for one anonymous read.
+
+| Option | Result |
+|---|---|
+| Count the capacity against the limits | The library does not expose it, and an idle socket would hold its share until it closes. |
+| Recreate the library's context after a large message | It may hold the start of the next frame, and cannot give it back. |
+| Keep its header parser and handshake, and assemble messages in `net/src/websocket.rs` | Chosen. The decoder holds no memory between messages, and both servers share it. |
+
+With 96 idle sockets that had each read 8 MiB, the node's peak resident memory is 93 MiB (one run of `crates/cli/tests/security/https.rs`). By the
+library's source the old code kept 768 MiB; that was not run. The ledger's socket also gained the 10 s timeout for a small incomplete message,
+and both servers lost their corrections for pings between fragments.
+
 ## A flood
 
 `crates/cli/tests/security/flood.rs` sends the leader forged signatures, reads of 1,024 keys and TLS handshakes from 48 connections, as fast as

@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use futures_util::{Sink, Stream};
 use leasehold_config::LedgerConfig;
 use leasehold_ledger_core::{BlockRecord, Command, ConnectionId, View};
 use leasehold_ledger_state::State;
@@ -18,10 +17,9 @@ use leasehold_replication::Replication;
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 
-use crate::connection::{AnonymousLimits, Connection};
+use crate::connection::AnonymousLimits;
 use crate::metrics::Metrics;
 use crate::session_driver::SessionDriver;
-use crate::transport::MessageTransport;
 
 pub(crate) struct Shared {
     pub config: LedgerConfig,
@@ -131,18 +129,6 @@ impl NodeHandle {
 
     pub fn watch(&self, filter: WatchFilter, after_height: Option<Height>) -> Watch {
         Watch(self.start_request(LedgerRequest::Watch { id: 0, filter, after_height }))
-    }
-
-    /// Serves the binary protocol, with one payload per item, until either side ends.
-    pub async fn serve_payloads(
-        &self,
-        input: impl Stream<Item = Bytes> + Unpin + Send,
-        output: impl Sink<Bytes> + Unpin + Send,
-    ) {
-        let transport = MessageTransport { input, output };
-        if let Some(mut connection) = Connection::accept(self.clone(), transport).await {
-            while connection.serve_turn().await.is_continue() {}
-        }
     }
 
     pub(crate) fn get_view(&self) -> Arc<View> {

@@ -1,7 +1,6 @@
-//! The two carriers of the binary protocol's payloads: frames on TCP, and WebSocket messages.
+//! What carries the binary protocol's payloads: frames on TCP here, and WebSocket in `http`.
 
 use bytes::Bytes;
-use futures_util::{Sink, SinkExt, StreamExt};
 use leasehold_net::{FrameReader, Stream, find_protocol_error, write_frame};
 use leasehold_protocol::Error;
 
@@ -24,24 +23,5 @@ impl Transport for FrameReader<Stream> {
 
     async fn write_payload(&mut self, payload: Bytes) -> Result<(), Closed> {
         write_frame(self.get_mut(), &payload).await.map_err(|_| Closed(None))
-    }
-}
-
-pub(crate) struct MessageTransport<Input, Output> {
-    pub input: Input,
-    pub output: Output,
-}
-
-impl<Input, Output> Transport for MessageTransport<Input, Output>
-where
-    Input: futures_util::Stream<Item = Bytes> + Unpin + Send,
-    Output: Sink<Bytes> + Unpin + Send,
-{
-    async fn read_payload(&mut self) -> Result<Bytes, Closed> {
-        self.input.next().await.ok_or(Closed(None))
-    }
-
-    async fn write_payload(&mut self, payload: Bytes) -> Result<(), Closed> {
-        self.output.send(payload).await.map_err(|_| Closed(None))
     }
 }

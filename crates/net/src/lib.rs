@@ -10,6 +10,7 @@ mod limiter;
 mod listener;
 mod stream;
 mod tls;
+pub mod websocket;
 
 pub use connector::*;
 pub use frame::*;

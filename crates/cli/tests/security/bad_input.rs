@@ -6,7 +6,7 @@ use leasehold_cluster::{NodeId, limit_duration};
 use leasehold_config::LedgerConfig;
 use leasehold_net::{Connector, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT};
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
-use leasehold_protocol::wire::{Hello, append_frame};
+use leasehold_protocol::wire::{FRAME_HEADER_BYTES, Hello, append_frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{EXECUTOR, Fixture};
@@ -103,6 +103,21 @@ async fn every_listener_closes_oversized_truncated_and_slow_input() -> Result<()
         (peer, peer_address, vec![200, 0, 0, 0], Drip, ""),
         (client, peer_address, vec![0; 4], Silence, ""),
     ]);
+    let upgrade = "GET /v1/socket HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
+        sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    let hello_payload = &hello[FRAME_HEADER_BYTES..];
+    let hello_header = [0x82, 0x80 | hello_payload.len() as u8, 0, 0, 0, 0];
+    let after_upgrade =
+        |bytes: &[u8]| [upgrade.as_bytes(), &hello_header, hello_payload, bytes].concat();
+    let oversized_header = [0x82, 0xff, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0];
+    let partial_message = [0x82, 0xfd, 0, 0, 0, 0, 1];
+    for address in [ledger_http, &binary_addresses[1]] {
+        cases.extend([
+            (client, address, after_upgrade(&oversized_header), Silence, "the message's size"),
+            (client, address, after_upgrade(&partial_message), Shutdown, ""),
+            (client, address, after_upgrade(&partial_message), Drip, "not complete after"),
+        ]);
+    }
     for address in binary_addresses.iter().chain(&http_addresses) {
         cases.extend([
             (client, address, Vec::new(), Silence, ""),

@@ -4,5 +4,6 @@
 mod bad_input;
 mod fixture;
 mod flood;
+mod https;
 mod tokens;
 mod transactions;

@@ -1,24 +1,23 @@
 //! Converts between a client's byte stream and payloads: optional TLS, then frames or WebSocket.
 
-use std::io::{self, BufRead, Read, Write};
+use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
 use leasehold_net::rustls::{ServerConfig, ServerConnection};
+use leasehold_net::websocket::{
+    Decoded, MessageDecoder, append_close_frame, append_message_header,
+};
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{append_frame, take_frame};
 use leasehold_protocol::{Error, check_limit};
-use tungstenite::Message;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
-use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 
 /// As a frame header, these bytes would be a length above the limit.
 const HTTP_PREFIX: &[u8; 4] = b"GET ";
 const MAX_UPGRADE_BYTES: usize = 16 * 1024;
 const BAD_REQUEST: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\n\
     This port serves the Leasehold executor protocol, directly or over WebSocket.\n";
-/// The header and the mask of a client's WebSocket control frame.
-const CONTROL_HEADER_BYTES: usize = 6;
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 4 * 1024;
 
@@ -26,7 +25,9 @@ enum Framing {
     /// The first bytes have not decided between the other two.
     Unknown,
     LengthPrefixed,
-    WebSocket(Box<WebSocketContext>),
+    WebSocket(MessageDecoder),
+    /// The WebSocket close frames have been exchanged, so no message may follow.
+    Closed,
 }
 
 pub(super) struct Codec {
@@ -34,8 +35,6 @@ pub(super) struct Codec {
     framing: Framing,
     /// Plaintext of an incomplete frame or upgrade request.
     input: Vec<u8>,
-    /// The bytes that WebSocket has consumed since its last complete message.
-    websocket_bytes: usize,
 }
 
 impl Codec {
@@ -45,15 +44,19 @@ impl Codec {
             .map_err(io::Error::other)?;
         // The caller takes all ciphertext at once, and limits what it writes.
         tls.iter_mut().for_each(|session| session.set_buffer_limit(None));
-        Ok(Self { tls, framing: Framing::Unknown, input: Vec::new(), websocket_bytes: 0 })
+        Ok(Self { tls, framing: Framing::Unknown, input: Vec::new() })
     }
 
     pub fn has_partial_payload(&self) -> bool {
-        !self.input.is_empty() || self.websocket_bytes > 0
+        !self.input.is_empty()
+            || matches!(&self.framing, Framing::WebSocket(decoder) if decoder.has_partial_message())
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
-        self.input.capacity() + self.websocket_bytes
+        match &self.framing {
+            Framing::WebSocket(decoder) => self.input.capacity() + decoder.get_buffered_bytes(),
+            _ => self.input.capacity(),
+        }
     }
 
     /// Passes each payload that `received` completes to `handle_payload`. Appends what TLS and
@@ -104,36 +107,28 @@ impl Codec {
             }
         }
         match &mut self.framing {
-            Framing::Unknown => {}
+            Framing::Unknown | Framing::Closed => {}
             Framing::LengthPrefixed => {
                 while let Some(payload) = take_frame(&mut plaintext, MAX_REQUEST_FRAME_BYTES)? {
                     handle_payload(payload)?;
                 }
             }
-            Framing::WebSocket(context) => {
-                self.websocket_bytes += plaintext.len();
-                let mut stream = MemoryStream {
-                    input: std::mem::take(&mut plaintext),
-                    tls: &mut self.tls,
-                    output,
-                };
-                while let Some(message) = read_message(context, &mut stream)? {
-                    // A control frame may arrive between the fragments of an incomplete message.
-                    self.websocket_bytes = match &message {
-                        Message::Ping(payload) | Message::Pong(payload) => self
-                            .websocket_bytes
-                            .saturating_sub(CONTROL_HEADER_BYTES + payload.len()),
-                        _ => 0,
-                    };
-                    match message {
-                        Message::Binary(payload) => handle_payload(&payload)?,
-                        Message::Text(_) => {
-                            return Err(Error::Malformed("expected a binary message".to_owned()));
-                        }
-                        _ => {}
+            Framing::WebSocket(decoder) => loop {
+                let start = output.len();
+                let decoded = decoder.decode_message(&mut plaintext, output);
+                if decoded == Ok(Decoded::Closed) {
+                    append_close_frame(output);
+                }
+                encrypt_suffix(&mut self.tls, output, start);
+                match decoded? {
+                    Decoded::Message(payload) => handle_payload(&payload)?,
+                    Decoded::Incomplete => break,
+                    Decoded::Closed => {
+                        self.framing = Framing::Closed;
+                        return Err(Error::Malformed("the WebSocket is closed".to_owned()));
                     }
                 }
-            }
+            },
         }
         Ok(plaintext)
     }
@@ -145,15 +140,17 @@ impl Codec {
         plaintext: &'a [u8],
         output: &mut Vec<u8>,
     ) -> Result<&'a [u8], Error> {
-        let mut stream = MemoryStream { input: &[], tls: &mut self.tls, output };
-        let mut respond = |request: Option<(usize, Request)>| {
+        let start = output.len();
+        let result = Request::try_parse(plaintext).and_then(|request| {
             let Some((length, request)) = request else { return Ok(None) };
-            let mut response = Vec::new();
-            write_response(&mut response, &create_response(&request)?)?;
-            stream.write_all(&response)?;
+            write_response(&mut *output, &create_response(&request)?)?;
             Ok(Some(length))
-        };
-        match Request::try_parse(plaintext).and_then(&mut respond) {
+        });
+        if result.is_err() {
+            output.extend(BAD_REQUEST);
+        }
+        encrypt_suffix(&mut self.tls, output, start);
+        match result {
             Ok(None) => {
                 check_limit(
                     "the upgrade request's size in bytes",
@@ -163,20 +160,10 @@ impl Codec {
                 Ok(plaintext)
             }
             Ok(Some(length)) => {
-                let config = WebSocketConfig::default()
-                    .read_buffer_size(RETAINED_BUFFER_BYTES)
-                    .write_buffer_size(0)
-                    .max_frame_size(Some(MAX_REQUEST_FRAME_BYTES))
-                    .max_message_size(Some(MAX_REQUEST_FRAME_BYTES));
-                let context = WebSocketContext::new(Role::Server, Some(config));
-                self.framing = Framing::WebSocket(Box::new(context));
+                self.framing = Framing::WebSocket(MessageDecoder::default());
                 Ok(&plaintext[length..])
             }
-            Err(error) => {
-                // The connection is closing whether or not TLS accepts this.
-                let _ = stream.write_all(BAD_REQUEST);
-                Err(Error::Malformed(format!("the WebSocket upgrade failed: {error}")))
-            }
+            Err(error) => Err(Error::Malformed(format!("the WebSocket upgrade failed: {error}"))),
         }
     }
 
@@ -190,7 +177,7 @@ impl Codec {
         let start = output.len();
         let mut is_empty = false;
         match &mut self.framing {
-            Framing::Unknown => {}
+            Framing::Unknown | Framing::Closed => {}
             Framing::LengthPrefixed => {
                 append_frame(output, |payload| {
                     let header_end = payload.len();
@@ -199,35 +186,33 @@ impl Codec {
                 });
                 if is_empty {
                     output.truncate(start);
-                } else if let Some(session) = &mut self.tls {
-                    // This fails only after the session has failed, which closes the connection.
-                    let _ = session.writer().write_all(&output[start..]);
-                    output.truncate(start);
-                    flush_tls(session, output);
                 }
             }
-            Framing::WebSocket(context) => {
-                let mut payload = Vec::new();
-                write_payload(&mut payload);
-                if !payload.is_empty() {
-                    let mut stream = MemoryStream { input: &[], tls: &mut self.tls, output };
-                    // This fails only after the client has closed the WebSocket.
-                    let _ = context.write(&mut stream, Message::binary(payload));
+            Framing::WebSocket(_) => {
+                write_payload(output);
+                let payload_bytes = output.len() - start;
+                if payload_bytes > 0 {
+                    // The header's length depends on the payload's, so it is written last.
+                    append_message_header(output, payload_bytes);
+                    let header_bytes = output.len() - start - payload_bytes;
+                    output[start..].rotate_right(header_bytes);
                 }
             }
         }
+        encrypt_suffix(&mut self.tls, output, start);
     }
 }
 
-/// Returns `None` once the input is exhausted.
-fn read_message(
-    context: &mut WebSocketContext,
-    stream: &mut MemoryStream<'_>,
-) -> Result<Option<Message>, Error> {
-    match context.read(stream) {
-        Ok(message) => Ok(Some(message)),
-        Err(tungstenite::Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
-        Err(error) => Err(Error::Malformed(format!("WebSocket: {error}"))),
+/// Replaces the plaintext `output[start..]` with its TLS records, if TLS is on.
+#[inline]
+fn encrypt_suffix(tls: &mut Option<Box<ServerConnection>>, output: &mut Vec<u8>, start: usize) {
+    if let Some(session) = tls
+        && output.len() > start
+    {
+        // This fails only after the session has failed, which closes the connection.
+        let _ = session.writer().write_all(&output[start..]);
+        output.truncate(start);
+        flush_tls(session, output);
     }
 }
 
@@ -252,35 +237,6 @@ fn decrypt_bytes(
 fn flush_tls(session: &mut ServerConnection, output: &mut Vec<u8>) {
     while session.wants_write() {
         session.write_tls(output).expect("a vector accepts every write");
-    }
-}
-
-/// Lets the WebSocket library read received plaintext, and write through TLS if it is on.
-struct MemoryStream<'a> {
-    input: &'a [u8],
-    tls: &'a mut Option<Box<ServerConnection>>,
-    output: &'a mut Vec<u8>,
-}
-
-impl Read for MemoryStream<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.input.is_empty() {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        self.input.read(buffer)
-    }
-}
-
-impl Write for MemoryStream<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Some(session) = self.tls else { return self.output.write(bytes) };
-        let length = session.writer().write(bytes)?;
-        flush_tls(session, self.output);
-        Ok(length)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 

@@ -94,12 +94,6 @@ impl InputMeter {
         std::mem::take(&mut *self.lock_input()).permit
     }
 
-    /// Discounts a WebSocket control frame, which may arrive in the middle of a message.
-    pub fn discount_bytes(&self, byte_count: usize) {
-        let mut input = self.lock_input();
-        input.byte_count = input.byte_count.saturating_sub(byte_count);
-    }
-
     fn lock_input(&self) -> MutexGuard<'_, IncompleteInput> {
         self.0.lock().expect("no holder of the lock panics")
     }

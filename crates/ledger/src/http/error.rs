@@ -82,9 +82,4 @@ macro_rules! convert_rejections {
     )*};
 }
 
-convert_rejections!(
-    PathRejection,
-    QueryRejection,
-    JsonRejection,
-    axum::extract::ws::rejection::WebSocketUpgradeRejection
-);
+convert_rejections!(PathRejection, QueryRejection, JsonRejection);

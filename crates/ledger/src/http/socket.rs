@@ -1,64 +1,148 @@
 //! The binary protocol over WebSocket, for browsers.
 
-use std::future::ready;
+use std::io;
 
 use axum::Extension;
-use axum::extract::State;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
-use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use bytes::{Buf, Bytes, BytesMut};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use leasehold_net::FRAME_TIMEOUT;
+use leasehold_net::websocket::{
+    Decoded, MessageDecoder, append_close_frame, append_message_header,
+};
+use leasehold_protocol::Error;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout_at};
+use tungstenite::handshake::server::create_response_with_body;
 
 use super::connection::InputMeter;
 use super::error::ApiResult;
 use super::server::Shared;
 use crate::NodeHandle;
+use crate::connection::Connection;
+use crate::transport::{Closed, Transport};
 
-/// The default of 128 KiB per socket would dominate the memory of idle spectators.
-const BUFFER_BYTES: usize = 8 * 1024;
-/// The header and the mask of a client's control frame.
-const CONTROL_OVERHEAD_BYTES: usize = 6;
+const READ_BUFFER_BYTES: usize = 8 * 1024;
 
 pub(super) async fn open_socket(
     State(server): Shared,
     Extension(meter): Extension<InputMeter>,
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    request: Request,
 ) -> ApiResult {
-    let upgrade = upgrade?
-        .max_message_size(MAX_REQUEST_FRAME_BYTES)
-        .max_frame_size(MAX_REQUEST_FRAME_BYTES)
-        .read_buffer_size(BUFFER_BYTES)
-        .write_buffer_size(BUFFER_BYTES);
+    let response = create_response_with_body(&request, Body::empty)
+        .map_err(|error| Error::Malformed(error.to_string()))?;
     let permit = server.admit_stream()?;
-    Ok(upgrade.on_upgrade(async move |socket| {
-        serve_socket(&server.node, socket, meter).await;
+    tokio::spawn(async move {
+        if let Ok(stream) = hyper::upgrade::on(request).await {
+            serve_socket(server.node.clone(), TokioIo::new(stream), meter).await;
+        }
         drop(permit);
-    }))
-}
-
-async fn serve_socket(node: &NodeHandle, socket: WebSocket, meter: InputMeter) {
-    let (output, input) = socket.split();
-    let input = input.take_while(|message| ready(message.is_ok())).filter_map(move |message| {
-        ready(message.ok().and_then(|message| extract_payload(message, &meter)))
     });
-    let mut output =
-        output.with(|payload: Bytes| ready(Ok::<_, axum::Error>(Message::Binary(payload))));
-    node.serve_payloads(input, &mut output).await;
-    // The peer may have closed the socket first.
-    output.close().await.ok();
+    Ok(response)
 }
 
-fn extract_payload(message: Message, meter: &InputMeter) -> Option<Bytes> {
-    match message {
-        // The node answers text as it does any other malformed payload.
-        Message::Binary(_) | Message::Text(_) => {
-            meter.finish_input();
-            Some(message.into_data())
+async fn serve_socket(node: NodeHandle, stream: TokioIo<Upgraded>, meter: InputMeter) {
+    let mut socket = Socket {
+        stream,
+        meter,
+        decoder: MessageDecoder::default(),
+        input: BytesMut::new(),
+        output: Vec::new(),
+        deadline: None,
+        is_inside_frame: false,
+    };
+    if let Some(mut connection) = Connection::accept(node, &mut socket).await {
+        while connection.serve_turn().await.is_continue() {}
+    }
+    // The client may have closed the socket first.
+    socket.close_stream().await.ok();
+}
+
+struct Socket {
+    stream: TokioIo<Upgraded>,
+    meter: InputMeter,
+    decoder: MessageDecoder,
+    input: BytesMut,
+    /// Control frames and a header that have not been sent.
+    output: Vec<u8>,
+    /// When the incomplete message times out.
+    deadline: Option<Instant>,
+    /// A write was cancelled or failed, so no frame can follow it.
+    is_inside_frame: bool,
+}
+
+impl Socket {
+    fn decode_input(&mut self) -> Result<Decoded, Error> {
+        let mut rest = &self.input[..];
+        let decoded = self.decoder.decode_message(&mut rest, &mut self.output)?;
+        self.input.advance(self.input.len() - rest.len());
+        let is_partial = self.decoder.has_partial_message() || !self.input.is_empty();
+        if decoded == Decoded::Incomplete && is_partial {
+            self.deadline.get_or_insert_with(|| Instant::now() + FRAME_TIMEOUT);
+        } else {
+            self.deadline = None;
+            self.meter.finish_input();
         }
-        Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {
-            meter.discount_bytes(message.into_data().len() + CONTROL_OVERHEAD_BYTES);
-            None
+        Ok(decoded)
+    }
+
+    /// Sends the pongs first, which bounds them. Cancel-safe.
+    async fn receive_input(&mut self) -> io::Result<usize> {
+        while !self.output.is_empty() {
+            match self.stream.write(&self.output).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                byte_count => drop(self.output.drain(..byte_count)),
+            }
         }
+        self.stream.flush().await?;
+        self.input.reserve(READ_BUFFER_BYTES - self.input.len());
+        self.stream.read_buf(&mut self.input).await
+    }
+
+    async fn send_output(&mut self, payload: &[u8]) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_inside_frame, true) {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        self.stream.write_all_buf(&mut Buf::chain(&self.output[..], payload)).await?;
+        self.output.clear();
+        self.is_inside_frame = false;
+        self.stream.flush().await
+    }
+
+    async fn close_stream(&mut self) -> io::Result<()> {
+        append_close_frame(&mut self.output);
+        self.send_output(&[]).await?;
+        self.stream.shutdown().await
+    }
+}
+
+impl Transport for &mut Socket {
+    async fn read_payload(&mut self) -> Result<Bytes, Closed> {
+        loop {
+            match self.decode_input().map_err(|error| Closed(Some(error)))? {
+                Decoded::Message(payload) => return Ok(payload.into()),
+                Decoded::Closed => return Err(Closed(None)),
+                Decoded::Incomplete => {}
+            }
+            let result = match self.deadline {
+                None => self.receive_input().await,
+                Some(deadline) => {
+                    timeout_at(deadline, self.receive_input()).await.map_err(|_| {
+                        let message = format!("a message was not complete after {FRAME_TIMEOUT:?}");
+                        Closed(Some(Error::Malformed(message)))
+                    })?
+                }
+            };
+            if !result.is_ok_and(|byte_count| byte_count > 0) {
+                return Err(Closed(None));
+            }
+        }
+    }
+
+    async fn write_payload(&mut self, payload: Bytes) -> Result<(), Closed> {
+        append_message_header(&mut self.output, payload.len());
+        self.send_output(&payload).await.map_err(|_| Closed(None))
     }
 }
