@@ -94,3 +94,25 @@ the acknowledgement; the median of five alternating runs, each the best of 20 ro
 Runs of one binary differed by up to 70%, so the first column shows nothing. The layout won the replay column in this series and, on the
 acknowledgement side, in an earlier one, and is kept. The patch shortcut is within the noise, and was removed.
 At these costs 20 million updates a second take 0.4 to 0.6 cores, and 7.5 million single-update transactions 0.3.
+
+## A rollback whose checkpoint is gone
+
+The ledger drops a reverted delegation's values after 10 minutes. Both SDKs then read the ledger's records and labelled them
+as the checkpoint, although an item could have been sold since. Keeping the values for the 24 hours of an outcome would hold
+every reverted match in memory 144 times as long. The records' versions cannot prove that they are unchanged, because a deleted
+record has none. So the handle fails the lost transactions with `CheckpointExpired`, which has no state, and closes.
+
+## Slot epochs of short-lived clients
+
+Each open began a slot epoch, and a delegation has 1,024, so the 1,025th `leasehold apply` failed. An epoch's end is needed only by
+a holder that has unanswered transactions. Considered and not built:
+
+- Forgetting the oldest epochs. A holder that is cut off during 1,024 later opens would get no outcome, and an older SDK would
+  index the list wrongly.
+- Moving the delegation to a successor at the limit. Its number would change under a script.
+
+A holder that needs no end now sends `Release`, and the next one continues its epoch. Three details were not obvious:
+
+- A delayed `Open` of the released holder would look like a new holder's and fence the real one. So only a holder's first open is released.
+- A process exits right after it drops its client. The connection therefore writes its last output when its task is dropped.
+- Concurrent commands fenced each other, which still used an epoch each. They now open with `OpenIfVacant`, and release the slot before they wait for a commit.

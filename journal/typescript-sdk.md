@@ -26,3 +26,17 @@ is now `outcome_unknown`, and repeating the call opens the same delegation.
 
 On an idle machine the p99 was 10.5 ms (one run of 30 s), above the target of 10 ms. Each tick allocated three `ArrayBuffer`s. With
 small arrays cut from shared 32 KiB buffers it was 6.3, 6.6 and 6.0 ms (20 s each). The collector was the suspect, and was not profiled.
+
+## Where the two SDKs had diverged
+
+Reading the two handles side by side found more than either test suite had. In TypeScript:
+
+- A replay kept version guards that no longer matched, and so became a rollback.
+- A replay went ahead after the application had read another writer's lost transaction, so it never learned of that loss.
+- A read during a paused replay returned a state without acknowledged transactions.
+- `close` discarded the executor's last answers. The ledger never shows a rejection, so such a transaction had no outcome until the
+  delegation ended. The same held for a holder that an idle one displaced while it was disconnected.
+- `delegate` reported a refused open as a refusal of the whole call, after the fee was paid.
+- An overloaded executor's refusal reached the application, while later transactions went ahead.
+
+In Rust, one committed transaction of another slot, such as an operator's `leasehold apply`, disabled replay for the rest of the name.

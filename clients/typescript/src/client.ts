@@ -6,7 +6,7 @@ import { Delegation } from "./delegation.js";
 import { createInvalidError, LeaseholdError, RefusedError } from "./errors.js";
 import { Handle, type HandleOptions } from "./handle.js";
 import { Ledger, retryUntilAnswered } from "./ledger.js";
-import { BLOCK_TIME_MS, checkKeys, checkLimit, countBlocks, MAX_SLOTS } from "./limits.js";
+import { BLOCK_TIME_MS, checkKeys, checkSlot, countBlocks } from "./limits.js";
 import { Records } from "./records.js";
 import { Signer } from "./signing.js";
 import { Supervisor } from "./supervisor.js";
@@ -210,7 +210,7 @@ export class Client {
       weight = 1,
     } = options;
     checkKeys(keys);
-    checkLimit("the slot index", options.slot ?? 0, MAX_SLOTS - 1);
+    checkSlot(options.slot ?? 0);
     const operations = transaction.encodeOperations((key) => {
       if (!keys.includes(key))
         throw createInvalidError(`key ${JSON.stringify(key)} is not one of the delegation's keys`);
@@ -229,7 +229,15 @@ export class Client {
     const { effect } = await this.#supervisor.submit({ type: "delegate", value });
     if (effect.type !== "delegated")
       throw createInvalidError(`the ledger answered a delegation with ${effect.type}`);
-    return this.#openHandle(effect.value.assignment, options);
+    const { assignment, isNew } = effect.value;
+    return this.#openHandle(assignment, options).catch((error: unknown) => {
+      if (!isNew || !(error instanceof RefusedError)) throw error;
+      // A refusal would claim that nothing is locked and that `transaction` did not run.
+      throw new LeaseholdError(
+        "outcome_unknown",
+        `delegation ${String(assignment.number)} was granted, but the call did not complete: ${error.message}`,
+      );
+    });
   }
 
   /** Opens a handle on one of this key's delegations, and fences the slot's previous holder. */
@@ -315,7 +323,7 @@ export class Client {
     options: HandleOptions,
     token?: Uint8Array,
   ): Promise<Delegation> {
-    checkLimit("the slot index", options.slot ?? 0, MAX_SLOTS - 1);
+    checkSlot(options.slot ?? 0);
     const handle = new Handle(this.#supervisor, assignment, options, token);
     const snapshot = await raceTimeout(handle.opened.promise, this.#ledger.timeoutMs);
     if (snapshot) return new Delegation(handle, snapshot);

@@ -24,7 +24,7 @@ export interface Transport {
 
 export interface ConnectionListener<Response> {
   handleMessage(message: Response): void;
-  /** Called once, unless `close` came first. `mismatch` is set if retrying cannot help. */
+  /** Called once. `mismatch` is set if retrying cannot help. */
   handleClose(mismatch?: RefusedError): void;
 }
 
@@ -61,7 +61,7 @@ export class Connection<Request, Response> {
       this.#receivePayload(new Uint8Array(data));
     };
     this.#socket.onclose = this.#socket.onerror = () => {
-      this.fail();
+      this.close();
     };
   }
 
@@ -85,15 +85,12 @@ export class Connection<Request, Response> {
     }
   }
 
-  close(): void {
+  /** Sends the pending messages, closes the connection and notifies the listener. */
+  close(mismatch?: RefusedError): void {
+    if (this.#isClosed) return;
+    this.#flushPayloads();
     this.#isClosed = true;
     this.#socket.close();
-  }
-
-  /** Closes the connection and notifies the listener. */
-  fail(mismatch?: RefusedError): void {
-    if (this.#isClosed) return;
-    this.close();
     this.listener.handleClose(mismatch);
   }
 
@@ -117,7 +114,7 @@ export class Connection<Request, Response> {
   #checkHandshake(payload: Uint8Array): void {
     this.#hasHandshake = true;
     if (!equalBytes(payload.subarray(0, 6), Uint8Array.of(...MAGIC, ...WIRE_VERSION))) {
-      this.fail(
+      this.close(
         createInvalidError(
           `${this.#socket.url} does not speak version ${String(WIRE_VERSION[0])} of the Leasehold protocol`,
         ),
@@ -126,7 +123,7 @@ export class Connection<Request, Response> {
     }
     const { chainId } = hello.read(new Reader(payload));
     if (chainId !== this.transport.chainId) {
-      this.fail(
+      this.close(
         createInvalidError(
           `${this.#socket.url} is on chain ${chainId}, not ${this.transport.chainId}`,
         ),

@@ -3,7 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { createInvalidError, RefusedError } from "./errors.js";
 import type { Handle, HandleEvent } from "./handle.js";
-import { checkLimit, countBlocks, MAX_RESULT_BYTES, MAX_SLOTS } from "./limits.js";
+import { checkLimit, checkSlot, countBlocks, MAX_RESULT_BYTES } from "./limits.js";
 import type { Applied, Committed } from "./pipeline.js";
 import type { State } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
@@ -63,19 +63,20 @@ export class Delegation {
    * has no timeout: it settles when the outcome is known.
    */
   async apply(transaction: Transaction): Promise<Applied> {
-    return this.#handle.submit(this.#encodeOperations(transaction));
+    return this.#submitTransaction(transaction);
   }
 
   /** Applies a last transaction, stores `result` in the outcome and hands the records back. */
   async finish(transaction = new Transaction(), result: Value = ""): Promise<Committed> {
     const resultBytes = new Uint8Array(toBytes(result));
     checkLimit("the result's size in bytes", resultBytes.length, MAX_RESULT_BYTES);
-    return (await this.#handle.submit(this.#encodeOperations(transaction), resultBytes)).committed;
+    return (await this.#submitTransaction(transaction, resultBytes)).committed;
   }
 
   /** Requests a checkpoint of the submitted transactions ahead of the interval. */
   requestCheckpoint(): void {
-    this.#handle.session.sendRequest("checkpoint");
+    this.#handle.pipeline.isCheckpointRequested = true;
+    this.#handle.session.sendTransactions();
   }
 
   /** Reads the applied state, which includes every transaction that was acknowledged before. */
@@ -113,28 +114,15 @@ export class Delegation {
 
   /** Takes the records back and waits until they are writable. `resume` can then continue. */
   async revoke(): Promise<void> {
-    const { supervisor } = this.#handle;
-    for (let { number } = this, afterHeight = 0; ;) {
-      this.#handle.isResumeSuppressed = true;
-      const { height, info } = await supervisor.fetchDelegation({ number, afterHeight });
-      const continuation = info?.end?.continuation;
-      afterHeight = height;
-      if (continuation?.type === "successor") number = continuation.value.number;
-      else if (!info || continuation) return;
-      else if (info.revokeHeight === null) {
-        const refusal = await supervisor.revokeDelegation(number);
-        if (refusal && refusal.type !== "stale_delegation") throw new RefusedError(refusal);
-      }
-    }
+    await this.#handle.revoke();
   }
 
   /** Revokes the delegation if it is active, and gives its name the outcome `abandoned`. */
   async abandon(): Promise<void> {
-    await this.revoke();
-    await this.#submitForOne({ type: "close", value: [this.number] });
+    await this.#submitForOne({ type: "close", value: [await this.#handle.revoke()] });
   }
 
-  /** Closes the handle, and leaves the delegation active. */
+  /** Releases the slot, and leaves the delegation active. Sent transactions still get outcomes. */
   close(): void {
     this.#handle.close();
   }
@@ -149,7 +137,7 @@ export class Delegation {
       validityMs = DEFAULT_TOKEN_VALIDITY_MS,
     }: TokenOptions = {},
   ): string {
-    checkLimit("the slot index", slot, MAX_SLOTS - 1);
+    checkSlot(slot);
     if (this.#handle.options.replay)
       throw createInvalidError("a handle with replay must be the only writer");
     const records = keys ? createBitmap(keys.map((key) => this.#snapshot.getIndex(key))) : null;
@@ -176,6 +164,7 @@ export class Delegation {
 
   /** Invalidates every token for `slots`, and disconnects their holders. */
   async closeSlots(slots: readonly number[]): Promise<void> {
+    slots.forEach(checkSlot);
     const bits = slots.reduce((union, slot) => union | (1n << BigInt(slot)), 0n);
     await this.#submitForOne({
       type: "closeSlots",
@@ -183,8 +172,13 @@ export class Delegation {
     });
   }
 
-  #encodeOperations(transaction: Transaction): Uint8Array {
-    return transaction.encodeOperations((key) => this.#snapshot.getIndex(key));
+  #submitTransaction(transaction: Transaction, result?: Uint8Array): Promise<Applied> {
+    const operations = transaction.encodeOperations((key) => this.#snapshot.getIndex(key));
+    return this.#handle.submit({
+      operations,
+      hasVersionGuard: transaction.hasVersionGuard,
+      result,
+    });
   }
 
   async #submitForOne(body: Body): Promise<void> {

@@ -69,6 +69,19 @@ export class RolledBackError extends LeaseholdError {
   }
 }
 
+/**
+ * A rollback that the handle learned of after the ledger had dropped the checkpoint, 10 minutes
+ * after the revert. The handle closes. The ledger's records may have changed since.
+ */
+export class CheckpointExpiredError extends LeaseholdError {
+  constructor(readonly delegation: DelegationInfo) {
+    super(
+      "rolled_back",
+      `delegation ${String(delegation.assignment.number)} was rolled back to sequence ${String(delegation.committedSequence)}, and the ledger no longer retains that state`,
+    );
+  }
+}
+
 /** The delegation ended, and the handle has no successor to continue on. */
 export class EndedError extends LeaseholdError {
   constructor(readonly delegation: DelegationInfo) {

@@ -2,6 +2,7 @@
 
 import { createDeferred, sleep } from "./async.js";
 import {
+  CheckpointExpiredError,
   ConflictError,
   createInvalidError,
   EndedError,
@@ -12,13 +13,14 @@ import {
 } from "./errors.js";
 import { retryUntilAnswered } from "./ledger.js";
 import { BLOCK_TIME_MS } from "./limits.js";
-import { Pipeline, type Applied } from "./pipeline.js";
+import { Pipeline, type Applied, type Submission } from "./pipeline.js";
 import { Records, State } from "./records.js";
+import { translateVersionGuards } from "./replay.js";
 import type { Session, SessionOwner } from "./session.js";
 import { generateRandomId } from "./signing.js";
 import type { Supervisor } from "./supervisor.js";
 import type { Open } from "./wire/executor.js";
-import type { Assignment, DelegationInfo, HolderRank, Refusal } from "./wire/types.js";
+import type { Assignment, DelegationInfo, HolderRank } from "./wire/types.js";
 
 export interface HandleOptions {
   /** The writer slot, 0 by default, or null to observe only. A token names its own. */
@@ -61,11 +63,11 @@ export class Handle implements SessionOwner {
   state?: State;
   rollback?: RolledBackError;
   isResumeRequested = false;
-  isResumeSuppressed = false;
   /** Why the handle is closing. It stays until the sent transactions have their outcomes. */
   closeReason?: Error;
   readonly #holderId = generateRandomId();
-  #attempt = 0;
+  /** The application revoked the delegation, so it is not resumed automatically. */
+  #isRevokeRequested = false;
   #rank: HolderRank | null = null;
   #sentToken?: Uint8Array;
   /** The committed state on which the pipeline's entries have to be replayed. */
@@ -86,23 +88,24 @@ export class Handle implements SessionOwner {
     });
   }
 
-  submit(operations: Uint8Array, result?: Uint8Array): Promise<Applied> {
+  submit(submission: Submission): Promise<Applied> {
     if (this.options.slot === null)
       throw createInvalidError("an observer cannot apply transactions");
     const error = this.rollback ?? this.closeReason ?? this.#endedError;
     if (error) throw error;
-    const applied = this.pipeline.addEntry(operations, result);
+    const applied = this.pipeline.addEntry(submission);
     this.session.sendTransactions();
     return applied;
   }
 
   /** Reads the applied state, waiting through reconnects and for a successor. */
-  async readState(deadline = performance.now() + this.supervisor.ledger.timeoutMs): Promise<State> {
+  async readState(): Promise<State> {
+    const deadline = performance.now() + this.supervisor.ledger.timeoutMs;
     for (;;) {
       const error = this.closeReason ?? (this.isResumeRequested ? undefined : this.#endedError);
       if (error) throw error;
       try {
-        return await this.session.readState();
+        return await this.session.readState({ needsReplay: true });
       } catch (failure) {
         if (performance.now() > deadline) throw failure;
       }
@@ -110,19 +113,34 @@ export class Handle implements SessionOwner {
     }
   }
 
-  close(reason: Error = createInvalidError(CLOSED_MESSAGE)): void {
-    this.closeReason ??= reason;
-    this.session.closeChannel();
-    void this.#stopWhenResolved(this.closeReason);
+  /** Revokes the delegation and any successor. Returns the last number once it has ended. */
+  async revoke(): Promise<number> {
+    for (let { number } = this.session.assignment, afterHeight = 0; ;) {
+      this.#isRevokeRequested = true;
+      const { height, info } = await this.supervisor.fetchDelegation({ number, afterHeight });
+      // Otherwise a channel that is still open could answer the read of a following `resume`.
+      if (number === this.session.assignment.number) this.session.handleInfo(info);
+      const continuation = info?.end?.continuation;
+      afterHeight = height;
+      if (continuation?.type === "successor") number = continuation.value.number;
+      else if (!info || continuation) return number;
+      else if (info.revokeHeight === null) {
+        const refusal = await this.supervisor.revokeDelegation(number);
+        if (refusal && refusal.type !== "stale_delegation") throw new RefusedError(refusal);
+      }
+    }
   }
 
-  createOpen(): Omit<Open, "channel" | "assignment"> {
+  close(reason: Error = createInvalidError(CLOSED_MESSAGE)): void {
+    this.closeReason ??= reason;
+    this.session.advanceClosing();
+  }
+
+  createOpen(attempt: number): Omit<Open, "channel" | "assignment"> {
     const { slot = 0, subscribe = false } = this.options;
     this.#sentToken = this.token ?? this.supervisor.getOwnerToken();
     const writer =
-      slot === null
-        ? null
-        : { slot, holderId: this.#holderId, attempt: ++this.#attempt, rank: this.#rank };
+      slot === null ? null : { slot, holderId: this.#holderId, attempt, rank: this.#rank };
     return { token: this.#sentToken, writer, isSubscribed: subscribe };
   }
 
@@ -130,10 +148,8 @@ export class Handle implements SessionOwner {
     this.#rank ??= rank ?? null;
     this.state = state;
     if (isFirst && this.#replayBase) {
-      const count = this.pipeline.acknowledgedCount;
       if (state.sequence !== this.#replayBase.state.sequence) this.#rollBack(state);
-      else if (count > 0)
-        this.#emitEvent({ type: "replayed", count, delegation: state.delegation });
+      else this.#startReplay(state);
       this.#replayBase = undefined;
     }
     this.opened.resolve(state);
@@ -151,36 +167,17 @@ export class Handle implements SessionOwner {
     session.isHeld = true;
     // If the read fails, the next channel sends the transaction again and fails it again.
     void session
-      .readState()
+      .readState({ needsReplay: false })
       .then((state) => {
-        this.#rollBack(state);
+        // Updates may have followed the snapshot in its payload.
+        this.#rollBack(this.state && this.state.sequence > state.sequence ? this.state : state);
       })
       .catch(() => undefined)
       .finally(() => (session.isHeld = false));
   }
 
-  handleChannelError(refusal: Refusal): boolean {
-    if (
-      refusal.type === "unauthorized" &&
-      !this.token &&
-      this.#sentToken !== this.supervisor.getOwnerToken()
-    )
-      return true;
-    // These pass, or end with the delegation, which the ledger then reports.
-    if (
-      [
-        "stale_delegation",
-        "lease_ended",
-        "ending",
-        "suspended",
-        "overloaded",
-        "unavailable",
-        "slow_consumer",
-      ].includes(refusal.type)
-    )
-      return true;
-    this.close(new RefusedError(refusal));
-    return false;
+  hasNewToken(): boolean {
+    return !this.token && this.#sentToken !== this.supervisor.getOwnerToken();
   }
 
   #startSession(assignment: Assignment): Session {
@@ -193,44 +190,72 @@ export class Handle implements SessionOwner {
   async #followSuccessors(): Promise<never> {
     for (;;) {
       const info = await this.session.ended.promise;
-      if (!info?.end) throw this.closeReason ?? createInvalidError(CLOSED_MESSAGE);
+      if (!info?.end) {
+        await this.#abortReplay();
+        throw this.closeReason ?? createInvalidError(CLOSED_MESSAGE);
+      }
+      const isOnlyWriter = this.#isOnlyWriter(info.committedSequence);
       this.pipeline.startEpoch(0);
       // A hand-back also loses acknowledged transactions if it interrupts their replay.
-      const hasLostState = info.end.isReverted || this.pipeline.acknowledgedCount > 0;
-      if (hasLostState && this.state) await this.#handleRevert(info, this.state.keys);
+      const hasLostState = info.end.isReverted || this.pipeline.isReplayPending;
+      if (hasLostState && this.state) await this.#handleRevert(info, isOnlyWriter);
+      this.pipeline.seenSequence = info.committedSequence;
       this.#emitEvent({ type: "ended", delegation: info });
       const successor = await this.#waitForSuccessor(info);
       this.#endedError = undefined;
-      this.isResumeRequested = this.isResumeSuppressed = false;
+      this.isResumeRequested = this.#isRevokeRequested = false;
       this.session = this.#startSession(successor);
     }
   }
 
-  async #handleRevert(info: DelegationInfo, keys: readonly string[]): Promise<void> {
-    const { isOnlyWriter, startSequence = this.#replayBase?.state.sequence ?? 0 } = this.session;
-    const state = await this.#fetchCheckpoint(info, keys);
-    // Another holder's lost transactions are part of what this one built on, and cannot be replayed.
-    const canReplay = this.options.replay && isOnlyWriter && state.sequence >= startSequence;
-    if (!canReplay || this.closeReason || this.rollback) this.#rollBack(state);
-    else
-      this.#replayBase ??= {
-        state,
-        deadline: performance.now() + (this.options.replayTimeoutMs ?? 60_000),
-      };
+  /**
+   * A replay restores what the application saw only if that consists of the checkpoint and this
+   * handle's own transactions, with no other writer's in between.
+   */
+  #isOnlyWriter(committedSequence: number): boolean {
+    const { pipeline } = this;
+    if (!pipeline.isReplayPending) pipeline.observeSequence(committedSequence);
+    return pipeline.seenSequence === committedSequence + pipeline.appliedCount;
   }
 
-  async #fetchCheckpoint(info: DelegationInfo, keys: readonly string[]): Promise<State> {
-    const { number } = info.assignment;
+  async #handleRevert(info: DelegationInfo, isOnlyWriter: boolean): Promise<void> {
+    const state = await this.#fetchCheckpoint(info.assignment.number);
+    if (!state) {
+      const error = new CheckpointExpiredError(info);
+      this.#replayBase = undefined;
+      this.pipeline.rejectUnapplied(error);
+      throw error;
+    }
+    if (!this.options.replay || !isOnlyWriter || this.closeReason || this.rollback) {
+      this.#rollBack(state);
+      return;
+    }
+    const timeoutMs = this.options.replayTimeoutMs ?? 60_000;
+    this.#replayBase = {
+      state,
+      deadline: this.#replayBase?.deadline ?? performance.now() + timeoutMs,
+    };
+  }
+
+  #startReplay(state: State): void {
+    const count = this.pipeline.listAcknowledged().length;
+    translateVersionGuards(this.pipeline, state);
+    if (count > 0) this.#emitEvent({ type: "replayed", count, delegation: state.delegation });
+  }
+
+  /** Rolls back the rest of a replay that had begun when the handle closed. */
+  async #abortReplay(): Promise<void> {
+    if (this.#replayBase || !this.pipeline.isReplayPending || this.pipeline.sentCount > 0) return;
+    const state = await this.#fetchCheckpoint(this.session.assignment.number);
+    if (state) this.#rollBack(state);
+  }
+
+  /** Returns null once the ledger has dropped it, 10 minutes after the delegation's end. */
+  async #fetchCheckpoint(number: number): Promise<State | null> {
     const { answer } = await retryUntilAnswered(() =>
       this.supervisor.ledger.query({ type: "checkpoint", value: number }),
     );
-    // The ledger drops the checkpoint after 10 minutes, and its records are then the state to use.
-    return new State(
-      number,
-      info.committedSequence,
-      keys,
-      answer?.values ?? (await this.#fetchRecords(keys)).values,
-    );
+    return answer && new State(number, answer.sequence, answer.keys, answer.values);
   }
 
   async #fetchRecords(keys: readonly string[]): Promise<Records> {
@@ -250,7 +275,7 @@ export class Handle implements SessionOwner {
       if (this.#replayBase && performance.now() > this.#replayBase.deadline)
         this.#rollBack(this.#replayBase.state);
       const isAutomatic =
-        (this.options.autoResume ?? this.options.replay) && !this.isResumeSuppressed;
+        (this.options.autoResume ?? this.options.replay) && !this.#isRevokeRequested;
       if (isAutomatic || this.isResumeRequested) await this.#requestResume(ended.assignment);
       else this.#refuseTransactions(new EndedError(ended));
       ({ info, height: afterHeight } = await this.supervisor.fetchDelegation({
@@ -263,7 +288,9 @@ export class Handle implements SessionOwner {
   /** The caller reads the result from the ledger, which also covers a resume with a lost answer. */
   async #requestResume(assignment: Assignment): Promise<void> {
     try {
-      if (await this.supervisor.resumeDelegation(assignment)) await sleep(BLOCK_TIME_MS);
+      const refusal = await this.supervisor.resumeDelegation(assignment);
+      if (refusal?.type === "unauthorized") throw new RefusedError(refusal);
+      if (refusal) await sleep(BLOCK_TIME_MS);
     } catch (error) {
       if (!hasCode(error, "unavailable", "overloaded", "outcome_unknown")) throw error;
     }
@@ -290,25 +317,13 @@ export class Handle implements SessionOwner {
     this.#emitEvent({ type: "rolled_back", state });
   }
 
-  async #stopWhenResolved(reason: Error): Promise<void> {
-    while (this.pipeline.sentCount > 0 && !this.supervisor.ledger.isClosed) {
-      this.pipeline.rejectUnsent(reason);
-      await sleep(BLOCK_TIME_MS / 4);
-    }
-    this.session.stop();
-  }
-
   #finishClosing(reason: Error): void {
     this.closeReason ??= reason;
     if (this.#replayBase) this.#rollBack(this.#replayBase.state);
     this.pipeline.rejectUnsent(this.closeReason);
     this.pipeline.startEpoch(0);
-    this.pipeline.rejectUnsent(
-      new LeaseholdError(
-        "outcome_unknown",
-        "the client closed before the transaction had an outcome",
-      ),
-    );
+    const message = `the transaction's outcome is unknown: ${this.closeReason.message}`;
+    this.pipeline.rejectUnapplied(new LeaseholdError("outcome_unknown", message));
     this.opened.reject(this.closeReason);
     this.closed.resolve(this.closeReason);
     this.#emitEvent({ type: "closed", reason: this.closeReason });

@@ -1,6 +1,7 @@
 export { Client, type ClientOptions, type DelegateOptions, type WatchBlock } from "./client.js";
 export type { Delegation, TokenOptions } from "./delegation.js";
 export {
+  CheckpointExpiredError,
   ConflictError,
   EndedError,
   LeaseholdError,

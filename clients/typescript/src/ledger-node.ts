@@ -81,7 +81,7 @@ export class LedgerNode {
   }
 
   disconnect(): void {
-    this.#connection?.fail();
+    this.#connection?.close();
   }
 
   #connect(): Connection<LedgerRequest, LedgerResponse> {
@@ -97,7 +97,7 @@ export class LedgerNode {
             message.type === "feedBlock" ||
             message.type === "credit"
           )
-            connection.fail();
+            connection.close();
           else this.#listeners.get(message.value.id)?.(message);
         },
         handleClose: (mismatch) => {

@@ -20,10 +20,14 @@ export interface Applied {
   committed: Promise<Committed>;
 }
 
-export interface Entry {
+export interface Submission {
   operations: Uint8Array;
+  hasVersionGuard: boolean;
   /** Set in the transaction that finishes the delegation. */
   result?: Uint8Array;
+}
+
+export interface Entry extends Submission {
   applied: Deferred<Applied>;
   committed: Deferred<Committed>;
   /** Whether an executor has acknowledged it, possibly in a delegation that then reverted. */
@@ -38,16 +42,29 @@ const ENTRY_OVERHEAD_BYTES = 512;
  * `index` has the slot number `#baseCount + index + 1`, so removing one renumbers the later ones.
  */
 export class Pipeline {
+  /** The greatest sequence whose effects the application may have seen. */
+  seenSequence = 0;
+  /** A checkpoint request follows the entries, as soon as all of them are sent. */
+  isCheckpointRequested = false;
   readonly #entries: Entry[] = [];
   #baseCount = 0;
   #appliedCount = 0;
   #sentCount = 0;
   #bufferedBytes = 0;
+  /**
+   * Limits the unanswered entries. A rejection resends the rest, so it halves the window, which
+   * keeps the work linear when every transaction is rejected.
+   */
+  #window = Infinity;
 
   constructor(private readonly maxBytes: number) {}
 
-  get length(): number {
-    return this.#entries.length;
+  get appliedCount(): number {
+    return this.#appliedCount;
+  }
+
+  get hasUnsent(): boolean {
+    return this.#sentCount < this.#entries.length;
   }
 
   /** The applied and the unanswered transactions: those that a checkpoint may include. */
@@ -59,36 +76,46 @@ export class Pipeline {
     return this.#sentCount - this.#appliedCount;
   }
 
-  get firstUnapplied(): Entry | undefined {
-    return this.#entries[this.#appliedCount];
+  /** Whether an acknowledged transaction was lost in a revert, and is not applied again yet. */
+  get isReplayPending(): boolean {
+    return this.#entries[this.#appliedCount]?.wasApplied ?? false;
   }
 
   /** The transactions that were acknowledged at some time. They precede all others. */
-  get acknowledgedCount(): number {
-    return this.#entries.findLastIndex((entry) => entry.wasApplied) + 1;
+  listAcknowledged(): Entry[] {
+    return this.#entries.filter((entry) => entry.wasApplied);
   }
 
-  addEntry(operations: Uint8Array, result?: Uint8Array): Promise<Applied> {
+  addEntry({ operations, hasVersionGuard, result }: Submission): Promise<Applied> {
     if (this.#bufferedBytes >= this.maxBytes) {
       const reason = `the handle's buffer holds ${String(this.#bufferedBytes)} bytes, and bufferBytes is ${String(this.maxBytes)}`;
       throw new RefusedError({ type: "overloaded", value: { reason, retryAfterMs: 400 } });
     }
     const entry = {
       operations,
+      hasVersionGuard,
       result,
       applied: createDeferred<Applied>(),
       committed: createDeferred<Committed>(),
       wasApplied: false,
     };
     this.#bufferedBytes += operations.length + ENTRY_OVERHEAD_BYTES;
+    // Only a checkpoint empties the buffer.
+    this.isCheckpointRequested ||= this.#bufferedBytes > this.maxBytes / 2;
     this.#entries.push(entry);
     return entry.applied.promise;
+  }
+
+  replaceOperations(entry: Entry, operations: Uint8Array): void {
+    this.#bufferedBytes += operations.length - entry.operations.length;
+    entry.operations = operations;
   }
 
   /** Numbers every entry anew, from `count + 1`, as unsent. */
   startEpoch(count: number): void {
     this.#baseCount = count;
     this.#appliedCount = this.#sentCount = 0;
+    this.#window = Infinity;
   }
 
   /** Marks the unanswered entries as unsent. The caller knows that none of them was applied. */
@@ -96,8 +123,19 @@ export class Pipeline {
     this.#sentCount = this.#appliedCount;
   }
 
+  shrinkWindow(): void {
+    this.#window = Math.max(1, this.unansweredCount >> 1);
+  }
+
+  observeSequence(sequence: number): void {
+    this.seenSequence = Math.max(this.seenSequence, sequence);
+  }
+
   sendEntries(send: (entry: Entry, slotNumber: number) => void): void {
-    for (let entry; (entry = this.#entries[this.#sentCount]);)
+    for (
+      let entry;
+      this.unansweredCount < this.#window && (entry = this.#entries[this.#sentCount]);
+    )
       send(entry, this.#baseCount + ++this.#sentCount);
   }
 
@@ -109,9 +147,11 @@ export class Pipeline {
     isSequenceExact: boolean,
   ): void {
     const endIndex = slotNumber - this.#baseCount;
-    for (let entry; this.#appliedCount < endIndex && (entry = this.firstUnapplied);) {
+    for (let entry; this.#appliedCount < endIndex && (entry = this.#entries[this.#appliedCount]);) {
       const laterCount = endIndex - ++this.#appliedCount;
       entry.wasApplied = true;
+      this.#window++;
+      this.observeSequence(lastSequence);
       entry.applied.resolve({
         delegation,
         sequence: lastSequence - laterCount,
@@ -121,11 +161,22 @@ export class Pipeline {
     }
   }
 
-  /** Commits the entries up to `slotNumber`, including those whose acknowledgement was lost. */
+  /** Acknowledges the entries that a lost connection applied, and marks the rest as unsent. */
+  markReconnected(slotNumber: number, delegation: number, lastSequence: number): void {
+    const count = slotNumber - this.#baseCount - this.#appliedCount;
+    const isSequenceExact = this.seenSequence + count === lastSequence;
+    this.markApplied(slotNumber, delegation, lastSequence, isSequenceExact);
+    this.rewind();
+  }
+
+  /**
+   * Commits the entries up to `slotNumber`, including those whose acknowledgement was lost. After
+   * a release, `slotNumber` also counts the transactions of later holders.
+   */
   markCommitted(slotNumber: number, checkpoint: Committed): void {
-    const count = slotNumber - this.#baseCount;
+    const count = Math.min(slotNumber - this.#baseCount, this.#sentCount);
     if (count <= 0) return;
-    this.markApplied(slotNumber, checkpoint.delegation, checkpoint.sequence, false);
+    this.markApplied(this.#baseCount + count, checkpoint.delegation, checkpoint.sequence, false);
     for (const entry of this.#removeEntries(0, count)) entry.committed.resolve(checkpoint);
     this.#baseCount += count;
     this.#appliedCount -= count;
@@ -137,8 +188,11 @@ export class Pipeline {
     this.#rejectEntries(this.#appliedCount, count, error);
   }
 
+  /** Fails the unsent entries, except those that await their replay and so need a rollback. */
   rejectUnsent(error: Error): void {
-    this.#rejectEntries(this.#sentCount, Infinity, error);
+    let start = this.#sentCount;
+    while (this.#entries[start]?.wasApplied) start++;
+    this.#rejectEntries(start, Infinity, error);
   }
 
   #rejectEntries(start: number, count: number, error: Error): void {

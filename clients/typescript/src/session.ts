@@ -1,7 +1,7 @@
 /** A handle's time on one delegation: its channel, across reconnects, until the ledger ends it. */
 
 import { createDeferred, type Deferred } from "./async.js";
-import { createInvalidError, RefusedError } from "./errors.js";
+import { createInvalidError, LeaseholdError, RefusedError } from "./errors.js";
 import type { ChannelListener, ExecutorLink } from "./executor-link.js";
 import type { Pipeline } from "./pipeline.js";
 import { State } from "./records.js";
@@ -10,34 +10,52 @@ import type { Assignment, DelegationInfo, HolderRank, Refusal } from "./wire/typ
 
 export interface SessionOwner {
   readonly pipeline: Pipeline;
-  createOpen(): Omit<Open, "channel" | "assignment">;
+  /** Once it is set, the session sends nothing new, and stops when the sent entries have outcomes. */
+  readonly closeReason?: Error;
+  createOpen(attempt: number): Omit<Open, "channel" | "assignment">;
   /** Called before any transaction is sent on the channel. */
   handleOpened(state: State, rank: HolderRank | undefined, isFirst: boolean): void;
   handleUpdate(sequence: number, operations: Uint8Array): void;
   /** A transaction that was acknowledged before a revert failed on this successor. */
   handleReplayFailure(): void;
-  /** Returns whether the channel should be opened again. */
-  handleChannelError(refusal: Refusal): boolean;
+  /** Returns whether a new owner token has replaced the one that was sent last. */
+  hasNewToken(): boolean;
+  close(reason: Error): void;
 }
+
+/** These pass, or end with the delegation, which the ledger then reports. */
+const TRANSIENT_REFUSALS = new Set<Refusal["type"]>([
+  "stale_delegation",
+  "lease_ended",
+  "ending",
+  "suspended",
+  "overloaded",
+  "unavailable",
+  "slow_consumer",
+]);
 
 export class Session implements ChannelListener {
   /** Resolves when the ledger has ended the delegation, or to null after `stop`. */
   readonly ended = createDeferred<DelegationInfo | null>();
-  /** Whether no other writer's transaction has been seen, so that a replay repeats history. */
-  isOnlyWriter = true;
-  /** The sequence of the first snapshot. */
-  startSequence?: number;
   /** While it is true, no transaction is sent. */
   isHeld = false;
   #channel?: number;
   #isOpen = false;
+  #hasOpened = false;
+  #isStopped = false;
   #canReopen = true;
   #isPaused = false;
-  #slot?: { index: number; epoch?: number; sequenceOffset?: number };
+  #attempt = 0;
+  #slot?: { index: number; epoch?: number };
+  /**
+   * A holder that was displaced while disconnected opens once more, as an observer. If its
+   * unanswered transactions were applied, they are in the checkpoint of the sequence that it sees.
+   */
+  #displacement?: { sequence?: number };
   /** Rejections still due for transactions that followed a rejected one. */
   #staleRejectionCount = 0;
   #keys: readonly string[] = [];
-  #reads: Deferred<State>[] = [];
+  readonly #reads: { result: Deferred<State>; needsReplay: boolean }[] = [];
 
   constructor(
     readonly assignment: Assignment,
@@ -49,74 +67,70 @@ export class Session implements ChannelListener {
     return !this.#isOpen || !this.link.isHealthy;
   }
 
-  /** Called periodically: opens the channel if it is missing, and retries after a refusal. */
+  /** Called periodically: continues closing, opens a missing channel, and ends a pause. */
   poll(): void {
+    this.advanceClosing();
     if (this.#channel === undefined && this.#canReopen) this.#openChannel();
     this.#isPaused = false;
     this.sendTransactions();
   }
 
   sendTransactions(): void {
-    const channel = this.#channel;
-    if (channel === undefined || !this.#isOpen || this.#isPaused || this.isHeld) return;
-    this.owner.pipeline.sendEntries(({ operations, result }, number) => {
+    const [channel, { pipeline, closeReason }] = [this.#channel, this.owner];
+    if (channel === undefined || !this.#isOpen || this.#isPaused || this.isHeld || closeReason)
+      return;
+    pipeline.sendEntries(({ operations, result }, number) => {
       this.link.send(
         result
           ? { type: "finish", value: { channel, number, operations, result } }
           : { type: "apply", value: { channel, number, operations } },
       );
     });
+    if (pipeline.isCheckpointRequested && !pipeline.hasUnsent) {
+      pipeline.isCheckpointRequested = false;
+      this.link.send({ type: "checkpoint", value: { channel } });
+    }
   }
 
-  /** Returns false if the channel is not open. */
-  sendRequest(type: "read" | "checkpoint"): boolean {
+  /**
+   * Fails with `unavailable` if the channel is not open or is lost first, and with `needsReplay`
+   * also if the state lacks an acknowledged transaction.
+   */
+  readState({ needsReplay }: { needsReplay: boolean }): Promise<State> {
+    const result = createDeferred<State>();
+    this.#reads.push({ result, needsReplay });
     if (this.#isOpen && this.#channel !== undefined)
-      this.link.send({ type, value: { channel: this.#channel } });
-    return this.#isOpen;
+      this.link.send({ type: "read", value: { channel: this.#channel } });
+    else this.#failReads();
+    return result.promise;
   }
 
-  /** Fails with `unavailable` if the channel is not open or is lost first. */
-  readState(): Promise<State> {
-    const read = createDeferred<State>();
-    this.#reads.push(read);
-    if (!this.sendRequest("read")) this.#failReads();
-    return read.promise;
-  }
-
-  /** Closes the channel. The ledger then resolves the transactions that were sent. */
-  closeChannel(): void {
-    if (this.#channel !== undefined) this.link.closeChannel(this.#channel);
-    this.#canReopen = false;
-    this.handleDisconnect();
+  /** The channel stays while a transaction is unanswered, since the ledger never shows a rejection. */
+  advanceClosing(): void {
+    const { pipeline, closeReason } = this.owner;
+    if (!closeReason || this.#isStopped) return;
+    pipeline.rejectUnsent(closeReason);
+    if (pipeline.unansweredCount === 0) this.#leaveChannel();
+    if (pipeline.sentCount === 0) this.stop();
   }
 
   stop(info: DelegationInfo | null = null): void {
-    this.closeChannel();
+    this.#isStopped = true;
+    this.#leaveChannel();
     this.ended.resolve(info);
   }
 
   /** Resolves transactions from the ledger's view of the delegation, which may be behind. */
-  handleInfo(info: DelegationInfo): void {
-    const { pipeline } = this.owner;
-    const epoch = this.#slot?.epoch;
-    const slot = info.slots.find((candidate) => candidate.slot === this.#slot?.index);
-    // An open channel reports commits itself, in order with its acknowledgements.
-    if (
-      slot &&
-      epoch !== undefined &&
-      epoch < slot.epochStarts.length &&
-      (info.end || !this.#isOpen)
-    ) {
-      const nextEpochStart = slot.epochStarts[epoch + 1];
-      const count = nextEpochStart ?? slot.count;
-      if (info.committedSequence - count !== this.#slot?.sequenceOffset) this.isOnlyWriter = false;
-      pipeline.markCommitted(count, {
-        delegation: this.assignment.number,
-        sequence: info.committedSequence,
-        height: info.committedHeight,
-      });
-      if (nextEpochStart !== undefined) pipeline.rewind();
+  handleInfo(info: DelegationInfo | null): void {
+    if (this.#isStopped) return;
+    if (!info) {
+      const message = `the ledger no longer retains the outcome of delegation ${String(this.assignment.number)}`;
+      this.owner.close(new LeaseholdError("outcome_unknown", message));
+      this.stop();
+      return;
     }
+    // An open channel reports commits itself, in order with its acknowledgements.
+    if (info.end || !this.#isOpen) this.#classifyTransactions(info);
     if (info.end) this.stop(info);
   }
 
@@ -127,12 +141,14 @@ export class Session implements ChannelListener {
   }
 
   handleResponse({ type, value }: ChannelResponse): void {
+    const { pipeline } = this.owner;
     switch (type) {
       case "opened":
         this.#handleOpened(value);
         break;
       case "applied":
-        this.#markApplied(value.number, value.sequence, true);
+        pipeline.markApplied(value.number, this.assignment.number, value.sequence, true);
+        this.sendTransactions();
         break;
       case "committed":
         this.#markCommitted(value.watermark);
@@ -141,65 +157,106 @@ export class Session implements ChannelListener {
         this.#handleRejection(value.error);
         break;
       case "update":
+        pipeline.observeSequence(value.sequence);
         this.owner.handleUpdate(value.sequence, value.operations);
         break;
       case "snapshot":
-        this.#reads.shift()?.resolve(this.#createState(value.snapshot));
+        this.#handleSnapshot(value.snapshot);
         break;
       case "closed":
-        // Answers arrive in order, so what an open channel left unanswered was never applied.
-        if (this.#isOpen) this.owner.pipeline.rewind();
-        this.handleDisconnect();
-        this.#canReopen =
-          value.reason.type === "error" && this.owner.handleChannelError(value.reason.value);
+        this.#handleClosed(value.reason.type === "error" ? value.reason.value : undefined);
     }
+    this.advanceClosing();
+  }
+
+  #classifyTransactions({ slots, committedSequence, committedHeight }: DelegationInfo): void {
+    const epoch = this.#slot?.epoch ?? Infinity;
+    const slot = slots.find((candidate) => candidate.slot === this.#slot?.index);
+    const nextEpochStart = slot?.epochStarts[epoch + 1];
+    if (slot && epoch < slot.epochStarts.length) {
+      const count = nextEpochStart ?? slot.count;
+      this.#markCommitted({ count, sequence: committedSequence, height: committedHeight });
+    }
+    const isCountFinal =
+      nextEpochStart !== undefined ||
+      committedSequence >= (this.#displacement?.sequence ?? Infinity);
+    if (isCountFinal) this.owner.pipeline.rewind();
   }
 
   #openChannel(): void {
     const channel = (this.#channel = this.link.addChannel(this));
     if (channel === undefined) return;
-    const open = this.owner.createOpen();
-    if (open.writer) this.#slot ??= { index: open.writer.slot };
-    this.link.send({ type: "open", value: { ...open, channel, assignment: this.assignment } });
+    const open = this.owner.createOpen(++this.#attempt);
+    const writer = this.#displacement ? null : open.writer;
+    if (writer) this.#slot ??= { index: writer.slot };
+    this.link.send({
+      type: "open",
+      value: { ...open, writer, channel, assignment: this.assignment },
+    });
+  }
+
+  #leaveChannel(): void {
+    if (this.#channel !== undefined) {
+      if (this.#isOpen) this.link.releaseChannel(this.#channel);
+      else this.link.abandonChannel(this.#channel);
+    }
+    this.#canReopen = false;
+    this.handleDisconnect();
   }
 
   #handleOpened({ keys, snapshot, watermark, writer }: Opened): void {
-    const isFirst = this.startSequence === undefined;
-    this.startSequence ??= snapshot.sequence;
-    this.#isOpen = true;
+    const { pipeline } = this.owner;
+    const isFirst = !this.#hasOpened;
+    this.#isOpen = this.#hasOpened = true;
     this.#keys = keys;
     this.#staleRejectionCount = 0;
+    if (this.#displacement) {
+      this.#displacement.sequence = snapshot.sequence;
+      this.#leaveChannel();
+      return;
+    }
     if (writer && this.#slot) {
       if (isFirst) {
-        this.#slot = {
-          ...this.#slot,
-          epoch: writer.epoch,
-          sequenceOffset: snapshot.sequence - writer.count,
-        };
-        this.owner.pipeline.startEpoch(writer.count);
+        this.#slot.epoch = writer.epoch;
+        pipeline.startEpoch(writer.count);
       } else if (writer.epoch !== this.#slot.epoch) {
-        this.closeChannel();
-        this.owner.handleChannelError(
-          createInvalidError("the executor changed the slot's epoch").refusal,
-        );
+        this.#leaveChannel();
+        this.owner.close(createInvalidError("the executor changed the slot's epoch"));
         return;
-      } else if (this.owner.pipeline.unansweredCount > 0) {
-        this.#markApplied(
-          writer.count,
-          writer.lastSequence,
-          writer.lastSequence - writer.count === this.#slot.sequenceOffset,
-        );
-        this.owner.pipeline.rewind();
+      } else {
+        pipeline.markReconnected(writer.count, this.assignment.number, writer.lastSequence);
       }
       this.#markCommitted(watermark);
     }
     this.owner.handleOpened(this.#createState(snapshot), writer?.rank, isFirst);
+    pipeline.seenSequence = snapshot.sequence;
     this.sendTransactions();
   }
 
-  #markApplied(slotNumber: number, sequence: number, isExact: boolean): void {
-    if (sequence - slotNumber !== this.#slot?.sequenceOffset) this.isOnlyWriter = false;
-    this.owner.pipeline.markApplied(slotNumber, this.assignment.number, sequence, isExact);
+  #handleSnapshot(snapshot: Snapshot): void {
+    const read = this.#reads.shift();
+    if (read?.needsReplay && this.owner.pipeline.isReplayPending) {
+      read.result.reject(createUnavailableError("the replay of lost transactions is incomplete"));
+      return;
+    }
+    this.owner.pipeline.observeSequence(snapshot.sequence);
+    read?.result.resolve(this.#createState(snapshot));
+  }
+
+  /** `refusal` is undefined if the delegation has ended. */
+  #handleClosed(refusal?: Refusal): void {
+    const { pipeline } = this.owner;
+    // Answers arrive in order, so what an open channel left unanswered was never applied.
+    if (this.#isOpen) pipeline.rewind();
+    // The executor has no record of a refused open.
+    else this.#attempt--;
+    this.handleDisconnect();
+    this.#canReopen = refusal !== undefined;
+    if (!refusal || TRANSIENT_REFUSALS.has(refusal.type)) return;
+    if (refusal.type === "unauthorized" && this.owner.hasNewToken()) return;
+    this.#canReopen = refusal.type === "displaced" && pipeline.unansweredCount > 0;
+    if (this.#canReopen) this.#displacement = {};
+    this.owner.close(new RefusedError(refusal));
   }
 
   #markCommitted({ count, sequence, height }: Watermark): void {
@@ -217,15 +274,10 @@ export class Session implements ChannelListener {
       return;
     }
     this.#staleRejectionCount = pipeline.unansweredCount - 1;
+    pipeline.shrinkWindow();
     pipeline.rewind();
-    const isReplay = pipeline.firstUnapplied?.wasApplied;
-    if (
-      refusal.type === "suspended" ||
-      refusal.type === "ending" ||
-      (isReplay && refusal.type === "overloaded")
-    )
-      this.#isPaused = true;
-    else if (isReplay) this.owner.handleReplayFailure();
+    if (TRANSIENT_REFUSALS.has(refusal.type)) this.#isPaused = true;
+    else if (pipeline.isReplayPending) this.owner.handleReplayFailure();
     else pipeline.rejectUnapplied(new RefusedError(refusal), 1);
     this.sendTransactions();
   }
@@ -235,9 +287,11 @@ export class Session implements ChannelListener {
   }
 
   #failReads(): void {
-    for (const read of this.#reads.splice(0))
-      read.reject(
-        new RefusedError({ type: "unavailable", value: "the executor is not connected" }),
-      );
+    for (const { result } of this.#reads.splice(0))
+      result.reject(createUnavailableError("the executor is not connected"));
   }
+}
+
+function createUnavailableError(message: string): RefusedError {
+  return new RefusedError({ type: "unavailable", value: message });
 }

@@ -2,7 +2,7 @@
 
 import { createBatcher, sleep } from "./async.js";
 import type { Transport } from "./connection.js";
-import { createInvalidError, LeaseholdError, RefusedError } from "./errors.js";
+import { createInvalidError, hasCode, LeaseholdError } from "./errors.js";
 import { ExecutorLink } from "./executor-link.js";
 import { retryUntilAnswered, type Ledger, type Submitted } from "./ledger.js";
 import { countBlocks, MAX_BATCH_DELEGATIONS } from "./limits.js";
@@ -12,9 +12,7 @@ import type { Body, LeaseInfo } from "./wire/ledger.js";
 import type { Assignment, DelegationInfo, Refusal, Token } from "./wire/types.js";
 
 const POLL_INTERVAL_MS = 100;
-/** An executor that renews its lease but is silent for this long is cut off from its clients. */
-const REVOKE_SILENCE_MS = 3000;
-/** Small enough for a transaction to fit a block of the strict budget. */
+/** A transaction of this size fits a block of the strict budget. A smaller budget splits it. */
 const OWNER_BATCH_SIZE = 256;
 const OWNER_TOKEN_VALIDITY_BLOCKS = countBlocks(24 * 3600 * 1000);
 
@@ -111,6 +109,7 @@ export class Supervisor {
   close(): void {
     this.ledger.close();
     for (const session of this.#sessions.keys()) session.stop();
+    for (const link of this.#links.values()) link.disconnect();
   }
 
   /** Returns each delegation's refusal, or null. Two handles may name the same delegation. */
@@ -119,7 +118,16 @@ export class Supervisor {
     createBody: (distinct: number[]) => Body,
   ): Promise<(Refusal | null)[]> {
     const distinct = [...new Set(numbers)];
-    const { effect } = await this.submit(createBody(distinct));
+    let effect: Submitted["effect"];
+    try {
+      ({ effect } = await this.submit(createBody(distinct)));
+    } catch (error) {
+      if (!hasCode(error, "too_large") || distinct.length === 1) throw error;
+      const halves = [numbers.slice(0, numbers.length >> 1), numbers.slice(numbers.length >> 1)];
+      return (
+        await Promise.all(halves.map((half) => this.#submitForEach(half, createBody)))
+      ).flat();
+    }
     return numbers.map((number) => {
       if (effect.type === "batch")
         return effect.value.find(({ delegation }) => delegation === number)?.error ?? null;
@@ -158,8 +166,7 @@ export class Supervisor {
         });
         this.#polledHeight = height;
         if (!this.#sessions.has(session)) return;
-        if (info) session.handleInfo(info);
-        else session.stop();
+        session.handleInfo(info);
         if (info && !info.end) await this.#checkExecutor(session, info);
       }),
     );
@@ -191,16 +198,12 @@ export class Supervisor {
     const { link } = session;
     if (link.url !== undefined && link.isHealthy) return;
     const lease = await this.#locateExecutor(session);
-    link.silenceHeight ??= this.ledger.height;
-    const isCutOff =
-      lease && link.silenceMs >= REVOKE_SILENCE_MS && lease.renewalHeight > link.silenceHeight;
+    const isUnreachable = lease && link.observeRenewal(this.ledger.height, lease.renewalHeight);
     const registration = this.#sessions.get(session);
-    if (!isCutOff || !registration?.revokesAutomatically || info.revokeHeight !== null) return;
+    if (!isUnreachable || !registration?.revokesAutomatically || info.revokeHeight !== null) return;
     registration.revokesAutomatically = false;
     void this.revokeDelegation(session.assignment.number).catch((error: unknown) => {
-      registration.revokesAutomatically = !(
-        error instanceof RefusedError && error.code === "unauthorized"
-      );
+      registration.revokesAutomatically = !hasCode(error, "unauthorized");
     });
   }
 }

@@ -36,6 +36,11 @@ export class Transaction {
   readonly #keyOffsets: number[] = [];
   /** Stays set if an operation's arguments were refused, so that half of it is never sent. */
   #isIncomplete = false;
+  #hasVersionGuard = false;
+
+  get hasVersionGuard(): boolean {
+    return this.#hasVersionGuard;
+  }
 
   put(key: string, value: Value): this {
     bytes.write(this.#beginOperation("put", key), toBytes(value));
@@ -81,6 +86,7 @@ export class Transaction {
   }
 
   expectVersion(key: string, expected: string): this {
+    this.#hasVersionGuard = true;
     version.write(this.#beginOperation("expectVersion", key), expected);
     return this.#endOperation();
   }
@@ -90,12 +96,16 @@ export class Transaction {
     return this.#endOperation();
   }
 
-  /** Guards on the version or the absence of each of `keys`, as `records` has it. */
+  /**
+   * Guards on the version or the absence of each of `keys`, as `records` has it. The state of a
+   * rollback has no versions, so its guards are on the values.
+   */
   expectUnchanged(records: Records | State, keys = records.keys): this {
     for (const key of keys) {
-      const current = records.getVersion(key);
-      if (current === null) this.expectAbsent(key);
-      else this.expectVersion(key, current);
+      const [value, currentVersion] = [records.getValue(key), records.getVersion(key)];
+      if (value === null) this.expectAbsent(key);
+      else if (currentVersion === null) this.expectValue(key, value);
+      else this.expectVersion(key, currentVersion);
     }
     return this;
   }
@@ -104,9 +114,9 @@ export class Transaction {
     sharedWriter.length = 0;
     this.#checkComplete();
     let start = 0;
-    this.#keyOffsets.forEach((end, position) => {
+    this.#keyOffsets.forEach((end, index) => {
       sharedWriter.copyRange(this.#fields, start, end);
-      uint32.write(sharedWriter, getIndex(this.#keys[position] as string));
+      uint32.write(sharedWriter, getIndex(this.#keys[index] as string));
       start = end;
     });
     sharedWriter.copyRange(this.#fields, start, this.#fields.length);

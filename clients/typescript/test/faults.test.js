@@ -59,8 +59,10 @@ describe("under faults", { concurrency: 2, timeout: 300_000 }, () => {
     await replayed.lost.committed;
     assert.equal((await client.read(["replayed"])).getInteger("replayed"), 3n);
 
-    // A version of the reverted delegation does not exist on the successor.
-    assert.equal((await guard.committed.catch((error) => error)).state.getInteger("guarded"), 2n);
+    // The guard names a version of the reverted delegation, which the replay translates.
+    await guarded.game.finish();
+    await guard.committed;
+    assert.equal((await client.read(["guarded"])).getInteger("guarded"), 3n);
   });
 
   test("loses nothing and repeats nothing across a drain and a leader's death", async (context) => {

@@ -260,17 +260,14 @@ test("decodes every ledger response", () => {
 
 test("encodes and decodes every executor message", () => {
   const [number, operations] = [4, xy];
+  const writer = { slot: 2, holderId: MAX_UINT64, attempt: 3, rank };
+  const open = { channel, assignment, token: xy, writer, isSubscribed: true };
   checkCodec("executor_requests", executorRequest, [
     tag("apply", { channel, number, operations }),
     tag("finish", { channel, number, operations, result: empty }),
-    tag("open", {
-      channel,
-      assignment,
-      token: xy,
-      writer: { slot: 2, holderId: MAX_UINT64, attempt: 3, rank },
-      isSubscribed: true,
-    }),
-    ...["checkpoint", "read", "close"].map((type) => tag(type, { channel })),
+    tag("open", open),
+    ...["checkpoint", "read", "close", "release"].map((type) => tag(type, { channel })),
+    tag("openIfVacant", open),
   ]);
   const watermark = { sequence: 5, height: 6, count: 4 };
   const snapshot = { sequence: 5, values: [xy, null], versions: ["1000.7", "1000.7"] };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    self as protocol, DelegationInfo, DelegationNumber, Height, TransactionId,
+    self as protocol, DelegationInfo, DelegationNumber, Height, Sequence, TransactionId,
 };
 
 use crate::{Conflict, Rollback};
@@ -30,6 +30,13 @@ pub enum Error {
     Timeout(String),
     #[error("delegation {} was rolled back to sequence {}", .0.delegation, .0.state.sequence)]
     RolledBack(Arc<Rollback>),
+    /// A rollback that the handle learned of after the ledger had dropped the checkpoint, 10 minutes
+    /// after the revert. The handle closes. The ledger's records may have changed since.
+    #[error(
+        "delegation {delegation} was rolled back to sequence {sequence}, and the ledger no longer \
+         retains that state"
+    )]
+    CheckpointExpired { delegation: DelegationNumber, sequence: Sequence },
     /// The delegation ended, and the handle has no successor to continue on.
     #[error("delegation {} is no longer active", .0.assignment.number)]
     Ended(Arc<DelegationInfo>),
@@ -50,7 +57,7 @@ impl Error {
             Self::OutcomeUnknown { .. } | Self::Incomplete { .. } | Self::Timeout(_) => {
                 "outcome_unknown"
             }
-            Self::RolledBack(_) => "rolled_back",
+            Self::RolledBack(_) | Self::CheckpointExpired { .. } => "rolled_back",
             Self::Ended(_) => "stale_delegation",
             Self::Conflict(_) => "resume_conflict",
             Self::BufferFull { .. } => "overloaded",
@@ -68,6 +75,10 @@ impl Error {
 
     pub(crate) fn invalid(message: impl Into<String>) -> Self {
         protocol::Error::Invalid(message.into()).into()
+    }
+
+    pub(crate) fn unknown_key(key: &str) -> Self {
+        Self::invalid(format!("key {key:?} is not one of the delegation's keys"))
     }
 
     pub(crate) fn not_found(subject: impl Into<String>) -> Self {

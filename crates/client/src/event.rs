@@ -33,7 +33,8 @@ pub enum Event {
     /// The ledger has a checkpoint with every applied transaction up to `through` (0 if there is
     /// none), except those that were rolled back earlier.
     Committed { through: TransactionNumber, checkpoint: Committed },
-    /// The transaction had no effect. Later ones proceed.
+    /// The transaction had no effect. Later ones proceed. It follows `Applied` only with
+    /// [`Error::CheckpointExpired`].
     Rejected { number: TransactionNumber, error: Box<Error> },
     /// Every transaction from `first` to `last` that had no outcome yet is lost, whether it was
     /// acknowledged or not. There is none if `first > last`. The handle refuses transactions until

@@ -54,6 +54,7 @@ pub enum NodeChoice {
 pub struct HandleOptions {
     /// `None` for an observer.
     pub slot: Option<SlotIndex>,
+    pub vacancy_timeout: Duration,
     pub is_subscribed: bool,
     pub has_dedicated_connection: bool,
     pub resumes_automatically: bool,
@@ -69,6 +70,7 @@ impl Default for HandleOptions {
     fn default() -> Self {
         Self {
             slot: Some(0),
+            vacancy_timeout: Duration::ZERO,
             is_subscribed: false,
             has_dedicated_connection: false,
             resumes_automatically: false,

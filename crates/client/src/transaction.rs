@@ -109,7 +109,7 @@ impl Transaction {
             }
         }
         if let Some((key, _)) = self.indexes.iter().find(|&(_, &index)| targets[index].is_none()) {
-            return Err(Error::invalid(format!("key {key:?} is not one of the delegation's keys")));
+            return Err(Error::unknown_key(key));
         }
         let resolve = |index: &mut RecordIndex| {
             *index = targets[usize::from(*index)].expect("every key was found");

@@ -295,19 +295,18 @@ fn encode_ledger_responses() -> Vec<u8> {
 fn create_executor_vectors() -> Vectors {
     let (channel, number, operations) = (1, 4, &b"xy"[..]);
     let writer = Some(SlotClaim { slot: 2, holder_id: u64::MAX, attempt: 3, rank: Some(RANK) });
+    let token = operations.into();
+    let open =
+        Box::new(Open { channel, assignment: ASSIGNMENT, token, writer, is_subscribed: true });
     let requests = [
         ExecutorRequest::Apply { channel, number, operations },
         ExecutorRequest::Finish { channel, number, operations, result: b"" },
-        ExecutorRequest::Open(Box::new(Open {
-            channel,
-            assignment: ASSIGNMENT,
-            token: operations.into(),
-            writer,
-            is_subscribed: true,
-        })),
+        ExecutorRequest::Open(open.clone()),
         ExecutorRequest::Checkpoint { channel },
         ExecutorRequest::Read { channel },
         ExecutorRequest::Close { channel },
+        ExecutorRequest::Release { channel },
+        ExecutorRequest::OpenIfVacant(open),
     ];
     let snapshot = Snapshot { sequence: 5, records: create_values(), versions: vec![VERSION; 2] };
     let writer = Some(SlotGrant { epoch: 1, rank: RANK, count: 4, last_sequence: 5 });

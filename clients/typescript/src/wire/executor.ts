@@ -31,6 +31,8 @@ export const executorRequest = variants({
   checkpoint: struct({ channel: uint }),
   read: struct({ channel: uint }),
   close: struct({ channel: uint }),
+  release: struct({ channel: uint }),
+  openIfVacant: open,
 });
 export type ExecutorRequest = Infer<typeof executorRequest>;
 

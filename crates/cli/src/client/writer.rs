@@ -17,6 +17,8 @@ use super::records::{TransactionOptions, split_assignments};
 
 /// The SDK's default is slot 0, so a command does not fence a game server.
 const DEFAULT_SLOT: SlotIndex = MAX_SLOTS as SlotIndex - 1;
+/// Another command holds `DEFAULT_SLOT` for two round trips, unless it is paused or cut off.
+const VACANCY_TIMEOUT: Duration = Duration::from_secs(5);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -73,6 +75,7 @@ pub(super) async fn apply_transaction(context: &Context, arguments: ApplyArgumen
             return Ok((delegation, sequence, None));
         }
         handle.request_checkpoint();
+        handle.release_slot()?;
         Ok((delegation, sequence, Some(applied.committed().await?.height)))
     };
     let (number, sequence, height) =
@@ -97,8 +100,8 @@ pub(super) async fn finish_delegation(context: &Context, arguments: UndelegateAr
     print_result(context, committed.delegation).await
 }
 
-/// Opens the slot and runs `action`. Concurrent commands displace each other, which refuses a
-/// transaction without any effect, so it is sent again after a random delay.
+/// Opens the slot and runs `action`. Concurrent commands wait for each other. One that is displaced
+/// nevertheless is refused without any effect, and repeats `action` after a random delay.
 async fn run_in_slot<T>(
     context: &Context,
     writer: &WriterArguments,
@@ -106,11 +109,15 @@ async fn run_in_slot<T>(
 ) -> Result<T> {
     // Shorter than the command's timeout, so that a failure to open is not `outcome_unknown`.
     let client = context.client.with_timeout(context.timeout.mul_f32(0.9));
+    let vacancy_timeout = match writer.slot {
+        DEFAULT_SLOT => VACANCY_TIMEOUT.min(context.timeout / 2),
+        _ => Duration::ZERO,
+    };
     let mut backoff = INITIAL_BACKOFF;
     loop {
         // That this machine cannot reach an executor is no reason to interrupt a running match.
         let builder = client.attach_by_number(writer.number).slot(writer.slot).auto_revoke(false);
-        let result = match builder.await {
+        let result = match builder.vacancy_timeout(vacancy_timeout).await {
             Ok(handle) => action(&handle).await,
             // No transaction was sent.
             Err(Error::Timeout(cause)) => Err(protocol::Error::Unavailable(cause).into()),

@@ -247,3 +247,21 @@ async fn moves_off_a_cordoned_and_drained_executor_without_a_rollback() -> Resul
     assert_eq!([applied_count, committed_through, fixture.read_integer("count").await?], [last; 3]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attaches_more_often_than_a_delegation_has_slot_epochs() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let delegation = fixture.client.delegate("match").keys(["count"]).detached().await?;
+    for sequence in 1..=leasehold_protocol::limits::MAX_SLOT_EPOCHS as u64 + 1 {
+        let client = fixture.create_client()?;
+        let builder = client.attach_by_number(delegation.assignment.number);
+        let builder = if sequence % 2 == 0 { builder.dedicated_connection() } else { builder };
+        let game = builder.await?;
+        assert_eq!(game.apply(increment("count")).await?.sequence, sequence);
+    }
+    // An open may overtake the previous client's release, which then uses an epoch.
+    fixture.client.attach("match").await?.finish(Transaction::new()).await?;
+    let slots = fixture.client.get_delegation_by_name("match").await?.slots;
+    assert!(slots[0].epoch_starts.len() < 256, "{slots:?}");
+    Ok(())
+}

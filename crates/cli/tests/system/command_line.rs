@@ -167,6 +167,11 @@ fn applies_concurrent_commands_once_each_without_fencing_a_game_server() {
         sequences.sort();
         assert!(sequences.into_iter().eq((1..=24).map(Some)), "{results:#?}");
         assert_eq!(game.apply(Transaction::new().put("server", "alive")).await?.sequence, 25);
+
+        // A delegation's slot epochs are limited. Only a command that stalls uses one up.
+        game.finish(Transaction::new()).await?;
+        let slots = system.client.get_delegation(game.get_number()).await?.slots;
+        assert!(slots[1].count == 24 && slots[1].epoch_starts.len() < 4, "{slots:?}");
         Ok(())
     });
 }

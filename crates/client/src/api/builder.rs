@@ -93,9 +93,15 @@ impl<T> HandleBuilder<T> {
         self
     }
 
-    /// Opens no writer slot, and so fences nobody.
+    /// Waits up to `timeout` for the slot's present holder to leave, before it fences that holder.
+    pub fn vacancy_timeout(mut self, timeout: Duration) -> Self {
+        self.options.vacancy_timeout = timeout;
+        self
+    }
+
+    /// Opens no writer slot, and so fences nobody. Disables [`auto_revoke`](Self::auto_revoke).
     pub fn read_only(mut self) -> Self {
-        self.options.slot = None;
+        (self.options.slot, self.options.revokes_automatically) = (None, false);
         self
     }
 

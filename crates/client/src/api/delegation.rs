@@ -22,7 +22,7 @@ use crate::{
 
 /// One writer slot, or an observer, of a delegation. It reconnects and follows successors.
 ///
-/// Clones share the handle. Dropping the last one closes the channel, and leaves the delegation
+/// Clones share the handle. Dropping the last one releases the slot, and leaves the delegation
 /// active.
 #[derive(Clone)]
 pub struct Delegation {
@@ -104,9 +104,7 @@ impl Delegation {
 
     /// Returns the index that a [`TransactionBuffer`] uses for `key`. Successors keep it.
     pub fn get_record_index(&self, key: &str) -> Result<RecordIndex> {
-        find_key(self.get_keys(), key).ok_or_else(|| {
-            Error::invalid(format!("key {key:?} is not one of the delegation's keys"))
-        })
+        find_key(self.get_keys(), key).ok_or_else(|| Error::unknown_key(key))
     }
 
     /// Returns the latest delegation that the handle has reported as started, and its executor.
@@ -165,6 +163,12 @@ impl Delegation {
     /// Requests a checkpoint of the submitted transactions ahead of the interval.
     pub fn request_checkpoint(&self) {
         self.get_driver().update_core(|core, _| core.request_checkpoint(self.get_id()));
+    }
+
+    /// Leaves the slot to its next holder. The handle still reports the outcomes of its applied
+    /// transactions, and then closes. Fails while a transaction is not yet applied or rejected.
+    pub fn release_slot(&self) -> Result<()> {
+        self.get_driver().update_core(|core, now| core.release_slot(now, self.get_id()))
     }
 
     /// Reads the applied state, which includes every transaction that was acknowledged before.

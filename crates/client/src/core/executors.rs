@@ -139,6 +139,11 @@ impl Link {
         }
     }
 
+    /// Returns whether the link is dedicated to a channel that has closed.
+    fn is_finished(&self) -> bool {
+        self.is_dedicated && !self.free_channels.is_empty()
+    }
+
     fn is_full(&self) -> bool {
         self.free_channels.is_empty() && self.channels.len() == MAX_CHANNELS as usize
     }
@@ -295,6 +300,18 @@ impl Executors {
         }
     }
 
+    /// Ends an open channel with `Release`. A dedicated connection stays until `Closed` arrives.
+    pub fn release_channel(
+        &mut self,
+        network: &mut Network,
+        (connection, channel): (ConnectionId, ChannelId),
+    ) {
+        let Some(link) = self.links.get_mut(connection) else { return };
+        link.bound_count -= 1;
+        link.channels[channel as usize] = ChannelUse::Closing;
+        network.send(connection, &ExecutorRequest::Release { channel });
+    }
+
     /// Discounts time for which this process did not run, and so could not hear its executors.
     pub fn forgive_silence(&mut self, now: Time) {
         self.links.values_mut().for_each(|link| link.created_at = now);
@@ -320,7 +337,10 @@ impl Executors {
                 ready.extend(link.iter_handles());
             }
             link.is_suspect = is_suspect;
-            if delay >= CONNECTION_TIMEOUT || now - link.used_at >= IDLE_TIMEOUT {
+            if delay >= CONNECTION_TIMEOUT
+                || now - link.used_at >= IDLE_TIMEOUT
+                || link.is_finished()
+            {
                 failed.push(connection);
             }
         }

@@ -225,12 +225,20 @@ impl Core {
         })
     }
 
-    /// Closes the handle's channel and frees it. It reports nothing more.
+    /// Releases the handle's slot and frees the handle. It reports nothing more.
     pub fn release_handle(&mut self, id: HandleId) {
         if let Some(mut handle) = self.handles.remove(id) {
-            handle.detach(&mut self.context);
+            handle.release_channel(&mut self.context);
             self.unsettled.remove(&id);
         }
+    }
+
+    /// Releases the handle's slot. It reports the outcomes that remain, and then `Closed`.
+    pub fn release_slot(&mut self, now: Time, id: HandleId) -> Result<()> {
+        self.run_at(now, |core| {
+            let handle = core.handles.get_mut(id).ok_or_else(|| Error::not_found("the handle"))?;
+            handle.release_slot(&mut core.context)
+        })
     }
 
     /// Queues a transaction, which is a finish if it has a `result`. It causes no event by itself.

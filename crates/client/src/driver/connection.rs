@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Weak;
-use std::task::{Context, Poll, ready};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll, Waker, ready};
 
 use leasehold_net::{Connector, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -22,11 +22,28 @@ thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
 }
 
+/// The output that remained when the client was dropped.
+pub(super) type FinalOutput = Arc<OnceLock<Vec<u8>>>;
+
 struct Connection {
     id: ConnectionId,
     stream: Stream,
     output: Vec<u8>,
     written_bytes: usize,
+    final_output: FinalOutput,
+}
+
+/// Writes as much of the final output as the socket takes at once. This also runs when the runtime
+/// shuts down without polling the task again.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let Some(output) = self.final_output.get() else { return };
+        self.output.extend_from_slice(output);
+        let context = &mut Context::from_waker(Waker::noop());
+        if self.poll_write_output(context).is_ready() {
+            drop(Pin::new(&mut self.stream).poll_flush(context));
+        }
+    }
 }
 
 pub(super) async fn run_connection(
@@ -34,13 +51,16 @@ pub(super) async fn run_connection(
     connector: Connector,
     id: ConnectionId,
     address: String,
+    final_output: FinalOutput,
 ) {
     let error = match connector.connect(&address).await {
         Ok(stream) => {
-            let mut connection = Connection { id, stream, output: Vec::new(), written_bytes: 0 };
+            let mut connection =
+                Connection { id, stream, output: Vec::new(), written_bytes: 0, final_output };
             poll_fn(|context| match driver.upgrade() {
                 Some(driver) => connection.poll_until_error(&driver, context),
-                None => Poll::Ready(io::ErrorKind::Interrupted.into()),
+                // The driver is being dropped, and aborts this task once `final_output` is set.
+                None => Poll::Pending,
             })
             .await
         }
@@ -76,15 +96,20 @@ impl Connection {
         })
     }
 
+    fn poll_write_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.written_bytes < self.output.len() {
+            let unwritten = &self.output[self.written_bytes..];
+            match ready!(Pin::new(&mut self.stream).poll_write(context, unwritten))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                length => self.written_bytes += length,
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
     fn poll_write(&mut self, driver: &Driver, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
-            while self.written_bytes < self.output.len() {
-                let unwritten = &self.output[self.written_bytes..];
-                match ready!(Pin::new(&mut self.stream).poll_write(context, unwritten))? {
-                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                    length => self.written_bytes += length,
-                }
-            }
+            ready!(self.poll_write_output(context))?;
             let mut shared = driver.lock();
             shared.core.take_output(self.id, &mut self.output);
             self.written_bytes = 0;

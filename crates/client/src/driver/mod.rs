@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
 
+use connection::FinalOutput;
 use leasehold_net::Connector;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
@@ -56,6 +57,18 @@ struct ConnectionTask {
     task: AbortHandle,
     /// Present while the task waits for output.
     waker: Option<Waker>,
+    final_output: FinalOutput,
+}
+
+/// A process may exit right after it drops its client, and its executors still need the releases.
+impl Drop for Shared {
+    fn drop(&mut self) {
+        for (id, connection) in &self.connections {
+            let mut output = Vec::new();
+            self.core.take_output(id, &mut output);
+            connection.final_output.get_or_init(|| output);
+        }
+    }
 }
 
 impl Drop for ConnectionTask {
@@ -142,14 +155,18 @@ impl Driver {
                         Peer::Ledger(node) => self.ledger_addresses[usize::from(node)].clone(),
                         Peer::Executor { address, .. } => address,
                     };
+                    let final_output = FinalOutput::default();
                     let run = connection::run_connection(
                         self.this.clone(),
                         self.connector.clone(),
                         id,
                         address,
+                        final_output.clone(),
                     );
                     let task = self.runtime.spawn(run).abort_handle();
-                    shared.connections.insert(id, ConnectionTask { task, waker: None });
+                    shared
+                        .connections
+                        .insert(id, ConnectionTask { task, waker: None, final_output });
                 }
                 Action::Disconnect(id) => drop(shared.connections.remove(id)),
             }

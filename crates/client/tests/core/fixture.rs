@@ -228,6 +228,7 @@ impl Fixture {
             Query::Leases(Some(leases)) => {
                 Answer::Leases(leases.into_iter().map(create_lease).collect())
             }
+            Query::Checkpoint(_) => Answer::Checkpoint(None),
             Query::Receipt(_) => Answer::Receipt(None),
             Query::Parameters => Answer::Parameters(Parameters::default()),
             query => panic!("unexpected query {query:?}"),

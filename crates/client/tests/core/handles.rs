@@ -10,8 +10,9 @@ use leasehold_protocol::wire::{
     Snapshot, Watermark,
 };
 use leasehold_protocol::{
-    Assignment, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason,
-    Error, HolderRank, KeyList, LeaseId, PrincipalId, Receipt, Sequence, SlotState, Terms, Version,
+    AbandonCause, Assignment, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End,
+    EndReason, Error, HolderRank, KeyList, LeaseId, Outcome, PrincipalId, Receipt, Sequence,
+    SlotState, Terms, Version,
 };
 
 use crate::fixture::Fixture;
@@ -136,7 +137,7 @@ fn take_outcomes(fixture: &mut Fixture) -> Vec<String> {
     fixture.core.drain_events().filter_map(describe_event).collect()
 }
 
-fn acknowledge(fixture: &mut Fixture, channel: u32, number: u64, run_length: u32) {
+fn acknowledge_run(fixture: &mut Fixture, channel: u32, number: u64, run_length: u32) {
     fixture.send_from_executor(ExecutorResponse::Applied {
         channel,
         number,
@@ -145,15 +146,18 @@ fn acknowledge(fixture: &mut Fixture, channel: u32, number: u64, run_length: u32
     });
 }
 
+fn revert_delegations(fixture: &mut Fixture, continuation: Continuation) {
+    let (height, reason) = (fixture.get_height(), EndReason::LeaseExpired);
+    let end = End { height, is_reverted: true, reason, continuation };
+    fixture.delegations.values_mut().for_each(|info| info.end = Some(end.clone()));
+    fixture.disconnect_executor();
+    fixture.disconnect_executor();
+}
+
 /// Reverts every delegation, and grants the resumes. Returns the number of resume transactions.
 fn revert_and_resume(fixture: &mut Fixture) -> usize {
     let (height, delegation_count) = (fixture.get_height(), fixture.delegations.len() as u64);
-    for info in fixture.delegations.values_mut() {
-        let (reason, continuation) = (EndReason::LeaseExpired, Continuation::Resumable);
-        info.end = Some(End { height, is_reverted: true, reason, continuation });
-    }
-    fixture.disconnect_executor();
-    fixture.disconnect_executor();
+    revert_delegations(fixture, Continuation::Resumable);
     let submissions = std::mem::take(&mut fixture.submissions);
     for submission in &submissions {
         let Body::Resume { delegations, .. } = &submission.signed.transaction.body else {
@@ -205,10 +209,10 @@ fn classifies_unacknowledged_transactions_of_a_holder_that_was_displaced_while_d
 #[test]
 fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
     let (mut fixture, handles) = open_handles(1, 4, true);
-    acknowledge(&mut fixture, 0, 3, 3);
+    acknowledge_run(&mut fixture, 0, 3, 3);
     revert_and_resume(&mut fixture);
     grant_opens(&mut fixture, 0);
-    acknowledge(&mut fixture, 0, 1, 1);
+    acknowledge_run(&mut fixture, 0, 1, 1);
     let error = Box::new(Error::Unauthorized(String::new()));
     fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 2, error });
     grant_opens(&mut fixture, 1);
@@ -218,9 +222,70 @@ fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
 }
 
 #[test]
+fn reports_no_state_for_a_rollback_whose_checkpoint_the_ledger_has_dropped() {
+    let (mut fixture, handles) = open_handles(1, 4, false);
+    acknowledge_run(&mut fixture, 0, 3, 3);
+    let info = fixture.delegations.get_mut(&1).unwrap();
+    info.committed_sequence = 1;
+    info.slots = vec![SlotState { slot: 0, count: 1, epoch_starts: vec![0], rank: RANK }];
+    let outcome = Outcome::Abandoned(AbandonCause::NotResumed);
+    revert_delegations(&mut fixture, Continuation::Terminal(outcome));
+    let expected = [
+        "applied 1..=3",
+        "committed ..=1",
+        "rejected 2: rolled_back",
+        "rejected 3: rolled_back",
+        "rejected 4: rolled_back",
+        "closed: rolled_back",
+    ];
+    assert_eq!(take_outcomes(&mut fixture), expected);
+    let reason = fixture.core.get_close_reason(handles[0]);
+    assert!(matches!(reason, Some(leasehold_client::Error::CheckpointExpired { sequence: 1, .. })));
+    assert!(fixture.core.acknowledge_rollback(handles[0]).is_none());
+}
+
+#[test]
+fn rejects_nothing_when_the_ledger_has_dropped_the_outcomes() {
+    let (mut fixture, _) = open_handles(1, 2, false);
+    fixture.delegations.clear();
+    fixture.disconnect_executor();
+    fixture.advance_time(2 * BLOCK_TIME);
+    assert_eq!(take_outcomes(&mut fixture), ["closed: outcome_unknown"]);
+}
+
+#[test]
+fn replays_after_a_committed_transaction_of_another_slot() {
+    let (mut fixture, _) = open_handles(1, 1, true);
+    let applied = ExecutorResponse::Applied { channel: 0, number: 1, sequence: 2, run_length: 1 };
+    fixture.send_from_executor(applied);
+    let info = fixture.delegations.get_mut(&1).unwrap();
+    info.committed_sequence = 1;
+    info.slots = vec![SlotState { slot: 63, count: 1, epoch_starts: vec![0], rank: RANK }];
+    revert_and_resume(&mut fixture);
+    grant_opens(&mut fixture, 1);
+    assert_eq!(take_outcomes(&mut fixture), ["applied 1..=1", "committed ..=0", "replayed 1..=1"]);
+}
+
+#[test]
+fn counts_only_its_own_transactions_after_releasing_its_slot() {
+    let (mut fixture, handles) = open_handles(1, 2, false);
+    assert!(fixture.core.release_slot(fixture.now, handles[0]).is_err());
+    acknowledge_run(&mut fixture, 0, 2, 2);
+    fixture.core.release_slot(fixture.now, handles[0]).unwrap();
+    let is_release =
+        |request: ExecutorRequest<'_>| Some(request == ExecutorRequest::Release { channel: 0 });
+    assert_eq!(fixture.take_executor_requests(is_release), [true]);
+    let info = fixture.delegations.get_mut(&1).unwrap();
+    info.committed_sequence = 7;
+    info.slots = vec![SlotState { slot: 0, count: 7, epoch_starts: vec![0], rank: RANK }];
+    fixture.advance_time(2 * BLOCK_TIME);
+    assert_eq!(take_outcomes(&mut fixture), ["applied 1..=2", "committed ..=2", "closed: invalid"]);
+}
+
+#[test]
 fn answers_a_read_only_after_a_paused_replay_is_complete() {
     let (mut fixture, handles) = open_handles(1, 1, true);
-    acknowledge(&mut fixture, 0, 1, 1);
+    acknowledge_run(&mut fixture, 0, 1, 1);
     fixture.core.request_read(handles[0]).unwrap();
     revert_and_resume(&mut fixture);
     grant_opens(&mut fixture, 0);
@@ -234,7 +299,7 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
     send_snapshot(&mut fixture, 0);
     fixture.advance_time(BLOCK_TIME);
     assert_eq!(take_slot_numbers(&mut fixture), [1, 1]);
-    acknowledge(&mut fixture, 0, 1, 1);
+    acknowledge_run(&mut fixture, 0, 1, 1);
     let is_read =
         |request: ExecutorRequest<'_>| Some(request == ExecutorRequest::Read { channel: 0 });
     assert_eq!(fixture.take_executor_requests(is_read), [true]);
@@ -253,7 +318,7 @@ fn paces_a_backlog_and_widens_its_window_until_all_of_it_is_sent() {
     grant_opens(&mut fixture, 0);
     let first_count = take_slot_numbers(&mut fixture).len();
     assert!((1..100).contains(&first_count), "{first_count} transactions were sent at once");
-    acknowledge(&mut fixture, 0, 1, 1);
+    acknowledge_run(&mut fixture, 0, 1, 1);
     assert_eq!(take_slot_numbers(&mut fixture).len(), 1);
     fixture.advance_time(Duration::from_millis(1200));
     assert_eq!(take_slot_numbers(&mut fixture).last(), Some(&1000));

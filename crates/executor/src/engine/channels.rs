@@ -26,7 +26,12 @@ const OPEN_BYTES: usize = 512;
 
 impl Engine {
     /// Returns the work that the open caused, in bytes.
-    pub(super) fn open_channel(&mut self, id: ConnectionId, open: Box<Open>) -> usize {
+    pub(super) fn open_channel(
+        &mut self,
+        id: ConnectionId,
+        open: Box<Open>,
+        needs_vacancy: bool,
+    ) -> usize {
         let channel = open.channel;
         if channel >= MAX_CHANNELS || self.connections[id].get_channel(channel).is_some() {
             let reason = format!("channel {channel} is open already or not below {MAX_CHANNELS}");
@@ -38,9 +43,10 @@ impl Engine {
             Ok(Some(index)) => {
                 work_bytes += self.delegations[index].get_value_bytes();
                 self.verify_token(id, &open.token, &mut work_bytes)
-                    .and_then(|token| self.bind_channel(id, index, &open, token))
+                    .and_then(|token| self.bind_channel(id, index, &open, token, needs_vacancy))
             }
-            Ok(None) => self.defer_open(id, open),
+            Ok(None) if needs_vacancy => self.defer_open(id, &ExecutorRequest::OpenIfVacant(open)),
+            Ok(None) => self.defer_open(id, &ExecutorRequest::Open(open)),
             Err(error) => Err(error),
         };
         if let Err(error) = result {
@@ -71,7 +77,7 @@ impl Engine {
         }
     }
 
-    fn defer_open(&mut self, id: ConnectionId, open: Box<Open>) -> Result<(), Error> {
+    fn defer_open(&mut self, id: ConnectionId, open: &ExecutorRequest<'_>) -> Result<(), Error> {
         let deferred_opens = &mut self.connections[id].deferred_opens;
         if deferred_opens.len() >= MAX_DEFERRED_BYTES {
             let reason = "too many opens wait for the executor's feed".to_owned();
@@ -79,7 +85,7 @@ impl Engine {
         } else if deferred_opens.is_empty() {
             self.deferring_connections.push_back(id);
         }
-        append_value(deferred_opens, &ExecutorRequest::Open(open));
+        append_value(deferred_opens, open);
         Ok(())
     }
 
@@ -135,12 +141,13 @@ impl Engine {
         index: DelegationIndex,
         open: &Open,
         token: Arc<Token>,
+        needs_vacancy: bool,
     ) -> Result<(), Error> {
         let delegation = &self.delegations[index];
         self.check_token(&token, delegation)?;
         check_access(&token.access, delegation, open.writer.as_ref())?;
         let claim = match &open.writer {
-            Some(claim) => Some(self.take_slot(index, claim)?),
+            Some(claim) => Some(self.take_slot(index, claim, needs_vacancy)?),
             None => {
                 let channel_count = delegation.channels.len() + 1;
                 check_limit("the number of open channels", channel_count, MAX_OBSERVERS)?;
@@ -175,13 +182,21 @@ impl Engine {
         &mut self,
         index: DelegationIndex,
         claim: &SlotClaim,
+        needs_vacancy: bool,
     ) -> Result<(u8, SlotGrant), Error> {
-        let (slot_index, grant, is_new_epoch) = self.delegations[index].claim_slot(claim)?;
-        let mut channels = self.delegations[index].channels.iter().copied();
-        let previous =
-            channels.find(|&address| self.get_channel(address).slot_index == Some(slot_index));
-        if let Some(address) = previous {
-            let error = if is_new_epoch {
+        let delegation = &self.delegations[index];
+        let previous = delegation.find_slot(claim.slot).and_then(|slot_index| {
+            let mut channels = delegation.channels.iter().copied();
+            let is_holder = |address: &_| self.get_channel(*address).slot_index == Some(slot_index);
+            let slot = &delegation.slots[usize::from(slot_index)];
+            Some((channels.find(is_holder)?, !slot.is_held_by(claim.holder_id)))
+        });
+        if needs_vacancy && previous.is_some_and(|(_, is_other_holder)| is_other_holder) {
+            return Err(Error::Unavailable(format!("slot {} has another holder", claim.slot)));
+        }
+        let (slot_index, grant) = self.delegations[index].claim_slot(claim)?;
+        if let Some((address, is_other_holder)) = previous {
+            let error = if is_other_holder {
                 Error::Displaced
             } else {
                 Error::Unavailable("the holder opened the slot on another channel".to_owned())
@@ -205,6 +220,16 @@ impl Engine {
             let closed = ExecutorResponse::Closed { channel: address.channel, reason };
             self.connections.send_notice(address.connection, &closed);
         }
+    }
+
+    /// Closes the channel, and offers its slot epoch to the next holder.
+    pub(super) fn release_channel(&mut self, address: ChannelAddress) {
+        if let Some(&Channel { delegation, slot_index: Some(slot_index), .. }) =
+            self.connections[address.connection].get_channel(address.channel)
+        {
+            self.delegations[delegation].release_slot(slot_index);
+        }
+        self.close_channel(address, CloseReason::Requested);
     }
 
     fn unbind_channel(&mut self, address: ChannelAddress) -> bool {

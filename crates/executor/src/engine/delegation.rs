@@ -37,6 +37,8 @@ pub(super) struct Slot {
     epochs: Vec<Epoch>,
     /// The greatest `SlotClaim::attempt` of the last epoch's holder.
     attempt: u32,
+    /// No client needs to know where the last epoch ends, so the next explicit open continues it.
+    is_released: bool,
     committed: SlotProgress,
 }
 
@@ -53,8 +55,20 @@ struct SlotProgress {
 
 impl Slot {
     fn new(slot: SlotIndex, rank: HolderRank, last_sequence: Sequence) -> Self {
-        let committed = SlotProgress::default();
-        Self { count: 0, last_sequence, slot, rank, epochs: Vec::new(), attempt: 0, committed }
+        Self {
+            count: 0,
+            last_sequence,
+            slot,
+            rank,
+            epochs: Vec::new(),
+            attempt: 0,
+            is_released: false,
+            committed: SlotProgress::default(),
+        }
+    }
+
+    pub fn is_held_by(&self, holder_id: u64) -> bool {
+        self.epochs.last().is_some_and(|epoch| epoch.holder_id == holder_id)
     }
 
     fn get_progress(&self) -> SlotProgress {
@@ -191,11 +205,16 @@ impl Delegation {
         Ok(changed.len())
     }
 
-    /// Makes the claimant the slot's holder. Returns the slot's index, its state, and whether a
-    /// new epoch began. The caller closes the channel of the previous holder.
-    pub fn claim_slot(&mut self, claim: &SlotClaim) -> Result<(u8, SlotGrant, bool), Error> {
+    /// Returns the index of `slot` in `slots`.
+    pub fn find_slot(&self, slot: SlotIndex) -> Option<u8> {
+        self.slots.iter().position(|candidate| candidate.slot == slot).map(|index| index as u8)
+    }
+
+    /// Makes the claimant the slot's holder. Returns the slot's index and its state. The caller
+    /// closes the channel of the previous holder.
+    pub fn claim_slot(&mut self, claim: &SlotClaim) -> Result<(u8, SlotGrant), Error> {
         check_limit("the slot index", claim.slot.into(), MAX_SLOTS - 1)?;
-        let position = self.slots.iter().position(|slot| slot.slot == claim.slot);
+        let position = self.find_slot(claim.slot).map(usize::from);
         let epochs = position.map_or(&[][..], |index| &self.slots[index].epochs);
         let held_epoch = epochs.iter().rposition(|epoch| epoch.holder_id == claim.holder_id);
         let index = match position.zip(held_epoch) {
@@ -207,17 +226,28 @@ impl Delegation {
                 )));
             }
             Some((index, _)) => index,
-            None => self.start_epoch(position, claim)?,
+            None => match position.filter(|&index| self.slots[index].is_released) {
+                Some(index) if claim.rank.is_none() => index,
+                _ => self.start_epoch(position, claim)?,
+            },
         };
         let slot = &mut self.slots[index];
-        slot.attempt = claim.attempt;
+        (slot.attempt, slot.is_released) = (claim.attempt, false);
+        slot.epochs.last_mut().expect("the slot has an epoch").holder_id = claim.holder_id;
         let grant = SlotGrant {
             epoch: slot.epochs.len() as u32 - 1,
             rank: slot.rank,
             count: slot.count,
             last_sequence: slot.last_sequence,
         };
-        Ok((index as u8, grant, held_epoch.is_none()))
+        Ok((index as u8, grant))
+    }
+
+    /// Only a holder's first open is released. An earlier one could still arrive, and would look
+    /// like a new holder's. The next holder inherits the rank, so that must be of this delegation.
+    pub fn release_slot(&mut self, slot_index: u8) {
+        let slot = &mut self.slots[usize::from(slot_index)];
+        slot.is_released = slot.attempt == 1 && slot.rank.delegation == self.assignment.number;
     }
 
     fn start_epoch(&mut self, position: Option<usize>, claim: &SlotClaim) -> Result<usize, Error> {

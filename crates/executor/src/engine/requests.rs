@@ -147,7 +147,10 @@ impl Engine {
             ExecutorRequest::Finish { channel, number, operations, result } => {
                 Submission { channel, number, operations, result: Some(result) }
             }
-            ExecutorRequest::Open(open) => return self.open_channel(connection, open),
+            ExecutorRequest::Open(open) => return self.open_channel(connection, open, false),
+            ExecutorRequest::OpenIfVacant(open) => {
+                return self.open_channel(connection, open, true);
+            }
             ExecutorRequest::Read { channel } => return self.send_snapshot(connection, channel),
             ExecutorRequest::Checkpoint { channel } => {
                 self.request_checkpoint(connection, channel, turn.now);
@@ -155,6 +158,10 @@ impl Engine {
             }
             ExecutorRequest::Close { channel } => {
                 self.close_channel(ChannelAddress { connection, channel }, CloseReason::Requested);
+                return 0;
+            }
+            ExecutorRequest::Release { channel } => {
+                self.release_channel(ChannelAddress { connection, channel });
                 return 0;
             }
         };

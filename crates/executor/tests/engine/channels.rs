@@ -94,6 +94,47 @@ fn continues_the_epoch_of_a_returning_holder_and_fences_a_displaced_one() {
 }
 
 #[test]
+fn continues_a_released_epoch_unless_an_earlier_open_of_its_holder_can_still_arrive() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut apply_and_release = |holder_id, attempt| {
+        let writer = Some(create_claim(holder_id, attempt));
+        let (mut writer, opened) =
+            fixture.open_channel(Open { writer, ..create_open(assignment) }).unwrap();
+        fixture.apply(&mut writer, &encode_put(0, b"a")).unwrap();
+        fixture.send_requests(writer.connection, &[ExecutorRequest::Release { channel: 0 }]);
+        assert_eq!(fixture.expect_close(&writer), CloseReason::Requested);
+        opened.writer.unwrap().epoch
+    };
+    let epochs =
+        [(1, 1), (2, 1), (3, 2), (4, 1)].map(|(id, attempt)| apply_and_release(id, attempt));
+    assert_eq!(epochs, [0, 0, 0, 1]);
+    let writer = Some(create_claim(3, 1));
+    let delayed = fixture.open_channel(Open { writer, ..create_open(assignment) });
+    assert!(matches!(delayed, Err(Error::Displaced)));
+    fixture.run_blocks(1);
+    let slot = &fixture.get_info(assignment).slots[0];
+    assert_eq!((slot.count, slot.epoch_starts.as_slice()), (4, &[0, 3][..]));
+}
+
+#[test]
+fn refuses_a_conditional_open_while_another_holder_is_connected() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut holder = fixture.open_writer(assignment);
+    let open = Box::new(Open { writer: Some(create_claim(2, 1)), ..create_open(assignment) });
+    let (request, connection) =
+        ([ExecutorRequest::OpenIfVacant(open)], fixture.engine.open_connection(fixture.now));
+    fixture.send_requests(connection, &request);
+    let reason = fixture.expect_close(&Writer { connection, count: 0 });
+    assert!(matches!(reason, CloseReason::Error(Error::Unavailable(_))));
+    assert_eq!(fixture.apply(&mut holder, &encode_put(0, b"a")), Ok(1));
+    fixture.engine.close_connection(holder.connection);
+    fixture.send_requests(connection, &request);
+    assert!(matches!(fixture.receive_responses(connection)[..], [Response::Opened { .. }]));
+}
+
+#[test]
 fn refuses_tokens_beyond_their_scope() {
     let mut fixture = Fixture::new();
     let (assignment, other) = (fixture.delegate("m", 2), fixture.delegate("n", 1));

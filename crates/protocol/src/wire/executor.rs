@@ -42,6 +42,11 @@ pub enum ExecutorRequest<'a> {
     Read { channel: ChannelId },
     /// Answered with `Closed`, unless the executor has closed the channel already.
     Close { channel: ChannelId },
+    /// Like `Close`, and the slot's next holder may continue the epoch. So the sender must never
+    /// open the slot again, nor consult the ledger about a transaction that was not answered.
+    Release { channel: ChannelId },
+    /// Like `Open`, but refused with `Unavailable` while another holder has a channel on the slot.
+    OpenIfVacant(Box<Open>),
 }
 
 impl<'a> ExecutorRequest<'a> {
@@ -81,7 +86,8 @@ pub struct SlotClaim {
     pub slot: SlotIndex,
     /// Random per handle. The slot's present holder continues its epoch instead of starting one.
     pub holder_id: u64,
-    /// Increases with each `Open` of this holder, so that a delayed one is refused.
+    /// Counts this holder's opens of this delegation, except refused ones, so that a delayed one
+    /// is recognized.
     pub attempt: u32,
     /// `None` in an explicit open, which displaces any holder. An automatic open passes the rank
     /// that it was given, and is refused if the slot has a greater one.

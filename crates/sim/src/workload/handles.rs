@@ -216,6 +216,14 @@ impl Workload {
                 600..603 if is_writer => self.submit_transfer(context, id, true),
                 610..620 => self.core.request_checkpoint(id),
                 620..630 => drop(self.core.request_read(id)),
+                603..605 if !self.handles[&id].is_last_match => {
+                    if self.core.release_slot(now, id).is_err() {
+                        continue;
+                    }
+                    self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
+                    context.write_trace(self.process, format_args!("{id:?} releases its slot"));
+                    context.increment_counter("client.released");
+                }
                 630..632 if is_owner => {
                     self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
                     context.write_trace(self.process, format_args!("{id:?} revokes"));

@@ -36,7 +36,7 @@ impl Handle {
         // A displaced handle opens once more, as an observer, to bound its doubt.
         let slot = self.options.slot.filter(|_| self.close_reason.is_none());
         let (holder_id, attempt, rank) = (self.holder_id, self.attempt, self.rank);
-        let open = Open {
+        let open = Box::new(Open {
             channel: id,
             assignment,
             token: match &self.credential {
@@ -45,8 +45,24 @@ impl Handle {
             },
             writer: slot.map(|slot| SlotClaim { slot, holder_id, attempt, rank }),
             is_subscribed: self.options.is_subscribed,
+        });
+        let request = if rank.is_none() && now < self.vacancy_deadline {
+            ExecutorRequest::OpenIfVacant(open)
+        } else {
+            ExecutorRequest::Open(open)
         };
-        context.ledger.network.send(connection, &ExecutorRequest::Open(Box::new(open)));
+        context.ledger.network.send(connection, &request);
+    }
+
+    /// Leaves the channel permanently, so that the slot's next holder needs no new epoch. The
+    /// ledger's slot count then no longer decides a transaction that is in flight.
+    pub fn release_channel(&mut self, context: &mut Context) {
+        if let Some(Channel { connection, id, is_open: true, .. }) = self.channel {
+            self.channel = None;
+            self.poll_at = context.ledger.now;
+            context.executors.release_channel(&mut context.ledger.network, (connection, id));
+        }
+        self.detach(context);
     }
 
     /// Leaves the channel. In-flight transactions stay in flight until a slot count decides them.
@@ -296,6 +312,8 @@ impl Handle {
             }
             CloseReason::Error(error) => error,
         };
+        // The executor has no record of a refused open.
+        self.attempt -= u32::from(!was_open);
         let is_permanent = matches!(
             error,
             Error::Displaced

@@ -14,7 +14,7 @@ use leasehold_protocol::{
 
 use super::{Doubt, Handle, Phase, Recovery};
 use crate::core::{Context, to_committed_state};
-use crate::{Conflict, Error, Event, Records, Result, Started, State};
+use crate::{Conflict, Error, Event, Records, Result, Started};
 
 /// A new delegation normally opens long before its handle would poll.
 const FIRST_POLL_DELAY: Duration = Duration::from_secs(1);
@@ -163,7 +163,7 @@ impl Handle {
         (self.phase, self.number) = (Phase::Active(assignment), assignment.number);
         self.poll_height = self.poll_height.max(Some(assignment.start_height));
         (self.poll_at, self.retry_at) = (now + FIRST_POLL_DELAY, now);
-        self.requests.is_revoking = false;
+        (self.attempt, self.requests.is_revoking) = (0, false);
         context.ready.push(self.id);
     }
 
@@ -228,6 +228,8 @@ impl Handle {
             (_, None) => {
                 let message =
                     format!("the ledger no longer retains the outcome of delegation {number}");
+                // `Rejected` would claim that the transactions had no effect.
+                self.pipeline.roll_back(true);
                 self.close(context, Error::Timeout(message));
             }
             (&Phase::Locating { is_exact }, Some(info)) => {
@@ -269,10 +271,12 @@ impl Handle {
         }
         let slot = info.slots.iter().find(|state| Some(state.slot) == self.options.slot);
         let epoch = slot.zip(self.epoch);
-        let count = epoch.and_then(|(state, epoch)| state.get_epoch_end(epoch)).unwrap_or(0);
+        let mut count = epoch.and_then(|(state, epoch)| state.get_epoch_end(epoch)).unwrap_or(0);
         // An open channel still delivers its acknowledgements, which have exact sequences.
         if self.keys.is_some() && !self.is_open() {
             self.infer_applied(context, count, info.committed_sequence);
+            // After a release, later holders continue the epoch.
+            count = count.min(self.pipeline.get_slot_count());
         }
         if self.keys.is_some() && count <= self.pipeline.get_slot_count() {
             let (sequence, height) = (info.committed_sequence, info.committed_height);
@@ -331,21 +335,7 @@ impl Handle {
             Answer::Checkpoint(Some(state)) if is_rolling_back => {
                 self.report_rollback(context, to_committed_state(number, state), true);
             }
-            // The checkpoint is no longer retained, so the records are all that the ledger has.
-            Answer::Checkpoint(None) if is_rolling_back => {
-                self.fetch(context, Query::Records(keys))
-            }
-            Answer::Records(records) if is_rolling_back => {
-                let state = State {
-                    delegation: number,
-                    sequence: self.committed_sequence,
-                    is_committed: true,
-                    keys,
-                    values: records.values,
-                    versions: Vec::new(),
-                };
-                self.report_rollback(context, state, true);
-            }
+            Answer::Checkpoint(None) if is_rolling_back => self.report_expired_checkpoint(context),
             Answer::Records(records) => {
                 self.report_conflict(context, Records { height, keys, records })
             }
@@ -440,7 +430,7 @@ impl Handle {
         }
     }
 
-    fn delay_requests(&mut self, context: &Context) {
+    pub(super) fn delay_requests(&mut self, context: &Context) {
         self.requests.retry_at = context.ledger.now + REQUEST_RETRY_DELAY;
     }
 }

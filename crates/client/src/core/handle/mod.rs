@@ -148,6 +148,8 @@ pub(super) struct Handle {
     /// When to open a channel, to end a pause, or to widen the window of a backlog.
     retry_at: Time,
     open_deadline: Time,
+    /// Until then, the first open fences no holder that is connected.
+    vacancy_deadline: Time,
 }
 
 impl Handle {
@@ -195,6 +197,7 @@ impl Handle {
             poll_at: now,
             retry_at: now,
             open_deadline: now + options.request.timeout,
+            vacancy_deadline: now + options.vacancy_timeout,
             options,
         };
         match target {
@@ -282,6 +285,18 @@ impl Handle {
         }
         self.pending_read_count += 1;
         self.send_reads(context, 1);
+        Ok(())
+    }
+
+    pub fn release_slot(&mut self, context: &mut Context) -> Result<()> {
+        if let Some(number) = self.pipeline.get_first_unapplied() {
+            return Err(Error::invalid(format!(
+                "the slot cannot be released before transaction {number} is applied or rejected"
+            )));
+        }
+        self.close_reason.get_or_insert_with(|| Error::invalid("the handle released its slot"));
+        self.release_channel(context);
+        context.ready.push(self.id);
         Ok(())
     }
 

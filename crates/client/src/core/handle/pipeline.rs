@@ -128,7 +128,7 @@ impl Pipeline {
         Some((first, self.last_applied))
     }
 
-    fn get_first_unapplied(&self) -> Option<TransactionNumber> {
+    pub fn get_first_unapplied(&self) -> Option<TransactionNumber> {
         (self.unapplied < self.log.len()).then(|| Entry::decode(&self.log[self.unapplied..]).number)
     }
 
@@ -245,6 +245,13 @@ impl Pipeline {
         self.rewind();
     }
 
+    /// Removes and returns the numbers of the applied transactions that are not committed.
+    pub fn take_uncommitted(&mut self) -> VecDeque<Range<TransactionNumber>> {
+        self.applied_count = 0;
+        self.release_log(self.unapplied);
+        std::mem::take(&mut self.applied)
+    }
+
     /// Drops the unapplied transactions, and the applied ones too if `includes_applied`. Returns
     /// the first and the last of their numbers.
     pub fn roll_back(&mut self, includes_applied: bool) -> (TransactionNumber, TransactionNumber) {
@@ -254,9 +261,7 @@ impl Pipeline {
         self.log.truncate(self.unapplied);
         self.rewind();
         if includes_applied {
-            self.applied.clear();
-            self.applied_count = 0;
-            self.release_log(self.unapplied);
+            self.take_uncommitted();
         }
         (first, self.last_number)
     }

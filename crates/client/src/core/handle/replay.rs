@@ -4,18 +4,20 @@ use std::sync::Arc;
 
 use leasehold_protocol::{DelegationInfo, Operation, Version, decode_operations};
 
-use super::{Handle, Recovery};
+use super::{Handle, Phase, Recovery};
 use crate::core::Context;
-use crate::{Event, Rollback, State};
+use crate::{Error, Event, Rollback, State};
 
 impl Handle {
     /// Decides what follows an end at which acknowledged transactions may have been lost.
     pub(super) fn start_recovery(&mut self, context: &mut Context, info: &DelegationInfo) {
+        if self.pipeline.get_replay_range().is_none() {
+            self.seen_sequence = self.seen_sequence.max(info.committed_sequence);
+        }
         // A replay restores what the application saw only if it consists of the checkpoint and this
         // handle's own transactions, with no other writer's in between.
-        let is_only_writer = info.slots.iter().all(|state| Some(state.slot) == self.options.slot)
-            && self.seen_sequence
-                == info.committed_sequence + self.pipeline.get_uncommitted_count();
+        let is_only_writer =
+            self.seen_sequence == info.committed_sequence + self.pipeline.get_uncommitted_count();
         let can_replay = self.options.replays
             && is_only_writer
             && self.close_reason.is_none()
@@ -62,6 +64,18 @@ impl Handle {
         let rollback = Arc::new(Rollback { delegation: self.last_ended, state });
         self.rollback = Some(rollback.clone());
         self.emit(context, Event::RolledBack { first, last, rollback });
+    }
+
+    /// Fails the lost transactions and closes, because the state of their rollback is unknown.
+    pub(super) fn report_expired_checkpoint(&mut self, context: &mut Context) {
+        // A closing handle may ask before its poll has found the end, and so the outcomes.
+        let Phase::Ended(info) = &self.phase else { return self.delay_requests(context) };
+        let error =
+            Error::CheckpointExpired { delegation: self.number, sequence: info.committed_sequence };
+        for number in self.pipeline.take_uncommitted().into_iter().flatten() {
+            self.emit(context, Event::Rejected { number, error: Box::new(error.clone()) });
+        }
+        self.close(context, error);
     }
 
     /// A successor gives its records new versions. Each guard that passed is replaced with one on
