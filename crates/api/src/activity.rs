@@ -1,9 +1,8 @@
 //! Summaries of recent blocks.
 
+use leasehold_protocol::EndReason;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-use crate::EndReason;
 
 /// What one node has seen since it started. Both lists are in ascending order of height.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -14,22 +14,13 @@ pub struct Status {
     pub name: String,
     /// The node's position in the deployment: the voters first, then the read replicas.
     pub index: u16,
-    pub role: Role,
+    pub role: NodeRole,
     /// The index of the leader, if this node knows one.
     pub leader: Option<u16>,
     pub term: u64,
     pub height: u64,
     /// The hash of the ledger's state at `height`, in hexadecimal.
     pub state_hash: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Leader,
-    Follower,
-    Replica,
-    Recovering,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -94,12 +85,7 @@ impl From<&NodeStatus> for Status {
         Self {
             name: status.name.clone(),
             index: status.index,
-            role: match status.role {
-                NodeRole::Leader => Role::Leader,
-                NodeRole::Follower => Role::Follower,
-                NodeRole::Replica => Role::Replica,
-                NodeRole::Recovering => Role::Recovering,
-            },
+            role: status.role,
             leader: status.leader,
             term: status.term,
             height: status.height,

@@ -1,6 +1,8 @@
 //! Delegations, their outcomes, and leases.
 
-use leasehold_protocol::{self as protocol, AbandonCause, Continuation, DelegationInfo, LeaseInfo};
+use leasehold_protocol::{
+    self as protocol, AbandonCause, Continuation, DelegationInfo, EndReason, LeaseInfo,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -47,16 +49,6 @@ pub enum DelegationState {
     Active,
     Returned,
     Reverted,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum EndReason {
-    Finished,
-    TimedOut,
-    Moved,
-    Revoked,
-    LeaseExpired,
 }
 
 /// How a name ended. Each name has exactly one outcome.
@@ -154,7 +146,7 @@ impl From<&DelegationInfo> for Delegation {
                 Some(end) if end.is_reverted => DelegationState::Reverted,
                 Some(_) => DelegationState::Returned,
             },
-            reason: end.map(|end| end.reason.into()),
+            reason: end.map(|end| end.reason),
             resumable: continuation == Some(&Continuation::Resumable),
             committed_sequence: info.committed_sequence,
             committed_height: info.committed_height,
@@ -174,18 +166,6 @@ impl From<&DelegationInfo> for Delegation {
                 Some(Continuation::Terminal(outcome)) => Some(outcome.into()),
                 _ => None,
             },
-        }
-    }
-}
-
-impl From<protocol::EndReason> for EndReason {
-    fn from(reason: protocol::EndReason) -> Self {
-        match reason {
-            protocol::EndReason::Finished => Self::Finished,
-            protocol::EndReason::TimedOut => Self::TimedOut,
-            protocol::EndReason::Moved => Self::Moved,
-            protocol::EndReason::Revoked => Self::Revoked,
-            protocol::EndReason::LeaseExpired => Self::LeaseExpired,
         }
     }
 }

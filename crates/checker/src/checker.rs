@@ -119,7 +119,7 @@ impl Checker {
                 self.handle_successor(at, lineage, delegation, height);
             }
             Event::Ended { lineage, delegation, height, sequence } => {
-                self.heights.observe(height, at);
+                self.heights.observe_height(height, at);
                 let observed_at = self.heights.get_observation_time(height).unwrap_or(at);
                 let end = End { height, sequence, observed_at };
                 self.update_lineage(at, lineage, |l, _| l.end_delegation(delegation, end, at));
@@ -137,7 +137,7 @@ impl Checker {
                 });
             }
             Event::Committed { transactions, sequence, height } => {
-                self.heights.observe(height, at);
+                self.heights.observe_height(height, at);
                 self.handle_notice(at, &transactions, Notice::Committed { sequence });
             }
             Event::RolledBack { transactions, sequence } => {
@@ -154,7 +154,7 @@ impl Checker {
             }
             Event::Read(read) => self.handle_read(at, read),
             Event::Written { record, write_id, height, index } => {
-                self.heights.observe(height, at);
+                self.heights.observe_height(height, at);
                 let (position, source) = (Position { height, index }, Source::Write { write_id });
                 self.holdings.insert(record, position, source, at, self.watermark);
                 self.start_check(at, Check::Write { record, position });
@@ -212,7 +212,7 @@ impl Checker {
     }
 
     fn handle_grant(&mut self, at: Nanos, grant: Box<Grant>) {
-        self.heights.observe(grant.height, at);
+        self.heights.observe_height(grant.height, at);
         let source = self.contents.create_tick_source(grant.group, grant.match_id, &grant.records);
         self.lineages.insert(grant.lineage, Lineage::new(&grant, source));
         let position = Position::at_delegation_start(grant.height);
@@ -225,7 +225,7 @@ impl Checker {
 
     /// A change to any record, before or after the resume, rules out a successor.
     fn handle_successor(&mut self, at: Nanos, id: LineageId, delegation: u64, height: u64) {
-        self.heights.observe(height, at);
+        self.heights.observe_height(height, at);
         let records = self.lineages.get(&id).map_or(&[][..], |lineage| &lineage.records);
         let taken = records.iter().copied().find(|&record| {
             let latest = self.holdings.find_source_before(record, Position::after_block(u64::MAX));
@@ -244,7 +244,7 @@ impl Checker {
     fn handle_read(&mut self, at: Nanos, read: Box<Read>) {
         let Read { started_at, height, node, .. } = *read;
         let newer_observed_at = self.heights.get_observation_time(height + 1);
-        self.heights.observe(height, at);
+        self.heights.observe_height(height, at);
         if let Some(observed_at) = newer_observed_at.filter(|&time| time < started_at) {
             let message = format!(
                 "a read from node {node}, begun at {started_at} ns, has height {height}, but a \
@@ -455,7 +455,7 @@ impl Checker {
         for (record_index, record) in (0..).zip(records) {
             let source = Source::Lineage { lineage: id, record_index };
             let value = state.get(record_index.into()).unwrap_or_default();
-            self.holdings.materialize(record, &source, value);
+            self.holdings.store_value(record, &source, value);
         }
         self.lineages.remove(&id).map(drop)
     }

@@ -76,12 +76,12 @@ enum Stream {
 struct Generator(u64);
 
 impl Generator {
-    fn derive(seed: u64, label: u64) -> Self {
-        Self(Self(Self(seed).draw() ^ label).draw())
+    fn derive_stream(seed: u64, label: u64) -> Self {
+        Self(Self(Self(seed).draw_integer() ^ label).draw_integer())
     }
 
     #[inline]
-    fn draw(&mut self) -> u64 {
+    fn draw_integer(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -90,14 +90,14 @@ impl Generator {
 
     #[inline]
     fn draw_up_to(&mut self, maximum: u32) -> u32 {
-        (((self.draw() >> 32) * (u64::from(maximum) + 1)) >> 32) as u32
+        (((self.draw_integer() >> 32) * (u64::from(maximum) + 1)) >> 32) as u32
     }
 
     /// Replaces `output` with `length` random bytes.
     fn fill(&mut self, output: &mut Vec<u8>, length: usize) {
         output.resize(length.next_multiple_of(8), 0);
         for word in output.as_chunks_mut().0 {
-            *word = self.draw().to_le_bytes();
+            *word = self.draw_integer().to_le_bytes();
         }
         output.truncate(length);
     }
@@ -105,7 +105,7 @@ impl Generator {
 
 impl Contents {
     fn derive_generator(&self, stream: Stream, label: u64) -> Generator {
-        Generator::derive(Generator::derive(self.seed, stream as u64).0, label)
+        Generator::derive_stream(Generator::derive_stream(self.seed, stream as u64).0, label)
     }
 
     fn derive_record_generator(&self, stream: Stream, record: RecordId) -> Generator {
@@ -160,7 +160,7 @@ impl Contents {
             }
         }
         TickSource {
-            seed: generator.draw(),
+            seed: generator.draw_integer(),
             client: pattern.client,
             record_count: record_count as u16,
             update_count: update_count.min(record_count) as u16,
@@ -198,7 +198,7 @@ impl TickSource {
 
     /// Replaces the contents of `tick` with those of tick `number`.
     pub fn generate_tick(&self, number: u32, tick: &mut Tick) {
-        let mut generator = Generator::derive(self.seed, number.into());
+        let mut generator = Generator::derive_stream(self.seed, number.into());
         self.select_records(&mut generator, tick);
         tick.stride = self.update_bytes as usize;
         generator.fill(&mut tick.bytes, tick.targets.len() * tick.stride);
@@ -220,7 +220,7 @@ impl TickSource {
         }
         tick.draws.clear();
         tick.draws.extend((0..).zip(&self.inverse_weights).map(|(index, inverse_weight)| {
-            let uniform = ((generator.draw() >> 11) + 1) as f64 / (1u64 << 53) as f64;
+            let uniform = ((generator.draw_integer() >> 11) + 1) as f64 / (1u64 << 53) as f64;
             ((uniform.ln().abs() * inverse_weight).to_bits(), index)
         }));
         let (chosen, ..) = tick.draws.select_nth_unstable(self.update_count.into());

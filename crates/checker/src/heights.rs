@@ -18,7 +18,7 @@ pub(crate) struct HeightLog {
 }
 
 impl HeightLog {
-    pub fn observe(&mut self, height: u64, at: Nanos) {
+    pub fn observe_height(&mut self, height: u64, at: Nanos) {
         if self.entries.back().is_none_or(|&(latest, _)| latest < height) {
             self.entries.push_back((height, at));
             if self.entries.len() > MAX_ENTRIES {

@@ -86,7 +86,7 @@ impl Holdings {
     }
 
     /// Replaces `source`, if the record still has it, with `value`.
-    pub fn materialize(&mut self, record: RecordId, source: &Source, value: &[u8]) {
+    pub fn store_value(&mut self, record: RecordId, source: &Source, value: &[u8]) {
         let mut holdings = self.by_record.get_mut(&record).into_iter().flatten();
         if let Some(holding) = holdings.find(|holding| holding.source == *source) {
             holding.source = Source::Value(value.into());

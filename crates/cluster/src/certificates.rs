@@ -39,10 +39,6 @@ impl CertificateAuthority {
         Ok(Self { issuer: Issuer::new(describe_authority(&key), key), certificate_path })
     }
 
-    pub fn get_certificate_path(&self) -> &Path {
-        &self.certificate_path
-    }
-
     /// Writes `NAME.pem` and `NAME.key` into `directory`. `host` is a host name or an IP address.
     pub fn issue_certificate(
         &self,

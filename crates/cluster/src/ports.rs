@@ -35,7 +35,7 @@ impl PortRange {
 
     fn reserve_after(base_port: u16, port_count: u16) -> Result<Self> {
         let last_port = base_port.checked_add(port_count).with_context(|| {
-            format!("base port {base_port} leaves no room for {port_count} ports")
+            format!("{port_count} ports after base port {base_port} exceed 65535")
         })?;
         let locks = (base_port + 1..=last_port)
             .map(|port| {

@@ -71,9 +71,8 @@ impl ExecutorConfig {
     /// Its name ends in `-NUMBER`, and its ports are higher by `number - 1`.
     pub fn derive_instance(&self, number: NonZeroU16) -> io::Result<Self> {
         let shift_port = |port: u16| {
-            port.checked_add(number.get() - 1).ok_or_else(|| {
-                io::Error::other(format!("port {port} leaves no room for {number} executors"))
-            })
+            port.checked_add(number.get() - 1)
+                .ok_or_else(|| io::Error::other(format!("{number} ports from {port} exceed 65535")))
         };
         let mut instance = Self { name: format!("{}-{number}", self.name), ..self.clone() };
         instance.listen.set_port(shift_port(self.listen.port())?);

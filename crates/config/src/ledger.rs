@@ -82,13 +82,6 @@ impl LedgerConfig {
         self.bind_public_listener(self.http_listen)
     }
 
-    /// With TLS, the listener accepts only holders of a ledger node's certificate.
-    pub fn bind_peer_listener(&self) -> io::Result<Listener> {
-        let tls = self.tls.as_ref().map(TlsFiles::load_peer_server_config).transpose()?;
-        let limits = ListenerLimits { max_connections: 1024, max_connections_per_host: 128 };
-        Listener::bind(self.peer_listen, tls, limits)
-    }
-
     /// Connects to `peers` and to `voters`.
     pub fn create_peer_connector(&self) -> io::Result<Connector> {
         self.tls.as_ref().map(TlsFiles::load_peer_client_config).transpose().map(Connector::new)

@@ -40,7 +40,7 @@ fn list_match_keys(match_index: usize) -> Vec<String> {
     (0..MATCH_RECORDS).map(|index| format_key(match_index * MATCH_RECORDS + index)).collect()
 }
 
-fn measure<T>(run: impl FnOnce() -> T) -> (T, Duration) {
+fn measure_duration<T>(run: impl FnOnce() -> T) -> (T, Duration) {
     let start = Instant::now();
     (run(), start.elapsed())
 }
@@ -68,7 +68,8 @@ fn import_records(record_count: usize, random: &mut SmallRng) -> State {
     let import_hash = import::compute_hash(&file).ok();
     let genesis = Genesis { import_hash, ..create_genesis(Parameters::default()) };
     file.rewind().unwrap();
-    let (state, time) = measure(|| State::from_genesis(&genesis, Some(&mut file)).unwrap());
+    let (state, time) =
+        measure_duration(|| State::from_genesis(&genesis, Some(&mut file)).unwrap());
     println!("import {record_count} records: {time:.2?}");
     state
 }
@@ -81,12 +82,14 @@ impl Bench {
         let signed: Vec<_> = requests.into_iter().map(create).collect();
         let transactions = signed.into_iter().map(|signed| signed.encoding).collect();
         let block = Block { height: ledger.get_height() + 1, sealed_unix_ms: 0, transactions };
-        let ((state, effects), time) = measure(|| ledger.state.apply_block(&block).unwrap());
-        assert_eq!(effects.get_counts().failed_checkpoints, 0);
+        let ((state, effects), time) =
+            measure_duration(|| ledger.state.apply_block(&block).unwrap());
+        let has_failures = |included: &leasehold_ledger_state::IncludedTransaction| matches!(&included.receipt.result, Ok(Effect::Batch { failures }) if !failures.is_empty());
+        assert!(!effects.get_transactions().iter().any(has_failures));
         ledger.state = state;
         self.retained.push_back(effects);
         let excess = self.retained.len().saturating_sub(FEED_RETENTION_BLOCKS as usize);
-        [time, measure(|| drop(self.retained.drain(..excess))).1]
+        [time, measure_duration(|| drop(self.retained.drain(..excess))).1]
     }
 
     fn list_renewals(&self) -> Vec<(PublicKey, Body)> {
@@ -152,7 +155,7 @@ impl Bench {
         let times = (0..100_000).map(|_| {
             let index = match_indexes[self.random.random_range(0..match_indexes.len())];
             let query = Query::Records(KeyList::new(&list_match_keys(index)[..key_count]).unwrap());
-            measure(|| drop(black_box(self.ledger.answer_query(query)))).1
+            measure_duration(|| drop(black_box(self.ledger.answer_query(query)))).1
         });
         print_times(&format!("read of {key_count} {label} keys"), times.collect());
     }
@@ -168,15 +171,15 @@ impl Bench {
         let numbers = Vec::from(numbers);
         let resumes = numbers.chunks(1000).map(|chunk| (OWNER, create_resume(chunk)));
         let [time, _] = self.run_block(resumes.collect());
-        println!("resume {}: {time:.2?}", self.retained.back().unwrap().get_counts().started);
+        println!("resume them: {time:.2?}");
     }
 
     fn save_and_load(self) {
         let (mut file, hash) = (tempfile::tempfile().unwrap(), self.ledger.state.get_hash());
-        let ((), time) = measure(|| self.ledger.state.write_snapshot(&file).unwrap());
+        let ((), time) = measure_duration(|| self.ledger.state.write_snapshot(&file).unwrap());
         println!("write a snapshot of {} MiB: {time:.2?}", file.stream_position().unwrap() >> 20);
         file.rewind().unwrap();
-        let (state, time) = measure(|| State::read_snapshot(&file).unwrap());
+        let (state, time) = measure_duration(|| State::read_snapshot(&file).unwrap());
         assert_eq!(state.get_hash(), hash);
         println!("read the snapshot: {time:.2?}");
     }

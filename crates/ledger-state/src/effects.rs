@@ -29,17 +29,6 @@ pub struct IncludedTransaction {
     pub receipt: Receipt,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct BlockCounts {
-    pub checkpoints: u64,
-    pub failed_checkpoints: u64,
-    /// New delegations and successors.
-    pub started: u64,
-    pub returned: u64,
-    pub reverted: u64,
-    pub expired_leases: u64,
-}
-
 /// The delegations of one lease that one expiry reverted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revert {
@@ -54,7 +43,6 @@ pub(crate) struct EffectLog {
     pub reverts: Vec<Revert>,
     pub previous_committed_heights: Vec<Height>,
     pub transactions: Vec<IncludedTransaction>,
-    pub counts: BlockCounts,
     pub lease_events: BTreeMap<LeaseId, Vec<FeedEntry>>,
     pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
     pub delegation_changes: Vec<DelegationChange>,
@@ -138,10 +126,6 @@ impl BlockEffects {
 
     pub fn get_write_count(&self) -> u32 {
         self.log.transactions.iter().map(|transaction| transaction.write_count).sum()
-    }
-
-    pub fn get_counts(&self) -> BlockCounts {
-        self.log.counts
     }
 
     pub fn get_reverts(&self) -> &[Revert] {

@@ -15,6 +15,6 @@ mod snapshot;
 mod state;
 mod store;
 
-pub use effects::{BlockCounts, BlockEffects, IncludedTransaction, Revert};
+pub use effects::{BlockEffects, IncludedTransaction, Revert};
 pub use execute::PendingBlock;
-pub use state::{Lease, Load, State};
+pub use state::{Lease, State};

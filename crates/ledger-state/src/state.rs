@@ -155,15 +155,6 @@ impl Row for PrincipalInfo {
     }
 }
 
-/// The counts for admission control.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Load {
-    pub active_delegation_count: u64,
-    pub lease_count: u32,
-    /// The delegations that the next block could still place.
-    pub free_capacity: u64,
-}
-
 impl State {
     pub(crate) fn new(chain: Chain, header: Header) -> Self {
         Self {
@@ -209,19 +200,6 @@ impl State {
 
     pub fn get_active_delegation_count(&self) -> usize {
         self.maps.lease_delegations.len()
-    }
-
-    /// Takes time in proportion to the number of leases.
-    pub fn get_load(&self) -> Load {
-        let mut load = Load::default();
-        for lease in self.iterate_leases() {
-            load.lease_count += 1;
-            load.active_delegation_count += u64::from(lease.info.delegation_count);
-            if lease.is_usable(self.get_height() + 1) {
-                load.free_capacity += u64::from(lease.info.capacity - lease.info.delegation_count);
-            }
-        }
-        load
     }
 
     pub fn find_receipt(&self, id: &TransactionId) -> Option<Receipt> {

@@ -114,6 +114,8 @@ pub struct WatchBlock {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "openapi", schema(as = Role))]
 #[serde(rename_all = "snake_case")]
 pub enum NodeRole {
     Leader,

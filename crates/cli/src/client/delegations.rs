@@ -26,7 +26,7 @@ pub struct DelegateArguments {
     /// The time after which the records are handed back.
     #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// The time between checkpoints, while the ledger has room for them.
+    /// The time between checkpoints, unless the write budget is exhausted.
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     interval: Duration,
     /// From 1 to 8: the multiple of the checkpoint rate under overload.

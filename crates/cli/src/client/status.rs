@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use futures_util::future::join_all;
-use leasehold_api::{Lease, Role, Status};
+use leasehold_api::{Lease, Status};
 use leasehold_client::{NodeChoice, ReadOptions};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
-use leasehold_protocol::{Answer, Consistency, NodeIndex, Query};
+use leasehold_protocol::{Answer, Consistency, NodeIndex, NodeRole, Query};
 use serde::Serialize;
 
 use super::Context;
@@ -83,10 +83,10 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     }
     let statuses: Vec<_> =
         results.iter().map(|result| result.as_ref().ok().map(Status::from)).collect();
-    let serving = statuses.iter().flatten().filter(|status| status.role != Role::Recovering);
+    let serving = statuses.iter().flatten().filter(|status| status.role != NodeRole::Recovering);
     let latest = serving.clone().max_by_key(|status| status.height);
     let leader =
-        serving.filter(|status| status.role == Role::Leader).max_by_key(|status| status.term);
+        serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
     let mut leases = Vec::new();
     if let Some(latest) = latest {
         // A local read also works without a quorum, when this command matters most.
@@ -120,7 +120,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
 /// With all four, the ledger survives one more failure during the restart.
 fn are_other_voters_current(index: usize, statuses: &[Option<Status>], leader: &Status) -> bool {
     let is_current = |status: &Status| {
-        status.role != Role::Recovering
+        status.role != NodeRole::Recovering
             && status.leader == Some(leader.index)
             && status.height + MAX_LAG_BLOCKS >= leader.height
     };

@@ -14,7 +14,6 @@ use leasehold_config::{generate_signing_key, load_signing_key, save_signing_key}
 use leasehold_protocol::{Principal, PrincipalChange, PublicKey};
 
 use super::ProfileArguments;
-use super::principals::fetch_principals;
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -97,8 +96,8 @@ async fn retire_key(client: &Client, path: &Path) -> Result<()> {
 }
 
 async fn find_principal(client: &Client, path: &Path) -> Result<Principal> {
-    let principal = fetch_principals(client, Some(load_public_key(path)?)).await?.pop();
-    principal.with_context(|| format!("the key in {} belongs to no principal", path.display()))
+    let info = client.get_principal(load_public_key(path)?).await;
+    Ok(info.with_context(|| format!("cannot find the principal of {}", path.display()))?.principal)
 }
 
 fn get_previous_path(path: &Path) -> PathBuf {

@@ -5,11 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::{join_all, try_join_all};
-use leasehold_client::ReadOptions;
 use leasehold_cluster::{NodeConnection, limit_duration};
 use leasehold_config::Profile;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
-use leasehold_protocol::{Answer, NodeRole, NodeStatus, Query, SignaturePurpose};
+use leasehold_protocol::{NodeRole, NodeStatus, SignaturePurpose};
 
 use super::{CordonArguments, ProfileArguments};
 
@@ -110,8 +109,7 @@ pub async fn set_cordon(arguments: CordonArguments, is_cordoned: bool) -> Result
     let (client, names) = (arguments.profile.create_client()?, &arguments.executors);
     // Otherwise a mistyped name would succeed. An executor that is down can be uncordoned.
     if is_cordoned {
-        let (_, answer) = client.query(Query::Leases(None), ReadOptions::default()).await?;
-        let Answer::Leases(leases) = answer else { bail!("expected leases, received {answer:?}") };
+        let leases = client.list_leases().await?;
         for name in names {
             let has_lease = leases.iter().any(|lease| lease.executor == *name);
             ensure!(has_lease, "no executor named {name:?} holds a lease");

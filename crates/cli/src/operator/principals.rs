@@ -1,9 +1,8 @@
 //! `leasehold principal`.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::{ArgGroup, Args, Subcommand};
-use leasehold_client::{Client, ReadOptions};
-use leasehold_protocol::{Answer, Permission, Principal, PrincipalChange, PublicKey, Query};
+use leasehold_protocol::{Permission, PrincipalChange, PrincipalInfo, PublicKey};
 
 use super::ProfileArguments;
 
@@ -35,10 +34,7 @@ pub async fn run_principal_command(command: PrincipalCommand) -> Result<()> {
     use PrincipalChange::{AddKey, Grant, RemoveKey, Withdraw};
     match command {
         PrincipalCommand::List(profile) => {
-            fetch_principals(&profile.create_client()?, None)
-                .await?
-                .iter()
-                .for_each(print_principal);
+            profile.create_client()?.list_principals().await?.iter().for_each(print_principal);
             Ok(())
         }
         PrincipalCommand::Grant(arguments) => change_principal(arguments, Grant, AddKey).await,
@@ -57,20 +53,12 @@ async fn change_principal(
     let client = profile.create_client()?;
     let changes = permissions.into_iter().map(change_permission);
     client.administer(&name, changes.chain(keys.into_iter().map(change_key)).collect()).await?;
-    let principals = fetch_principals(&client, None).await?;
-    principals.iter().filter(|principal| principal.name == name).for_each(print_principal);
+    let principals = client.list_principals().await?;
+    principals.iter().filter(|info| info.principal.name == name).for_each(print_principal);
     Ok(())
 }
 
-/// Returns the principal that has `key`, or all principals.
-pub async fn fetch_principals(client: &Client, key: Option<PublicKey>) -> Result<Vec<Principal>> {
-    match client.query(Query::Principals(key), ReadOptions::default()).await?.1 {
-        Answer::Principals(infos) => Ok(infos.into_iter().map(|info| info.principal).collect()),
-        answer => bail!("expected principals, received {answer:?}"),
-    }
-}
-
-fn print_principal(principal: &Principal) {
+fn print_principal(PrincipalInfo { principal, .. }: &PrincipalInfo) {
     println!("{}", principal.name.escape_debug());
     for permission in &principal.permissions {
         println!("  permission {}", permission.to_string().escape_debug());

@@ -46,8 +46,6 @@ impl PendingBlock {
             (info.renewal_height, info.expiry_height) = (height, expiry_height);
             info.is_draining = is_draining;
         });
-        self.log.counts.checkpoints += accepted.len() as u64;
-        self.log.counts.failed_checkpoints += failures.len() as u64;
         let event = LeaseEvent::Committed { id, expiry_height, failures: failures.clone() };
         self.log.push_event(lease, event);
         for (checkpoint, prepared) in accepted {

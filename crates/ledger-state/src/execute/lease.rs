@@ -143,7 +143,6 @@ impl PendingBlock {
             };
             self.end_delegation(number, end);
         }
-        self.log.counts.expired_leases += 1;
         self.log.push_event(id, LeaseEvent::LeaseExpired);
     }
 

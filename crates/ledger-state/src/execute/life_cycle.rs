@@ -37,7 +37,6 @@ impl PendingBlock {
         }
         let row = row.into_shared();
         self.log.push_grant(row.clone());
-        self.log.counts.started += 1;
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
         self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
         self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
@@ -101,10 +100,6 @@ impl PendingBlock {
 
     /// Makes the records writable without touching their locks. Returns the delegation's lease.
     pub(super) fn end_delegation(&mut self, number: DelegationNumber, end: End) -> LeaseId {
-        match end.is_reverted {
-            true => self.log.counts.reverted += 1,
-            false => self.log.counts.returned += 1,
-        }
         // A client may still need the values to which it was rolled back. Those can be a finished
         // successor's, if it ends while the client is replaying on it.
         let is_first = self.get_row(number).assignment.origin == number;

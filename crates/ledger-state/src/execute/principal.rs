@@ -68,7 +68,10 @@ impl State {
                 .ok_or_else(|| Error::NotFound(format!("key {key} of principal {name:?}")))?,
             PrincipalChange::Withdraw(held) => {
                 remove_element(permissions, held).ok_or_else(|| {
-                    Error::NotFound(format!("permission {held:?} of principal {name:?}"))
+                    Error::NotFound(format!(
+                        "permission {:?} of principal {name:?}",
+                        held.to_string()
+                    ))
                 })?
             }
         }

@@ -178,7 +178,7 @@ fn revoke_reverts_at_the_deadline_of_the_first_revoke() {
     ledger.advance_blocks(2);
     assert_eq!(ledger.read_record("c"), (None, None));
     assert_eq!(ledger.read_record("other/a"), (None, Some(DelegationNumber(2))));
-    assert_eq!(ledger.state.get_load().active_delegation_count, 1);
+    assert_eq!(ledger.state.get_active_delegation_count(), 1);
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn fills_leases_in_proportion_to_their_capacity_until_they_are_full() {
         [Ok(_), Ok(_), Err(Error::Overloaded { .. })]
     );
     ledger.submit_all(create_delegates(20));
-    assert_eq!((list_counts(&ledger), ledger.state.get_load().free_capacity), (vec![5, 15], 20));
+    assert_eq!(list_counts(&ledger), [5, 15]);
     let results = ledger.submit_all(create_delegates(41));
     assert_matches!(&results[39..], [Ok(_), Err(Error::Overloaded { .. })]);
     assert_eq!(list_counts(&ledger), [10, 30]);

@@ -73,7 +73,7 @@ impl Activity {
                 height,
                 sealed_unix_ms,
                 executor: revert.executor.clone(),
-                reason: revert.reason.into(),
+                reason: revert.reason,
                 delegation_count: revert.delegation_count as u32,
             }
         }));

@@ -122,7 +122,7 @@ pub(super) fn decode_runs(reader: &mut Reader<'_>, limit: usize) -> Result<Runs,
     let header: u32 = reader.read_varint()?;
     let count = header as usize / 2;
     let mut runs = Runs::new();
-    if header == SELECT_ALL.into() {
+    if header == u32::from(SELECT_ALL) {
         runs.push(0..limit);
     } else if header % 2 == 1 {
         let words = reader
