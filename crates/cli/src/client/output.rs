@@ -61,7 +61,9 @@ impl Output {
         let result = if self.is_json {
             writeln!(io::stdout(), "{}", encode_json(&ErrorResponse { error }))
         } else {
-            writeln!(io::stderr(), "error ({}): {}", error.code, error.message)
+            let ErrorDetail { code, message, .. } = &error;
+            let message = message.strip_prefix(&format!("{code}: ")).unwrap_or(message);
+            writeln!(io::stderr(), "error ({code}): {message}")
         };
         // The exit status reports the failure also if nothing can be printed.
         drop(result);

@@ -10,6 +10,7 @@ use leasehold_api::{Record, RecordPage, RecordsResponse, convert_records};
 use leasehold_client::{ReadOptions, Records, Transaction};
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{Consistency, KeyList, Version};
+use serde::Serialize;
 use serde_json::json;
 
 use super::Context;
@@ -18,7 +19,8 @@ use super::output::{Failure, Result, format_records};
 #[derive(Args)]
 pub struct PutArguments {
     /// Pairs of a key and its new value.
-    #[arg(required = true, value_names = ["KEY", "VALUE"], num_args = 1.., allow_negative_numbers = true)]
+    #[arg(value_names = ["KEY", "VALUE"], num_args = 1.., allow_negative_numbers = true)]
+    #[arg(required_unless_present = "deleted_keys")]
     pairs: Vec<OsString>,
     #[command(flatten)]
     options: TransactionOptions,
@@ -60,6 +62,15 @@ pub struct ListArguments {
     /// Show at most this many records.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
+}
+
+/// Each page is read at one height, so the listing is atomic only if its two heights are equal.
+#[derive(Serialize)]
+struct Listing {
+    first_height: u64,
+    /// Has the height of the last page.
+    #[serde(flatten)]
+    page: RecordPage,
 }
 
 impl TransactionOptions {
@@ -129,20 +140,26 @@ pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> R
     })
 }
 
-/// Each page is read at one height. `height` is that of the last.
 pub(super) async fn list_records(context: &Context, arguments: ListArguments) -> Result {
     let ListArguments { prefix, mut after, limit } = arguments;
     let mut listing = RecordPage { height: 0, records: Vec::new(), has_more: true };
+    let mut first_height = None;
     while listing.has_more && listing.records.len() < limit as usize {
         let page_length = (limit - listing.records.len() as u32).min(MAX_RECORDS as u32);
         let page = context.client.list_records(&prefix, after.as_deref(), page_length).await?;
         listing.records.extend(to_json_records(&page.records));
         (listing.height, listing.has_more) = (page.records.height, page.next_after.is_some());
+        first_height.get_or_insert(listing.height);
         after = page.next_after;
     }
-    context.output.print(&listing, |listing| {
+    let listing = Listing { first_height: first_height.unwrap_or_default(), page: listing };
+    context.output.print(&listing, |Listing { first_height, page }| {
+        let heights = match page.height {
+            height if height == *first_height => format!("at height {height}"),
+            height => format!("in pages, at heights {first_height} to {height}"),
+        };
         let hint = after.map(|key| format!("; continue with --after {key:?}")).unwrap_or_default();
-        format!("{}\n(at height {}{hint})", format_records(&listing.records), listing.height)
+        format!("{}\n({heights}{hint})", format_records(&page.records))
     })
 }
 
