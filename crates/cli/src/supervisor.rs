@@ -12,8 +12,9 @@ use crate::signals::StopSignals;
 
 /// Also the least time between two starts of one executor.
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Returns after SIGTERM or SIGINT, once every executor has drained.
+/// Returns after SIGTERM or SIGINT, once every executor has drained. A second signal ends the drains.
 pub fn supervise_executors(config: &ExecutorConfig, core_count: Option<NonZeroU16>) -> Result<()> {
     let core_count = match core_count {
         Some(core_count) => core_count,
@@ -33,10 +34,17 @@ pub fn supervise_executors(config: &ExecutorConfig, core_count: Option<NonZeroU1
             }
         }
     }
-    for child in &children {
-        kill_process(Pid::from_child(child), Signal::TERM)?;
+    let mut has_signal = true;
+    while !children.is_empty() {
+        if has_signal {
+            children
+                .iter()
+                .try_for_each(|child| kill_process(Pid::from_child(child), Signal::TERM))?;
+        }
+        has_signal = signals.wait_for_signal(DRAIN_POLL_INTERVAL);
+        children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
     }
-    children.iter_mut().try_for_each(|child| Ok(child.wait().map(drop)?))
+    Ok(())
 }
 
 fn start_instance(number: u16) -> Result<Child> {

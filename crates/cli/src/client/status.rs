@@ -20,7 +20,7 @@ const MAX_LAG_BLOCKS: u64 = 3;
 
 #[derive(Args)]
 pub struct StatusArguments {
-    /// Wait until this ledger node or executor is safe to restart, at most for --timeout.
+    /// Wait until this ledger node, executor or executor host is safe to restart, at most for --timeout.
     #[arg(long, value_name = "NAME")]
     wait_until_safe: Option<String>,
 }
@@ -105,7 +105,8 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     });
     let executors = leases.iter().map(|lease| Executor {
         name: lease.executor.clone(),
-        safe_to_restart: leader.is_some() && can_move_delegations(lease, &leases),
+        safe_to_restart: leader.is_some()
+            && can_move_delegations(&leases, |name| name == lease.executor),
         lease: lease.clone(),
     });
     Ok(ClusterStatus {
@@ -127,24 +128,41 @@ fn are_other_voters_current(index: usize, statuses: &[Option<Status>], leader: &
     (0..VOTER_COUNT).all(|other| other == index || statuses[other].as_ref().is_some_and(is_current))
 }
 
-fn can_move_delegations(lease: &Lease, leases: &[Lease]) -> bool {
-    let free_capacity: u64 = (leases.iter())
-        .filter(|other| {
-            other.executor != lease.executor && !other.is_draining && !other.is_cordoned
-        })
-        .map(|other| u64::from(other.capacity.saturating_sub(other.delegation_count)))
-        .sum();
-    free_capacity >= lease.delegation_count.into()
+/// Whether the other executors have capacity for the delegations of those that stop.
+fn can_move_delegations<'a>(
+    leases: impl IntoIterator<Item = &'a Lease>,
+    is_stopping: impl Fn(&str) -> bool,
+) -> bool {
+    let (mut delegation_count, mut free_capacity) = (0, 0);
+    for lease in leases {
+        if is_stopping(&lease.executor) {
+            delegation_count += u64::from(lease.delegation_count);
+        } else if !lease.is_draining && !lease.is_cordoned {
+            free_capacity += u64::from(lease.capacity.saturating_sub(lease.delegation_count));
+        }
+    }
+    free_capacity >= delegation_count
 }
 
 impl ClusterStatus {
-    /// Returns whether the node with this name is safe to restart, if there is one.
+    /// Returns whether the node or executor host with this name is safe to restart, if there is one.
     fn find_safety(&self, name: &str) -> Option<bool> {
         let ledgers = (self.nodes.iter())
             .filter_map(|node| Some((&node.status.as_ref()?.name, node.safe_to_restart)));
         let executors = self.executors.iter().map(|node| (&node.name, node.safe_to_restart));
         let matches = ledgers.chain(executors).filter(|(other, _)| *other == name);
-        matches.map(|(_, is_safe)| is_safe).min()
+        matches.map(|(_, is_safe)| is_safe).min().or_else(|| self.find_host_safety(name))
+    }
+
+    /// `executor --per-core` names its processes `HOST-NUMBER`, and they all stop together.
+    fn find_host_safety(&self, host: &str) -> Option<bool> {
+        let is_on_host = |executor: &str| {
+            (executor.rsplit_once('-'))
+                .is_some_and(|(name, number)| name == host && number.parse::<u16>().is_ok())
+        };
+        let leases = self.executors.iter().map(|executor| &executor.lease);
+        (leases.clone().any(|lease| is_on_host(&lease.executor)))
+            .then(|| self.leader.is_some() && can_move_delegations(leases, is_on_host))
     }
 }
 

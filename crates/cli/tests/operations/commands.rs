@@ -106,7 +106,7 @@ async fn restores_a_backup_as_a_new_chain_with_the_same_state_hash() -> Result<(
 }
 
 #[test]
-fn restarts_a_crashed_executor_of_a_per_core_host() -> Result<()> {
+fn supervises_the_executors_of_a_per_core_host() -> Result<()> {
     let directory = TempDir::new()?;
     let options = ClusterOptions::new(BINARY, directory.path());
     // The first executor's two instances take the four ports of both.
@@ -135,8 +135,23 @@ fn restarts_a_crashed_executor_of_a_per_core_host() -> Result<()> {
         let leases = cluster.list_leases(NodeId::Ledger(0)).unwrap();
         leases.iter().any(|lease| lease.id.0 == 5 && lease.executor == "executor-1-1")
     });
+
+    // Each process could take the other's delegation, but no other host can take the host's.
+    let path = directory.path();
+    wait_until(|| cluster.list_leases(NodeId::Ledger(0)).unwrap().len() == 2);
+    run_leasehold(path, "delegate key --executor executor-1-2 --profile client.toml").unwrap();
+    run_leasehold(path, "status --wait-until-safe executor-1-2").unwrap();
+    assert_failure(path, "status --wait-until-safe executor-1 --timeout 2s", "is not safe");
+    run_leasehold(path, "apply 1 --put key=value --profile client.toml").unwrap();
+
+    // Without a ledger the drain cannot end, until a second signal arrives.
+    cluster.kill_nodes(&cluster.list_ledgers().collect::<Vec<_>>())?;
     let supervisor_pid = Pid::from_child(&supervisor);
     kill_process(supervisor_pid, Signal::TERM)?;
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(supervisor.try_wait()?, None);
+    kill_process(supervisor_pid, Signal::TERM)?;
+    wait_until(|| supervisor.try_wait().unwrap().is_some());
     assert!(supervisor.wait()?.success());
     Ok(())
 }

@@ -31,13 +31,11 @@ wait_for_node() {
     done <"$nodes/$name/urls"
 }
 
-# Takes a voter down only while the other four are current.
+# Stops a voter only while the other four are current, and an executor host only while the other
+# hosts have capacity for its delegations.
 restart_node() {
-    case $name in ledger-[1-5])
-        leasehold status --wait-until-safe "$name" --timeout 10m \
-            --profile "$nodes/../profiles/reader/profile.toml" >/dev/null
-        ;;
-    esac
+    leasehold status --wait-until-safe "$name" --timeout 10m \
+        --profile "$nodes/../profiles/reader/profile.toml" >/dev/null
     install_node
     wait_for_node
     echo "restarted $name"

@@ -10,6 +10,8 @@ pub const STATE_DIRECTORY: &str = "/var/lib/leasehold";
 
 /// `subcommand` includes its options, except `--config`.
 pub fn render_unit(name: &str, subcommand: &str) -> String {
+    // A drain waits through a ledger outage, and killing it would roll its delegations back.
+    let stop_timeout = if subcommand.starts_with("executor") { "infinity" } else { "120" };
     format!(
         "[Unit]
 Description=Leasehold node {name}
@@ -25,7 +27,7 @@ Restart=always
 RestartSec=1
 # SIGTERM goes to the main process, which drains its executors or hands over the leadership.
 KillMode=mixed
-TimeoutStopSec=120
+TimeoutStopSec={stop_timeout}
 LimitNOFILE=1048576
 StateDirectory=leasehold
 StateDirectoryMode=0700
