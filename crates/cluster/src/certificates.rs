@@ -6,7 +6,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use leasehold_config::{PRIVATE_FILE_MODE, TlsFiles, write_file};
+use leasehold_config::{
+    PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, TlsFiles, write_durable_file, write_file,
+};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -31,8 +33,8 @@ impl CertificateAuthority {
         if !key_path.try_exists()? {
             let key = KeyPair::generate()?;
             let certificate = describe_authority(&key).self_signed(&key)?;
-            write_file(&certificate_path, certificate.pem().as_bytes(), 0o644)?;
-            write_file(&key_path, key.serialize_pem().as_bytes(), PRIVATE_FILE_MODE)?;
+            write_durable_file(&certificate_path, certificate.pem().as_bytes(), PUBLIC_FILE_MODE)?;
+            write_durable_file(&key_path, key.serialize_pem().as_bytes(), PRIVATE_FILE_MODE)?;
         }
         let key = KeyPair::from_pem(&leasehold_net::read_private_file(&key_path)?)
             .with_context(|| key_path.display().to_string())?;
@@ -63,7 +65,7 @@ impl CertificateAuthority {
             key: directory.join(format!("{name}.key")),
         };
         write_file(&files.key, key.serialize_pem().as_bytes(), PRIVATE_FILE_MODE)?;
-        write_file(&files.certificate, certificate.pem().as_bytes(), 0o644)?;
+        write_file(&files.certificate, certificate.pem().as_bytes(), PUBLIC_FILE_MODE)?;
         Ok(files)
     }
 }

@@ -59,7 +59,7 @@ impl<'a> Layout<'a> {
     ) -> Result<Self> {
         let genesis_path = options.directory.join("genesis.toml");
         if !genesis_path.try_exists()? {
-            save_toml(&genesis_path, &create_genesis(options)?)?;
+            create_genesis(options)?.save(&genesis_path)?;
         }
         fs::create_dir_all(options.directory.join("logs"))?;
         let issue_certificate = |role, name| {

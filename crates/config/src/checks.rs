@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use leasehold_net::TlsFiles;
+use leasehold_net::{ListenerLimits, TlsFiles};
 use leasehold_protocol::limits::{MAX_NAME_BYTES, VOTER_COUNT};
 
 use crate::InvalidKey;
@@ -51,4 +51,13 @@ pub fn check_listen_address(
 ) -> Result<(), InvalidKey> {
     leasehold_net::check_listen_address(address, tls.is_some())
         .map_err(|error| InvalidKey::new(key, error))
+}
+
+pub fn check_limits(limits: ListenerLimits) -> Result<(), InvalidKey> {
+    let key = match limits {
+        ListenerLimits { max_connections: 0, .. } => "limits.max_connections",
+        ListenerLimits { max_connections_per_host: 0, .. } => "limits.max_connections_per_host",
+        _ => return Ok(()),
+    };
+    Err(InvalidKey::new(key, "expected at least 1"))
 }

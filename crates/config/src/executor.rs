@@ -12,7 +12,8 @@ use leasehold_protocol::{ChainId, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{
-    check_address, check_listen_address, check_name, check_voters, resolve_path, resolve_tls_paths,
+    check_address, check_limits, check_listen_address, check_name, check_voters, resolve_path,
+    resolve_tls_paths,
 };
 use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml};
 
@@ -58,6 +59,7 @@ impl ExecutorConfig {
 
     fn validate(&self) -> Result<(), InvalidKey> {
         check_name("name", &self.name)?;
+        check_limits(self.limits)?;
         check_listen_address("listen", self.listen, &self.tls)?;
         check_listen_address("http_listen", self.http_listen, &self.tls)?;
         check_address("advertised_address", &self.advertised_address)?;

@@ -9,7 +9,8 @@ use leasehold_protocol::{ChainId, FileHash, Genesis, Parameters, Permission, Pri
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{check_name, resolve_path};
-use crate::{ConfigError, InvalidKey, load_versioned_toml};
+use crate::writer::encode_toml;
+use crate::{ConfigError, InvalidKey, PUBLIC_FILE_MODE, load_versioned_toml, write_durable_file};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +63,10 @@ impl GenesisFile {
             }
             file.validate()
         })
+    }
+
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        write_durable_file(path, encode_toml(self)?.as_bytes(), PUBLIC_FILE_MODE)
     }
 
     pub fn to_genesis(&self) -> Genesis {

@@ -6,16 +6,18 @@ use std::path::Path;
 use hex::FromHex;
 use leasehold_protocol::SigningKey;
 
-use crate::write_file;
-
-pub const PRIVATE_FILE_MODE: u32 = 0o600;
+use crate::{PRIVATE_FILE_MODE, write_durable_file};
 
 pub fn generate_signing_key() -> SigningKey {
     SigningKey::from_seed(rand::random())
 }
 
 pub fn save_signing_key(path: &Path, key: &SigningKey) -> io::Result<()> {
-    write_file(path, format!("{}\n", hex::encode(key.to_seed())).as_bytes(), PRIVATE_FILE_MODE)
+    write_durable_file(
+        path,
+        format!("{}\n", hex::encode(key.to_seed())).as_bytes(),
+        PRIVATE_FILE_MODE,
+    )
 }
 
 pub fn load_signing_key(path: &Path) -> io::Result<SigningKey> {

@@ -10,7 +10,7 @@ use leasehold_protocol::limits::VOTER_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{
-    check_addresses, check_listen_address, check_name, check_voters, resolve_path,
+    check_addresses, check_limits, check_listen_address, check_name, check_voters, resolve_path,
     resolve_tls_paths,
 };
 use crate::{ConfigError, GenesisFile, InvalidKey, load_versioned_toml};
@@ -53,6 +53,7 @@ impl LedgerConfig {
 
     fn validate(&self) -> Result<(), InvalidKey> {
         check_name("name", &self.name)?;
+        check_limits(self.limits)?;
         check_listen_address("client_listen", self.client_listen, &self.tls)?;
         check_listen_address("peer_listen", self.peer_listen, &self.tls)?;
         check_listen_address("http_listen", self.http_listen, &self.tls)?;

@@ -9,6 +9,7 @@ mod keys;
 mod ledger;
 mod loader;
 mod profile;
+mod writer;
 
 pub use executor::*;
 pub use genesis::*;
@@ -17,3 +18,4 @@ pub use leasehold_net::{ListenerLimits, TlsFiles};
 pub use ledger::*;
 pub use loader::*;
 pub use profile::*;
+pub use writer::*;

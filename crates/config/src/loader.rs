@@ -1,14 +1,13 @@
-//! Reads and writes TOML files. Every mistake is reported with its file, line and key.
+//! Reads TOML files. Every mistake is reported with its file, line and key.
 
 use std::fmt;
-use std::fs::{self, Permissions};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 
 /// The `version` of every file that this crate defines.
@@ -84,7 +83,8 @@ pub fn parse_toml<T: DeserializeOwned>(
         // The span of a key that is missing at the top level is empty and starts the file.
         let offset = error.span().filter(|span| span.end > 0).map(|span| span.start);
         let key = offset.and_then(|offset| find_key(text, offset));
-        create_error(offset, key, error.message().to_owned())
+        let hint = offset.and_then(|offset| describe_unusual_character(text, offset));
+        create_error(offset, key, format!("{}{}", error.message(), hint.unwrap_or_default()))
     })?;
     check(&mut value).map_err(|InvalidKey { key, message }| {
         create_error(find_offset(text, &key), Some(key), message)
@@ -111,30 +111,20 @@ pub fn load_versioned_toml<T: DeserializeOwned>(
     load_toml(path, check)
 }
 
-pub fn save_toml(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    let text = toml::to_string_pretty(value).map_err(io::Error::other)?;
-    write_file(path, text.as_bytes(), 0o644)
+/// Names a no-break space or a typographic quote on the line at `offset`. Both come from copied
+/// text, and look like valid TOML.
+fn describe_unusual_character(text: &str, offset: usize) -> Option<String> {
+    let is_unusual = |character: &char| {
+        matches!(character, '\u{2018}'..='\u{201f}' | '\u{200b}')
+            || (character.is_whitespace() && !character.is_ascii())
+    };
+    let code_point = u32::from(find_line(text, offset)?.chars().find(is_unusual)?);
+    Some(format!("; the line has U+{code_point:04X}, and TOML needs ASCII spaces and quotes"))
 }
 
-/// Replaces the file atomically, and creates its directory. The file never has another `mode`.
-pub fn write_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    let write = || {
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().unwrap_or(&path);
-        fs::create_dir_all(directory)?;
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(directory)?;
-        file.write_all(contents)?;
-        // A key cannot be generated again.
-        if mode == crate::PRIVATE_FILE_MODE {
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            return fs::File::open(directory)?.sync_all();
-        }
-        file.persist(&path).map(drop).map_err(io::Error::from)
-    };
-    write().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+fn find_line(text: &str, offset: usize) -> Option<&str> {
+    let line_start = text.get(..offset)?.rfind('\n').map_or(0, |index| index + 1);
+    text[line_start..].lines().next()
 }
 
 /// Returns the innermost key whose name or value covers `offset`.
@@ -142,8 +132,7 @@ fn find_key(text: &str, offset: usize) -> Option<String> {
     let innermost = list_keys(text).into_iter().rfind(|(_, span)| span.contains(&offset));
     innermost.map(|(key, _)| key).or_else(|| {
         // After a syntax error, the parser may have dropped the entry.
-        let line_start = text.get(..offset)?.rfind('\n').map_or(0, |index| index + 1);
-        let (key, _) = text[line_start..].lines().next()?.split_once('=')?;
+        let (key, _) = find_line(text, offset)?.split_once('=')?;
         Some(key.trim().to_owned())
     })
 }

@@ -47,6 +47,9 @@ fn names_the_file_line_and_key_of_each_mistake() {
         ("= 10", "= \"ten\"", 15, "limits.max_connections", "invalid type"),
         ("\"ledger-1\"", "ledger-1", 2, "name", "quoted"),
         ("index = 0", "index = 0\nindex = 1", 4, "index", "duplicate"),
+        ("= 10", "= 0", 15, "limits.max_connections", "at least 1"),
+        ("name = ", "name =\u{a0}", 2, "name", "U+00A0"),
+        ("\"ledger-1\"", "\u{201c}ledger-1\u{201d}", 2, "name", "U+201C"),
         ("index = 0", "index = -1", 3, "index", "expected u16"),
         ("d.example:7200", "d.example", 11, "peers[3]", "HOST:PORT"),
         ("127.0.0.1:7101", "0.0.0.0:7101", 8, "http_listen", "[tls]"),
@@ -78,4 +81,6 @@ fn saves_keys_privately_and_refuses_exposed_ones() {
     assert_eq!(load_signing_key(&path).unwrap().get_public_key(), key.get_public_key());
     fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
     assert!(load_signing_key(&path).unwrap_err().to_string().contains("chmod 600"));
+    fs::set_permissions(directory.path(), Permissions::from_mode(0o755)).unwrap();
+    assert!(load_signing_key(directory.path()).unwrap_err().to_string().contains("directory"));
 }

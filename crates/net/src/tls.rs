@@ -82,8 +82,10 @@ pub fn load_client_config(ca: &Path) -> io::Result<Arc<ClientConfig>> {
 pub fn read_private_file(path: &Path) -> io::Result<String> {
     let read = || {
         let mut file = File::open(path)?;
-        let mode = file.metadata()?.permissions().mode() & 0o777;
-        if mode & 0o027 != 0 {
+        let metadata = file.metadata()?;
+        let mode = metadata.permissions().mode() & 0o777;
+        // Reading a directory fails with a better message.
+        if mode & 0o027 != 0 && !metadata.is_dir() {
             let message = format!("mode {mode:o} exposes the key to other users; run chmod 600");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }

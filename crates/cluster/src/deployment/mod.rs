@@ -48,7 +48,7 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
     let (principals, new_principals) = open_principals(hosts, directory)?;
     if is_new_chain {
         let genesis = create_genesis(hosts.parameters);
-        save_toml(&genesis_path, &GenesisFile { import, principals, ..genesis })?;
+        GenesisFile { import, principals: principals.clone(), ..genesis }.save(&genesis_path)?;
     }
     let genesis = GenesisFile::load(&genesis_path)?;
     ensure!(
@@ -78,7 +78,7 @@ pub fn restore_genesis(directory: &Path, backup: &Path, parameters: Parameters) 
     let old_chain_id = GenesisFile::load(&genesis_path)?.chain_id;
     let backup = Some(store_file(backup, directory, "backup")?);
     fs::copy(&genesis_path, directory.join(format!("genesis-{old_chain_id}.toml")))?;
-    Ok(save_toml(&genesis_path, &GenesisFile { backup, ..create_genesis(parameters) })?)
+    Ok(GenesisFile { backup, ..create_genesis(parameters) }.save(&genesis_path)?)
 }
 
 /// Returns each principal that the host list implies, without keys, and the path of its key file.
@@ -130,6 +130,7 @@ fn store_file(source: &Path, directory: &Path, kind: &str) -> Result<HashedFile>
     // Through a temporary name, because `source` may be the destination.
     let partial_path = directory.join(path.with_extension("partial"));
     fs::copy(source, &partial_path)?;
+    fs::File::open(&partial_path)?.sync_all()?;
     fs::rename(partial_path, directory.join(&path))?;
     Ok(HashedFile { path, hash })
 }
