@@ -1,11 +1,13 @@
 //! `leasehold init`: generates or updates a deployment.
 
+use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use leasehold_cluster::deployment::{
-    HostList, RotationStep, advance_authority_rotation, generate_deployment,
+    HostList, PrincipalChanges, RotationStep, advance_authority_rotation, generate_deployment,
+    has_chain,
 };
 use leasehold_protocol::Permission;
 
@@ -31,6 +33,13 @@ pub struct InitArguments {
 pub fn run_init(arguments: InitArguments) -> Result<()> {
     let DeploymentArguments { hosts_path, directory } = &arguments.deployment;
     let hosts = HostList::load(hosts_path)?;
+    if let Some(path) = &hosts.import
+        && !has_chain(directory)?
+    {
+        // Otherwise the chain would be fixed to a file with which no node can start.
+        (File::open(path).and_then(leasehold_ledger_state::check_import))
+            .with_context(|| format!("cannot import {}", path.display()))?;
+    }
     let mut deployment = generate_deployment(&hosts, directory)?;
     // After a first pass, so that a mistake in the host list cannot skip a step.
     if arguments.rotate_authority {
@@ -45,17 +54,26 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     }
     let verb = if deployment.is_new_chain { "created" } else { "updated" };
     println!("{verb} the deployment of chain {} in {}", deployment.chain_id, directory.display());
-    for principal in deployment.new_principals {
-        let (name, key) = (&principal.name, principal.keys[0]);
-        let permissions: Vec<_> = principal.permissions.iter().map(quote_permission).collect();
-        println!("{name} has a new key, which an administrator must add:");
-        println!("  leasehold principal grant {name} {} --key {key}", permissions.join(" "));
-    }
+    print_principal_commands(&deployment.principal_changes);
     for name in deployment.unlisted_nodes {
         let script = directory.join("manage");
         println!("{name} is no longer in the host list; run `{} remove {name}`", script.display());
     }
     Ok(())
+}
+
+pub fn print_principal_commands(PrincipalChanges { grants, withdrawals }: &PrincipalChanges) {
+    if grants.len() + withdrawals.len() > 0 {
+        println!("the host list changes the chain's principals only through these commands:");
+    }
+    for (subcommand, principals) in [("grant", grants), ("withdraw", withdrawals)] {
+        for principal in principals {
+            let keys = principal.keys.iter().map(|key| format!("--key {key}"));
+            let words: Vec<_> =
+                principal.permissions.iter().map(quote_permission).chain(keys).collect();
+            println!("  leasehold principal {subcommand} {} {}", principal.name, words.join(" "));
+        }
+    }
 }
 
 /// Returns one word for a POSIX shell.

@@ -63,17 +63,26 @@ fn create_state(genesis: &Genesis) -> Result<State, Error> {
     Ok(state)
 }
 
-fn import_records(input: &mut dyn Read, expected_hash: FileHash) -> io::Result<ByteMap> {
-    let mut input = HashingReader { input, hasher: blake3::Hasher::new() };
+/// Fails if a node would refuse the import file. Needs as much memory as its records.
+pub fn check_import(input: impl Read) -> io::Result<()> {
+    load_records(input).map(drop)
+}
+
+fn load_records(input: impl Read) -> io::Result<Loader> {
     let mut loader = Loader::Ascending(Vec::new());
     let header = encode_value_header(pack_version(0, 0));
-    read_records(
-        BufReader::with_capacity(READ_BUFFER_BYTES, &mut input),
-        |key, value| match loader.add_entry(key.as_bytes(), &header, value) {
+    read_records(BufReader::with_capacity(READ_BUFFER_BYTES, input), |key, value| {
+        match loader.add_entry(key.as_bytes(), &header, value) {
             true => Ok(()),
             false => Err(to_io_error(format!("the import file lists key {key:?} twice"))),
-        },
-    )?;
+        }
+    })?;
+    Ok(loader)
+}
+
+fn import_records(input: &mut dyn Read, expected_hash: FileHash) -> io::Result<ByteMap> {
+    let mut input = HashingReader { input, hasher: blake3::Hasher::new() };
+    let mut loader = load_records(&mut input)?;
     let hash = FileHash(input.hasher.finalize().into());
     if hash != expected_hash {
         return Err(to_io_error(format!(

@@ -17,4 +17,5 @@ mod store;
 
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
 pub use execute::PendingBlock;
+pub use genesis::check_import;
 pub use state::{Lease, State};

@@ -202,6 +202,10 @@ impl State {
         self.maps.lease_delegations.len()
     }
 
+    pub fn get_last_outcome_cursor(&self) -> u64 {
+        self.header.last_outcome_cursor
+    }
+
     pub fn find_receipt(&self, id: &TransactionId) -> Option<Receipt> {
         self.maps.receipts.get_decoded(&id.0)
     }

@@ -41,25 +41,43 @@ pub fn read_records(
     mut visit: impl FnMut(&str, &[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut magic = [0; MAGIC.len()];
-    input.read_exact(&mut magic)?;
-    if magic != MAGIC {
-        return Err(to_io_error("the file is not a version 1 Leasehold import file"));
+    match input.read_exact(&mut magic) {
+        Ok(()) if magic == MAGIC => {}
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+        _ => return Err(to_io_error("the file is not a version 1 Leasehold import file")),
     }
-    let (mut key, mut value) = (Vec::new(), Vec::new());
+    let (mut key, mut value, mut record_count) = (Vec::new(), Vec::new(), 0u64);
     while !input.fill_buf()?.is_empty() {
-        let mut header = [0; 6];
-        input.read_exact(&mut header)?;
-        let [key_low, key_high, value_length @ ..] = header;
-        let value_length = u32::from_le_bytes(value_length) as usize;
-        key.resize(usize::from(u16::from_le_bytes([key_low, key_high])), 0);
-        input.read_exact(&mut key)?;
-        let key = str::from_utf8(&key).map_err(to_io_error)?;
-        check_record(key, value_length)?;
-        value.resize(value_length, 0);
-        input.read_exact(&mut value)?;
+        record_count += 1;
+        let key = read_record(&mut input, &mut key, &mut value).map_err(|error| {
+            let message = match error.kind() {
+                io::ErrorKind::UnexpectedEof => format!("record {record_count} is truncated"),
+                _ => format!("record {record_count} is invalid: {error}"),
+            };
+            io::Error::new(error.kind(), message)
+        })?;
         visit(key, &value)?;
     }
     Ok(())
+}
+
+/// Fills both buffers, and returns the key.
+fn read_record<'a>(
+    input: &mut impl BufRead,
+    key: &'a mut Vec<u8>,
+    value: &mut Vec<u8>,
+) -> io::Result<&'a str> {
+    let mut header = [0; 6];
+    input.read_exact(&mut header)?;
+    let [key_low, key_high, value_length @ ..] = header;
+    let value_length = u32::from_le_bytes(value_length) as usize;
+    key.resize(usize::from(u16::from_le_bytes([key_low, key_high])), 0);
+    input.read_exact(key)?;
+    let key = str::from_utf8(key).map_err(to_io_error)?;
+    check_record(key, value_length)?;
+    value.resize(value_length, 0);
+    input.read_exact(value)?;
+    Ok(key)
 }
 
 /// Returns the value for `Genesis::import_hash`.
@@ -70,7 +88,7 @@ pub fn compute_hash(input: impl io::Read) -> io::Result<FileHash> {
 fn check_record(key: &str, value_length: usize) -> io::Result<()> {
     check_key(key)
         .and_then(|()| check_limit("the value's size in bytes", value_length, MAX_RECORD_BYTES))
-        .map_err(|error: Error| to_io_error(format!("record {key:?}: {error}")))
+        .map_err(|error: Error| to_io_error(format!("key {key:?}: {error}")))
 }
 
 fn to_io_error(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {

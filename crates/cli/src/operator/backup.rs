@@ -18,7 +18,7 @@ use leasehold_protocol::{NodeRole, StateHash};
 
 use super::ProfileArguments;
 use super::nodes::{ConnectedNode, connect_to_nodes, take_named_node};
-use crate::init::DeploymentArguments;
+use crate::init::{DeploymentArguments, print_principal_commands};
 
 /// For each chunk.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -94,7 +94,8 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         state.get_parameters()
     );
     restore_genesis(directory, &arguments.file, hosts.parameters)?;
-    let chain_id = generate_deployment(&hosts, directory)?.chain_id;
+    let deployment = generate_deployment(&hosts, directory)?;
+    let chain_id = deployment.chain_id;
     let (height, hash) = (state.get_height(), state.get_hash());
     println!("restored height {height} with state hash {hash} as chain {chain_id}");
     for (_, path) in list_principals(&hosts, directory) {
@@ -102,6 +103,9 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
             println!("warning: the backup does not know the key in {}", path.display());
         }
     }
+    print_principal_commands(&deployment.principal_changes);
+    let cursor = state.get_last_outcome_cursor();
+    println!("outcome cursors after {cursor} will be issued again: move every reader back to it");
     println!("install all nodes and profiles");
     Ok(())
 }

@@ -61,7 +61,45 @@ fn generates_loadable_files_and_keeps_the_chain_and_keys_when_run_again() -> any
     let output = run_leasehold(directory.path(), "init").unwrap();
     assert!(output.contains("principal grant arena 'execute' --key"), "{output}");
     assert!(output.contains("manage remove games"), "{output}");
+    assert!(output.contains("principal withdraw games 'execute'"), "{output}");
     assert_eq!(load_identity(), identity);
+    Ok(())
+}
+
+#[test]
+fn prints_the_commands_for_a_change_of_prefixes() -> anyhow::Result<()> {
+    let directory = write_host_list(HOST_LIST);
+    assert_eq!(run_leasehold(directory.path(), "init").unwrap().lines().count(), 1);
+    fs::write(directory.path().join("hosts.toml"), HOST_LIST.replace("item/", "it's/"))?;
+    let output = run_leasehold(directory.path(), "init").unwrap();
+    let expected = [
+        r"  leasehold principal grant shop 'write:it'\''s/'",
+        "  leasehold principal withdraw shop 'write:item/'",
+    ];
+    assert!(output.lines().skip(2).eq(expected), "{output}");
+    assert_eq!(run_leasehold(directory.path(), "init").unwrap().lines().count(), 1);
+    Ok(())
+}
+
+#[test]
+fn refuses_an_import_with_which_no_node_could_start() -> anyhow::Result<()> {
+    const RECORD: &[u8] = b"\x01\0\x02\0\0\0kvv";
+    let directory = write_host_list(&format!("import = \"records\"\n{HOST_LIST}"));
+    let encode_import = |records: &[&[u8]]| [b"LSHDIMP\x01", &records.concat()[..]].concat();
+    let cases = [
+        (Vec::new(), "not a version 1 Leasehold import"),
+        (b"key,value\r\n".to_vec(), "not a version 1 Leasehold import"),
+        (encode_import(&[RECORD, &RECORD[..8]]), "record 2 is truncated"),
+        (encode_import(&[b"\0\0\0\0\0\0"]), "record 1 is invalid"),
+        (encode_import(&[RECORD, RECORD]), "key \"k\" twice"),
+    ];
+    for (contents, cause) in cases {
+        fs::write(directory.path().join("records"), contents)?;
+        assert_failure(directory.path(), "init", cause);
+        assert!(!directory.path().join("deployment").exists());
+    }
+    fs::write(directory.path().join("records"), encode_import(&[RECORD]))?;
+    assert!(run_leasehold(directory.path(), "init").unwrap().starts_with("created"));
     Ok(())
 }
 

@@ -5,6 +5,7 @@
 
 mod authority;
 mod host_list;
+mod principals;
 mod templates;
 
 use std::fs::{self, DirBuilder};
@@ -17,9 +18,10 @@ pub use host_list::HostList;
 use host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_address};
 use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
-    TlsFiles, generate_signing_key, load_signing_key, save_signing_key, save_toml, write_file,
+    TlsFiles, save_toml, write_file,
 };
-use leasehold_protocol::{ChainId, Parameters, Permission, Principal};
+use leasehold_protocol::{ChainId, Parameters};
+pub use principals::{PrincipalChanges, list_principals};
 
 use crate::{CertificateAuthority, CertificateRole};
 
@@ -32,23 +34,27 @@ const EXECUTOR_LIMITS: ListenerLimits =
 pub struct Deployment {
     pub chain_id: ChainId,
     pub is_new_chain: bool,
-    /// Have a new key that the running chain does not know yet.
-    pub new_principals: Vec<Principal>,
+    pub principal_changes: PrincipalChanges,
     /// Directories in `nodes` that the host list no longer names. They are left as they are.
     pub unlisted_nodes: Vec<String>,
 }
 
+pub fn has_chain(directory: &Path) -> Result<bool> {
+    Ok(directory.join(GENESIS_FILE).try_exists()?)
+}
+
 pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deployment> {
     let genesis_path = directory.join(GENESIS_FILE);
-    let is_new_chain = !genesis_path.try_exists()?;
+    let is_new_chain = !has_chain(directory)?;
     let import = hosts.import.as_deref().filter(|_| is_new_chain);
     (DirBuilder::new().recursive(true).mode(0o700).create(directory))
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let import = import.map(|path| store_file(path, directory, "import")).transpose()?;
-    let (principals, new_principals) = open_principals(hosts, directory)?;
+    let (principals, mut new_principals) = principals::open_principals(hosts, directory)?;
     if is_new_chain {
         let genesis = create_genesis(hosts.parameters);
-        GenesisFile { import, principals: principals.clone(), ..genesis }.save(&genesis_path)?;
+        GenesisFile { import, principals, ..genesis }.save(&genesis_path)?;
+        new_principals.clear();
     }
     let genesis = GenesisFile::load(&genesis_path)?;
     ensure!(
@@ -63,10 +69,16 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
     generator.write_profiles()?;
     generator.write_monitoring()?;
     write_file(&directory.join("manage"), templates::MANAGE_SCRIPT.as_bytes(), 0o755)?;
+    let genesis_principals = &generator.genesis.principals;
     Ok(Deployment {
         chain_id: generator.genesis.chain_id,
         is_new_chain,
-        new_principals: if is_new_chain { Vec::new() } else { new_principals },
+        principal_changes: principals::record_principals(
+            hosts,
+            directory,
+            genesis_principals,
+            new_principals,
+        )?,
         unlisted_nodes: find_unlisted_nodes(hosts, directory)?,
     })
 }
@@ -79,37 +91,6 @@ pub fn restore_genesis(directory: &Path, backup: &Path, parameters: Parameters) 
     let backup = Some(store_file(backup, directory, "backup")?);
     fs::copy(&genesis_path, directory.join(format!("genesis-{old_chain_id}.toml")))?;
     Ok(GenesisFile { backup, ..create_genesis(parameters) }.save(&genesis_path)?)
-}
-
-/// Returns each principal that the host list implies, without keys, and the path of its key file.
-pub fn list_principals(hosts: &HostList, directory: &Path) -> Vec<(Principal, PathBuf)> {
-    let describe_principal = |parent: &str, name: &str, permissions| {
-        let principal = Principal { name: name.to_owned(), keys: Vec::new(), permissions };
-        (principal, directory.join(parent).join(name).join(SIGNING_KEY_FILE))
-    };
-    let executors = (hosts.executors.iter())
-        .map(|executor| describe_principal("nodes", &executor.name, vec![Permission::Execute]));
-    let applications = hosts.applications.iter().map(|application| {
-        let permissions = application.prefixes.iter().cloned().map(Permission::Write);
-        describe_principal("profiles", &application.name, permissions.collect())
-    });
-    let administrator = describe_principal("profiles", ADMINISTRATOR, vec![Permission::Administer]);
-    [administrator].into_iter().chain(executors).chain(applications).collect()
-}
-
-/// Creates the key files that are missing. Returns all principals, and those with a new key.
-fn open_principals(hosts: &HostList, directory: &Path) -> Result<(Vec<Principal>, Vec<Principal>)> {
-    let (mut principals, mut new_principals) = (Vec::new(), Vec::new());
-    for (mut principal, key_path) in list_principals(hosts, directory) {
-        let is_new = !key_path.try_exists()?;
-        if is_new {
-            save_signing_key(&key_path, &generate_signing_key())?;
-        }
-        principal.keys.push(load_signing_key(&key_path)?.get_public_key());
-        new_principals.extend(is_new.then(|| principal.clone()));
-        principals.push(principal);
-    }
-    Ok((principals, new_principals))
 }
 
 fn create_genesis(parameters: Parameters) -> GenesisFile {
