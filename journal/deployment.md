@@ -50,3 +50,18 @@ tokens of running matches. So `key rotate` adds and `key retire` removes. Retire
 The first rule used the ledger's histogram of the time between a delegation's checkpoints. An idle delegation sends none, so a quiet
 game would have raised it. The rule now uses the executors' age of the oldest uncommitted transaction. Likewise the budget alert leaves out
 periodic checkpoints, which use the whole budget at any peak by design.
+
+## Edited files
+
+Every kind of file that users edit was rewritten as editors and other systems save it (about 27 forms each: byte order marks, line ends, quotes,
+other scripts, missing keys), and given to the binary. No form was misread. Three messages misled, and now name the cause: a no-break space
+("string values must be quoted"), an empty key path ("mode 755 exposes the key"), and a truncated import, which `init` did not read at all.
+A principal's name is compared by its bytes, as keys are, so its composed and decomposed Unicode forms differ.
+
+The worse traps were valid edits without an effect. Narrowing an application's `prefixes` changed nothing on the chain, silently. Applying the
+edit from `init` would need the administrator's key and a running cluster, so `init` prints the commands instead.
+
+## Stopping an executor host
+
+The unit first had `TimeoutStopSec=120`. A drain needs the ledger, so a stop during a longer outage ended in SIGKILL and a rollback. The
+executor's unit now has no timeout. The cost is that a hung executor blocks `systemctl stop` until an operator kills it.

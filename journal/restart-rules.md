@@ -63,3 +63,7 @@ ordinary heartbeat response repeats an append only after 300 ms.
   first start writes no copy of the import.
 - **A failed transfer ends the term.** The application gets `Leading` at most once per term, so a proposal
   that was built before the transfer cannot be appended after it.
+- **`--unsafe-poll-answers` is off by default.** With one or two machines gone for good and no leader, the four
+  answers never come, and the flag is the only way to continue without a restore. It is safe only if no answering
+  disk is old, which no node can check: the injected bug `two-poll-answers` (`simulator.md`) is the flag without that
+  condition, and it loses committed entries.

@@ -31,6 +31,8 @@ pub struct DevArguments {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// Encrypt all connections, although they are on loopback.
+    // For testing a client's TLS setup. It is off because loopback has no eavesdropper, and curl and
+    // browsers would have to trust the authority: see `journal/listener-limits.md`.
     #[arg(long = "tls")]
     use_tls: bool,
     #[command(flatten)]

@@ -2,6 +2,7 @@
 //! hosts and under load.
 
 mod commands;
+mod compatibility;
 mod dev;
 mod init;
 
