@@ -31,8 +31,6 @@ Of `ledger/src/http`, the connection, WebSocket, stream, record and transaction 
   submission on a follower opens one to the leader.
 - A frame's header alone takes its share of the ledger's 128 MiB `FrameBudget` for 10 s. About 128 anonymous connections
   can therefore delay other anonymous requests above 32 KiB. Executors are exempt.
-- After a restart, `Log` counts only the entries after the restart point, and older segments are removed only by its next
-  compaction. A node that always restarts before it has appended `retained_log_bytes` never removes a segment.
 - The executor's client listener refuses connections when it is full. It does not evict the largest host, as `Listener` does.
 
 ## Two changes of the simulator after failing seeds

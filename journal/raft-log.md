@@ -8,10 +8,11 @@ Segments of 64 MiB are only appended to. An entry with an index that exists repl
 and the hard state is a record in the same stream. So a write is one `fdatasync` of one file, and every prefix of the
 stream is a log that the node once had.
 
-That gives one rule for all damage: cut at the first bad checksum. A torn tail is the harmless case. Damage
-further in leaves an old disk, which the restart rules assume on every start anyway, and the leader sends the
-rest again. Telling the two apart would add nothing. A damaged snapshot stops the node, and the message says to
-delete the data directory: removing the only local copy of the state is left to the operator.
+A crash can tear only the end of the last segment, which is cut at its first bad checksum. That leaves an old disk, which
+the restart rules assume on every start anyway. Other damage is under "Damaged files" below.
+
+Consensus starts from the restart point and does not count older entries, so at first only its next compaction, 1 GiB later, removed their
+segments. A node that always restarted sooner never removed one. The start now removes them, since no peer could be sent them.
 
 A failed write or sync is never retried or acknowledged. On a running cluster with one node on a 200 KiB tmpfs, that
 node exited with `0000000000000000.log: No space left on device`. With more space it cut its torn record and reached
@@ -31,6 +32,22 @@ that a follower that fetched the previous snapshot can usually continue from it.
 
 Two precautions protect the log's syncs. Their gains were not measured separately. A snapshot is synced every
 16 MiB instead of once, and the last close of a deleted file, which frees its blocks, runs on another thread.
+
+## Damaged files
+
+At first a damaged snapshot stopped the node until an operator deleted its data directory, and damage in an older segment silently deleted the
+later ones.
+
+| Option | Verdict |
+|---|---|
+| Start as an empty disk | Safe for two voters. If one cause damages all five, five empty disks agree on genesis, and the chain silently starts again. |
+| A damaged voter answers no poll | One damaged file after a power loss keeps the ledger down, and that is the likely case. |
+| It answers with the position that its log had | If only it held that uncommitted entry, no log ever reaches the minimum. |
+| It answers as damaged, and a round needs three intact voters | Chosen. Three voters include a member of every quorum. |
+
+The mark is the `quarantine` directory, so it survives the restarts that an operator will try first. It ends with the first write after the log
+has reached the minimum. Damage inside the last segment is not marked: a power loss can store a later unsynced page without an earlier one, which
+looks the same, and three false marks would keep the ledger down. Those bytes are kept in `cut-tail`.
 
 ## Measured
 

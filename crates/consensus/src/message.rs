@@ -65,6 +65,12 @@ pub enum Body {
     Executed {
         index: LogIndex,
     },
+    /// Replaces `PollAnswer` while the sender knows that it has lost data.
+    DamagedPollAnswer {
+        round: u64,
+        term: Term,
+        last_position: LogPosition,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

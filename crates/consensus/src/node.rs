@@ -13,7 +13,7 @@ use crate::leader::{MAX_INFLIGHT_APPENDS, Peer};
 use crate::log::{BATCH_BYTES, Log, build_snapshot};
 use crate::message::{from_raft_id, to_raft_id};
 use crate::reads::{ReadClient, ReadServer};
-use crate::recovery::Recovery;
+use crate::recovery::{Answer, Recovery};
 use crate::writes::Writes;
 use crate::{
     Action, Body, Config, Entry, LogIndex, LogPosition, Message, RaftKind, RaftMessage, Role,
@@ -94,7 +94,7 @@ impl Consensus {
             next_tick: now,
             commit_deadline: Time::MAX,
             peers: BTreeMap::new(),
-            recovery: Recovery::default(),
+            recovery: Recovery::new(stored.is_damaged),
             writes: Writes::new(stored.hard_state),
             delivery: Delivery::new(first.index),
             read_client: ReadClient::default(),
@@ -154,19 +154,23 @@ impl Consensus {
             return;
         }
         self.now = now;
-        self.observe_peer(from, message.sender_process);
+        let process_id = message.sender_process;
+        self.observe_peer(from, process_id);
         let is_for_this_process = message.receiver_process == Some(self.config.process_id);
         match message.body {
             Body::Poll { round, needs_minimum } => self.handle_poll(from, round, needs_minimum),
             Body::PollAnswer { round, term, last_position, leads } if is_for_this_process => {
-                let process_id = message.sender_process;
-                let answer = crate::recovery::Answer { process_id, term, last_position };
+                let answer = Answer { process_id, term, last_position, is_damaged: false };
                 self.handle_poll_answer(from, round, answer, leads);
+            }
+            Body::DamagedPollAnswer { round, term, last_position } if is_for_this_process => {
+                let answer = Answer { process_id, term, last_position, is_damaged: true };
+                self.handle_poll_answer(from, round, answer, false);
             }
             Body::Minimum(position) if is_for_this_process => self.handle_minimum(position),
             _ if !self.recovery.has_minimum() => {}
             Body::Raft(message) => self.handle_raft_message(from, message, is_for_this_process),
-            Body::ReadRequest { id } => self.handle_read_request(from, message.sender_process, id),
+            Body::ReadRequest { id } => self.handle_read_request(from, process_id, id),
             Body::ReadResponse { id, committed } if is_for_this_process => {
                 self.handle_read_response(id, committed);
             }
@@ -395,6 +399,7 @@ impl Consensus {
             restart_point: self.get_log().restart_point,
             log_bytes: self.get_log().count_all_bytes(),
             silent_voters: self.list_silent_voters(),
+            damaged_voters: self.list_damaged_voters(),
             peers: self.list_peers(),
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use leasehold_protocol::{NodeIndex, limits::VOTER_COUNT};
 
 use crate::message::to_raft_id;
-use crate::node::is_voter;
+use crate::node::{QUORUM, is_voter, list_voters};
 use crate::{Body, Consensus, LogIndex, LogPosition, ProcessId, Term};
 
 const POLL_TICKS: u64 = 2;
@@ -19,10 +19,13 @@ pub(crate) struct Answer {
     pub(crate) process_id: ProcessId,
     pub(crate) term: Term,
     pub(crate) last_position: LogPosition,
+    pub(crate) is_damaged: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Recovery {
+    /// This node discarded damaged data, and its log has not reached `minimum` since.
+    is_damaged: bool,
     minimum: Option<LogPosition>,
     /// The last index of the log when it reached `minimum`.
     pub(crate) completion_index: Option<LogIndex>,
@@ -36,6 +39,17 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
+    pub(crate) fn new(is_damaged: bool) -> Self {
+        Self { is_damaged, ..Self::default() }
+    }
+
+    /// Three intact voters include a member of every quorum. With fewer, a committed entry may
+    /// exist only in the damaged files, and to continue without it is an operator's decision.
+    fn has_intact_quorum(&self) -> bool {
+        let intact_count = self.answers.values().filter(|answer| !answer.is_damaged).count();
+        intact_count + usize::from(!self.is_damaged) >= QUORUM
+    }
+
     pub(crate) fn has_minimum(&self) -> bool {
         self.minimum.is_some()
     }
@@ -51,6 +65,7 @@ impl Recovery {
     pub(crate) fn observe_log(&mut self, last_position: LogPosition) {
         if !self.is_complete() && self.minimum.is_some_and(|minimum| last_position >= minimum) {
             self.completion_index = Some(last_position.index);
+            self.is_damaged = false;
         }
     }
 
@@ -91,8 +106,13 @@ impl Consensus {
     pub(crate) fn handle_poll(&mut self, from: NodeIndex, round: u64, needs_minimum: bool) {
         let leads = self.is_leader();
         if is_voter(from) {
-            let last_position = self.get_log().get_last_position();
-            self.send(from, Body::PollAnswer { round, term: self.raft.term, last_position, leads });
+            let (term, last_position) = (self.raft.term, self.get_log().get_last_position());
+            let answer = if self.recovery.is_damaged {
+                Body::DamagedPollAnswer { round, term, last_position }
+            } else {
+                Body::PollAnswer { round, term, last_position, leads }
+            };
+            self.send(from, answer);
             if leads && needs_minimum {
                 self.request_barrier(from);
             }
@@ -127,7 +147,7 @@ impl Consensus {
         } else {
             self.config.required_poll_answers
         };
-        if recovery.answers.len() < required_count {
+        if recovery.answers.len() < required_count || !recovery.has_intact_quorum() {
             return;
         }
         let answers = std::mem::take(&mut recovery.answers);
@@ -166,6 +186,20 @@ impl Consensus {
         }
         self.recovery.minimum = Some(position);
         self.recovery.start_round(BTreeMap::new());
+    }
+
+    pub(crate) fn list_damaged_voters(&self) -> Vec<NodeIndex> {
+        let recovery = &self.recovery;
+        if recovery.answers.len() < self.config.required_poll_answers
+            || recovery.has_intact_quorum()
+        {
+            return Vec::new();
+        }
+        let is_damaged = |voter: &NodeIndex| match recovery.answers.get(voter) {
+            Some(answer) => answer.is_damaged,
+            None => *voter == self.config.node && recovery.is_damaged,
+        };
+        list_voters().filter(is_damaged).collect()
     }
 
     pub(crate) fn list_silent_voters(&self) -> Vec<NodeIndex> {

@@ -90,6 +90,8 @@ pub struct StoredState {
     pub restart_point: SnapshotMetadata,
     /// The consecutive entries that follow `restart_point`.
     pub entries: Vec<EntryMetadata>,
+    /// The node discarded damaged data, and no write with `is_recovered` has followed.
+    pub is_damaged: bool,
 }
 
 /// A change of the disk. Writes, and the fields of one, take effect in order.
@@ -102,6 +104,8 @@ pub struct LogWrite {
     pub clear_log: bool,
     /// Entries up to this index may be deleted.
     pub compact_through: Option<LogIndex>,
+    /// With the earlier writes, the log has reached the minimum position of this process.
+    pub is_recovered: bool,
     /// Consecutive. The first replaces the entry at its index and all later ones.
     pub entries: Vec<Entry>,
     pub hard_state: HardState,
@@ -169,6 +173,8 @@ pub struct Status {
     pub log_bytes: u64,
     /// The voters that a recovering node waits for, because they have not answered its polls.
     pub silent_voters: Vec<NodeIndex>,
+    /// The voters with damaged data, if too few others remain for this node to recover.
+    pub damaged_voters: Vec<NodeIndex>,
     /// The other voters and the subscribed replicas. Only a leader knows them.
     pub peers: Vec<PeerStatus>,
 }

@@ -88,7 +88,8 @@ impl Consensus {
             waiting_sends: Vec::new(),
         });
         let compact_through = self.raft.mut_store().compact(self.config.retained_log_bytes);
-        let write = LogWrite { compact_through, entries, hard_state, ..staged };
+        let is_recovered = self.recovery.is_complete();
+        let write = LogWrite { compact_through, is_recovered, entries, hard_state, ..staged };
         self.actions.push_back(Action::Write(write));
     }
 

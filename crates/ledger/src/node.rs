@@ -43,8 +43,11 @@ pub fn run_ledger(
 ) -> anyhow::Result<()> {
     config.limits = config.limits.fit_open_file_limit(PUBLIC_LISTENER_COUNT);
     let genesis = config.load_genesis()?;
-    let (storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
-    let (position, state) = load_state(&genesis, snapshot)?;
+    let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
+    let (position, state) = match load_state(&genesis, snapshot) {
+        Err(_) if storage.quarantine_damaged_snapshot()? => load_state(&genesis, None)?,
+        result => result?,
+    };
     let sequencer = Sequencer::new(&config.name, config.index, position, state);
 
     let core_count = thread::available_parallelism()?.get();

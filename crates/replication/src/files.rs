@@ -71,8 +71,13 @@ impl<T> PathContext<T> for io::Result<T> {
 }
 
 pub(crate) fn describe_corruption(cause: impl Display) -> io::Error {
-    let advice = "delete the data directory and start the node, which then copies its peers' state";
+    let advice = "at its next start the node copies the data from its peers";
     io::Error::new(io::ErrorKind::InvalidData, format!("{cause}; {advice}"))
+}
+
+/// Whether an error of this crate's readers came from `describe_corruption`.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
 }
 
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {

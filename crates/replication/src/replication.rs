@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_consensus::{Config, Consensus, Entry, Event, LogIndex, LogPosition, Status, Term};
+use leasehold_consensus::{Config, Consensus, Event, LogIndex, LogPosition, Status, Term};
 use leasehold_net::{Connector, Listener, ListenerLimits, TlsFiles};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex, Time};
@@ -17,7 +17,6 @@ use tokio::sync::oneshot;
 use crate::files::lock;
 use crate::raft_thread::{Input, InputSender, RaftThread, run_delivery, run_loader, run_writer};
 use crate::snapshot::SnapshotStore;
-use crate::storage::LogReader;
 use crate::transport::Transport;
 use crate::{Error, SnapshotReader, Storage, WrittenSnapshot};
 
@@ -67,7 +66,6 @@ pub struct Unavailable;
 pub struct Replication {
     inputs: InputSender,
     status: Arc<Mutex<Status>>,
-    log_reader: LogReader,
     snapshots: SnapshotStore,
     threads: Arc<Mutex<Vec<JoinHandle<()>>>>,
 }
@@ -89,7 +87,6 @@ impl Replication {
         let replication = Self {
             inputs,
             status: Arc::default(),
-            log_reader: storage.reader.clone(),
             snapshots: storage.snapshots.clone(),
             threads: Arc::default(),
         };
@@ -106,7 +103,7 @@ impl Replication {
             restart_points: Default::default(),
             restores: Default::default(),
         };
-        let log_reader = replication.log_reader.clone();
+        let log_reader = storage.reader.clone();
         replication.spawn_thread("log-reader", move |inputs| {
             run_loader(&log_reader, &load_receiver, inputs)
         })?;
@@ -174,12 +171,6 @@ impl Replication {
     /// Restarts and lagging peers use `snapshot` from now on, unless a newer one is in use.
     pub fn set_restart_point(&self, snapshot: WrittenSnapshot) {
         self.inputs.send(Input::SetRestartPoint(snapshot));
-    }
-
-    /// Reads from the disk, on the calling thread. The entry is absent if it was compacted, or if
-    /// this node has not written it yet. The caller compares its term with the committed one.
-    pub fn read_entry(&self, index: LogIndex) -> io::Result<Option<Entry>> {
-        self.log_reader.read_entry(index)
     }
 
     /// Returns once the connections are closed and the data directory is unlocked.

@@ -36,7 +36,7 @@ impl SnapshotStore {
         Ok(Self { directory: directory.to_owned(), chain_id })
     }
 
-    fn get_restart_path(&self) -> PathBuf {
+    pub(crate) fn get_restart_path(&self) -> PathBuf {
         self.directory.join("snapshot")
     }
 

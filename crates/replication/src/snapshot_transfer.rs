@@ -10,6 +10,7 @@ use leasehold_protocol::NodeIndex;
 use leasehold_protocol::wire::{decode_value, encode_value};
 use tokio::time::timeout;
 
+use crate::files::is_damage;
 use crate::raft_thread::Input;
 use crate::snapshot::{SnapshotReader, WrittenSnapshot};
 use crate::transport::{Connection, Lane, Transport, read_frame};
@@ -23,7 +24,7 @@ impl Transport {
         };
         // A node whose own restart point is damaged stops, so that another one leads.
         let report_failure = |error: io::Error| {
-            if error.kind() == io::ErrorKind::InvalidData {
+            if is_damage(&error) {
                 self.inputs.send(Input::Failure(io::Error::new(error.kind(), error.to_string())));
             }
             error

@@ -1,9 +1,12 @@
-//! The data directory: opening and repairing it, and applying `LogWrite`s.
+//! The data directory, and the application of `LogWrite`s to it.
+
+mod open;
+mod quarantine;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use leasehold_consensus::{
@@ -11,12 +14,12 @@ use leasehold_consensus::{
 };
 use leasehold_protocol::{ChainId, NodeIndex};
 
+use self::quarantine::Quarantine;
 use crate::files::{
-    HEADER_BYTES, PathContext, close_in_background, encode_header, lock, read_header,
-    sync_directory,
+    HEADER_BYTES, PathContext, close_in_background, encode_header, lock, sync_directory,
 };
-use crate::segment::{Record, SEGMENT_MAGIC, SegmentFile, get_segment_path, parse_segment_number};
-use crate::snapshot::{SnapshotReader, SnapshotStore, WrittenSnapshot};
+use crate::segment::{Record, SEGMENT_MAGIC, SegmentFile, get_segment_path};
+use crate::snapshot::{SnapshotStore, WrittenSnapshot};
 
 const SEGMENT_BYTES: u64 = 64 << 20;
 
@@ -58,101 +61,13 @@ pub struct Storage {
     cleared_at: LogPosition,
     hard_state: HardState,
     restart_point: SnapshotMetadata,
+    quarantine: Quarantine,
     pub(crate) reader: LogReader,
     pub(crate) snapshots: SnapshotStore,
     _lock_file: File,
 }
 
 impl Storage {
-    /// Creates `directory` if it is missing. Returns the snapshot from which the application
-    /// starts; without one it starts from genesis.
-    ///
-    /// The log is cut at its first damaged record. That makes it an old disk, which the restart
-    /// rules handle, and the leader sends the rest again.
-    pub fn open(
-        directory: &Path,
-        chain_id: ChainId,
-        node: NodeIndex,
-    ) -> io::Result<(Self, Option<SnapshotReader>)> {
-        let lock_file = lock_directory(directory).with_path(directory)?;
-        let snapshots = SnapshotStore::open(directory, chain_id)?;
-        let snapshot = snapshots.open_restart_point()?;
-        let mut storage = Self {
-            directory: directory.to_owned(),
-            chain_id,
-            node,
-            segment_bytes: SEGMENT_BYTES,
-            segments: VecDeque::new(),
-            cleared_at: LogPosition::default(),
-            hard_state: HardState::default(),
-            restart_point: snapshot.as_ref().map(SnapshotReader::get_metadata).unwrap_or_default(),
-            reader: LogReader::default(),
-            snapshots,
-            _lock_file: lock_file,
-        };
-        storage.replay_segments()?;
-        if storage.segments.is_empty() || !storage.continues_restart_point() {
-            storage.clear_log()?;
-        }
-        // After a process crash, what was just read may exist only in the page cache.
-        storage.sync_log()?;
-        sync_directory(directory)?;
-        Ok((storage, snapshot))
-    }
-
-    fn replay_segments(&mut self) -> io::Result<()> {
-        let mut numbers = Vec::new();
-        for item in fs::read_dir(&self.directory).with_path(&self.directory)? {
-            numbers.extend(parse_segment_number(&item?.path()));
-        }
-        numbers.sort_unstable();
-        let mut is_intact = true;
-        for number in numbers {
-            let path = get_segment_path(&self.directory, number);
-            is_intact &= self.segments.back().is_none_or(|last| last.number + 1 == number);
-            if is_intact {
-                is_intact = self.replay_segment(number, &path).with_path(&path)?;
-            }
-            if self.segments.back().is_none_or(|last| last.number != number) {
-                tracing::warn!(path = %path.display(), "removing a log segment after damage");
-                fs::remove_file(&path).with_path(&path)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether the whole file was intact.
-    fn replay_segment(&mut self, number: u64, path: &Path) -> io::Result<bool> {
-        let file = Arc::new(SegmentFile::open(path.to_owned())?);
-        let file_bytes = file.file.metadata()?.len();
-        let mut input = BufReader::new(&file.file);
-        let Some([node, _]) = read_header(&mut input, SEGMENT_MAGIC, self.chain_id)? else {
-            return Ok(false);
-        };
-        if node != u64::from(self.node) {
-            return Err(io::Error::other(format!(
-                "the log belongs to the node with index {node}, and this node has index {}",
-                self.node
-            )));
-        }
-        let mut offset = HEADER_BYTES as u64;
-        self.segments.push_back(Segment {
-            number,
-            file: file.clone(),
-            byte_count: offset,
-            max_index: 0,
-        });
-        while let Some((record, byte_count)) = Record::read_from(&mut input, file_bytes - offset)? {
-            self.index_record(&record, byte_count);
-            offset += byte_count;
-        }
-        if offset < file_bytes {
-            tracing::warn!(path = %path.display(), offset, "cutting the log at a damaged record");
-            file.file.set_len(offset)?;
-        }
-        Ok(offset == file_bytes)
-    }
-
     /// Accounts for a record at the end of the last segment.
     fn index_record(&mut self, record: &Record, byte_count: u64) {
         let segment = self.segments.back_mut().expect("the record is in a segment");
@@ -179,19 +94,6 @@ impl Storage {
         segment.byte_count += byte_count;
     }
 
-    /// False after a crash between storing a fetched snapshot and clearing the log, and after damage.
-    fn continues_restart_point(&self) -> bool {
-        let position = self.restart_point.position;
-        let locations = lock(&self.reader.0);
-        match locations.get(&position.index) {
-            Some(location) => location.metadata.term == position.term,
-            None => {
-                self.cleared_at == position
-                    && locations.keys().next().is_none_or(|first| first - 1 == position.index)
-            }
-        }
-    }
-
     pub(crate) fn get_stored_state(&self) -> StoredState {
         let locations = lock(&self.reader.0);
         let entries = locations.range(self.restart_point.position.index + 1..);
@@ -199,6 +101,7 @@ impl Storage {
             hard_state: self.hard_state,
             restart_point: self.restart_point,
             entries: entries.map(|(_, location)| location.metadata).collect(),
+            is_damaged: self.quarantine.is_active(),
         }
     }
 
@@ -218,14 +121,11 @@ impl Storage {
             self.clear_log()?;
         }
         if let Some(index) = write.compact_through {
-            // The entry at `index` stays, to show that the log continues the restart point.
-            let count =
-                self.segments.iter().take_while(|segment| segment.max_index < index).count();
-            self.remove_segments(count)?;
-            let mut locations = lock(&self.reader.0);
-            while locations.first_key_value().is_some_and(|(first, _)| *first < index) {
-                locations.pop_first();
-            }
+            self.compact_log(index)?;
+        }
+        if write.is_recovered && self.quarantine.is_active() {
+            self.sync_log()?;
+            self.quarantine.remove_files()?;
         }
         if self.get_last_segment().byte_count >= self.segment_bytes {
             self.start_segment()?;
@@ -276,6 +176,15 @@ impl Storage {
         self.remove_segments(self.segments.len())
     }
 
+    /// The entry at `index` stays, to show that the log continues the restart point.
+    fn compact_log(&mut self, index: LogIndex) -> io::Result<()> {
+        let count = self.segments.iter().take_while(|segment| segment.max_index < index).count();
+        self.remove_segments(count)?;
+        let mut locations = lock(&self.reader.0);
+        *locations = locations.split_off(&index);
+        Ok(())
+    }
+
     /// Removes the oldest `count` segments, but never the last.
     fn remove_segments(&mut self, count: usize) -> io::Result<()> {
         let removed: Vec<_> = self.segments.drain(..count.min(self.segments.len() - 1)).collect();
@@ -292,21 +201,6 @@ impl Storage {
         }
         close_in_background(removed);
         Ok(())
-    }
-}
-
-fn lock_directory(directory: &Path) -> io::Result<File> {
-    fs::create_dir_all(directory)?;
-    if let Some(parent) = directory.canonicalize()?.parent() {
-        sync_directory(parent)?;
-    }
-    let file = File::create(directory.join("lock"))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(fs::TryLockError::Error(error)) => Err(error),
-        Err(fs::TryLockError::WouldBlock) => {
-            Err(io::Error::other("another process is using the data directory"))
-        }
     }
 }
 

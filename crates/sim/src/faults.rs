@@ -164,7 +164,9 @@ impl Faults {
         let checker = &mut world.context.checker;
         self.lost_disks.retain(|index, commit_index| {
             let node = world.processes[*index].get_ledger();
-            !node.is_some_and(|node| checker.has_commit_after(&node.disk.log, *commit_index))
+            !node.is_some_and(|node| {
+                !node.disk.log.is_damaged && checker.has_commit_after(&node.disk.log, *commit_index)
+            })
         });
         for (_, undo) in &self.undos {
             if let Undo::EndExecutorFault(executor) = undo {
@@ -306,7 +308,10 @@ impl Faults {
     }
 
     fn lose_disk(&mut self, index: ProcessIndex, has_copy: bool, world: &mut World) -> Option<()> {
-        let disk = if has_copy { self.disk_copies.get(&index)?.clone() } else { Disk::default() };
+        let mut disk =
+            if has_copy { self.disk_copies.get(&index)?.clone() } else { Disk::default() };
+        // Damage leaves the same data as these faults, and the node knows of its loss.
+        disk.log.is_damaged = world.context.rng.random_ratio(1, 3);
         if VOTERS.contains(&index) {
             if self.lost_disks.keys().filter(|lost| **lost != index).count() >= MAX_LOST_DISKS {
                 return None;

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -115,44 +115,73 @@ fn create_node_command(system: &System, node: NodeId, setup: &str) -> tokio::pro
     command
 }
 
+/// Changes one bit in the middle of the newest file whose name ends with `suffix`.
+fn damage_file(system: &System, node: NodeId, suffix: &str) -> Result<()> {
+    let path = list_files(system, node, suffix)?.pop().context("no such file")?;
+    let mut bytes = fs::read(&path)?;
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    Ok(fs::write(&path, bytes)?)
+}
+
 #[test]
-fn refetches_or_reports_a_corrupted_log_and_snapshot() {
+fn refetches_a_corrupted_log_and_snapshot() {
     run_system(snapshot_often, async |system| {
         let matches = Matches::start(&system.client, LOAD).await?;
-        let nodes = [(NodeId::Ledger(0), "log"), (NodeId::Ledger(1), "snapshot")];
-        for (node, suffix) in nodes {
-            let path = wait_until("the file", async || Ok(list_files(system, node, suffix)?.pop()))
-                .await?;
+        let cases = [(0, "log", "cut-tail"), (1, "snapshot", "damaged")];
+        for (index, suffix, kept_name) in cases {
+            let node = NodeId::Ledger(index);
+            wait_until("the file", async || Ok(list_files(system, node, suffix)?.pop())).await?;
             system.kill_node(node)?;
-            let path = list_files(system, node, suffix)?.pop().unwrap_or(path);
-            let mut bytes = fs::read(&path)?;
-            let middle = bytes.len() / 2;
-            bytes[middle] ^= 1;
-            fs::write(&path, bytes)?;
-
-            let http = system.create_http(node);
-            let is_ready = async || Ok((http.send_get("/readyz")?.status() == 200).then_some(()));
-            let mut command = create_node_command(system, node, "");
-            let mut child = command.stderr(Stdio::piped()).spawn()?;
-            tokio::select! {
-                result = wait_until("the node to recover", is_ready) => {
-                    result?;
-                    for game in &matches.all {
-                        game.check_read(&system.client, choose_only(node)).await?;
-                    }
-                    child.kill().await?;
-                }
-                _ = child.wait() => {
-                    let output = child.wait_with_output().await?;
-                    let log = String::from_utf8_lossy(&output.stderr);
-                    assert_eq!(output.status.code(), Some(1), "{log}");
-                    assert!(log.contains(path.file_name().unwrap().to_str().unwrap()), "{log}");
-                    system.wipe_node(node)?;
-                }
-            }
+            damage_file(system, node, suffix)?;
             system.restart_node(node)?;
             system.wait_until_serving(node, TIMEOUT)?;
+            for game in &matches.all {
+                game.check_read(&system.client, choose_only(node)).await?;
+            }
+            assert_eq!(list_files(system, node, kept_name)?.len(), 1);
+            let has_ended =
+                async || Ok(list_files(system, node, "quarantine")?.is_empty().then_some(()));
+            wait_until("the end of the quarantine", has_ended).await?;
         }
+        matches.stop_without_reverts().await
+    });
+}
+
+#[test]
+fn waits_for_an_operator_when_three_snapshots_are_corrupted() {
+    run_system(snapshot_often, async |system| {
+        let matches = Matches::start(&system.client, LOAD).await?;
+        let nodes: Vec<_> = system.list_ledgers().collect();
+        for &node in &nodes[..3] {
+            wait_until("a snapshot", async || Ok(list_files(system, node, "snapshot")?.pop()))
+                .await?;
+        }
+        system.kill_nodes(&nodes)?;
+        let snapshot_path = list_files(system, nodes[0], "snapshot")?.remove(0);
+        let intact_snapshot = fs::read(&snapshot_path)?;
+        nodes[..3].iter().try_for_each(|&node| damage_file(system, node, "snapshot"))?;
+        nodes.iter().try_for_each(|&node| system.restart_node(node))?;
+        for &node in &nodes {
+            let http = system.create_http(node);
+            wait_until("the refusal", async || {
+                let message = http.send_get("/readyz")?.body_mut().read_to_string()?;
+                Ok(message.contains("the data is damaged").then_some(()))
+            })
+            .await?;
+        }
+
+        // With a repaired snapshot, the quarantine restores all that the node had.
+        system.kill_node(nodes[0])?;
+        list_files(system, nodes[0], "log")?.iter().try_for_each(fs::remove_file)?;
+        let quarantine = snapshot_path.with_file_name("quarantine");
+        for item in fs::read_dir(&quarantine)?.collect::<Result<Vec<_>, _>>()? {
+            fs::rename(item.path(), snapshot_path.with_file_name(item.file_name()))?;
+        }
+        fs::remove_dir(quarantine)?;
+        fs::write(snapshot_path, intact_snapshot)?;
+        system.restart_node(nodes[0])?;
+        system.wait_for_blocks(5).await?;
         matches.stop_without_reverts().await
     });
 }

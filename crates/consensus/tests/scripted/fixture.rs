@@ -79,6 +79,13 @@ impl Cluster {
         self.restart_node(node);
     }
 
+    /// Restarts `node` as its driver does after it has found a damaged snapshot.
+    pub fn damage_node(&mut self, node: NodeIndex) {
+        self.nodes.remove(&node);
+        self.get_node(node).disk.is_damaged = true;
+        self.restart_node(node);
+    }
+
     pub fn find_leader(&self, candidates: &[NodeIndex]) -> Option<NodeIndex> {
         candidates.iter().copied().find(|node| self.nodes[node].leading_term.is_some())
     }

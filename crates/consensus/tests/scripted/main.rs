@@ -58,6 +58,77 @@ fn wiped_member_of_a_quorum_elects_no_leader_that_lacks_its_entry() {
 }
 
 #[test]
+fn two_damaged_voters_recover_after_a_power_loss_and_count_as_intact_again() {
+    let mut cluster = Cluster::start();
+    let [leader, ..] = cluster.sort_voters();
+    let index = cluster.propose(leader, "entry");
+    for damaged_nodes in [[0, 1], [2, 3], [4, 0]] {
+        ALL.into_iter().for_each(|node| cluster.restart_node(node));
+        damaged_nodes.into_iter().for_each(|node| cluster.damage_node(node));
+        let leader = cluster.wait_for_leader(&ALL);
+        cluster.run_for_seconds(1);
+        cluster.propose(leader, "later entry");
+    }
+    for node in ALL {
+        assert_eq!(cluster.get_node(node).disk.get_entry(index).unwrap().data, "entry");
+    }
+}
+
+#[test]
+fn three_damaged_voters_keep_the_others_from_continuing_without_their_entry() {
+    let mut cluster = Cluster::start();
+    let [a, b, c, d, e] = cluster.sort_voters();
+    cluster.isolated = vec![d, e];
+    cluster.propose(a, "entry");
+    cluster.run_for_seconds(1);
+    cluster.isolated.clear();
+    let mut damaged_nodes = [a, b, c];
+    damaged_nodes.sort_unstable();
+    damaged_nodes.into_iter().for_each(|node| cluster.damage_node(node));
+    for _ in 0..2 {
+        cluster.run_for_seconds(10);
+        assert_eq!(cluster.find_leader(&ALL), None);
+        assert_eq!(cluster.get_consensus(a).get_status().damaged_voters, damaged_nodes);
+        ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    }
+    // The operator accepts the loss.
+    cluster.wipe_node(a);
+    cluster.wait_for_leader(&ALL);
+}
+
+#[test]
+fn commit_waits_once_for_a_follower_that_does_not_execute() {
+    let mut cluster = Cluster::start();
+    let [leader, follower, ..] = cluster.sort_voters();
+    let measure_commit = |cluster: &mut Cluster| {
+        let index = cluster.propose(leader, "entry");
+        let start_time = cluster.now;
+        while cluster.get_consensus(leader).get_status().commit_index < index {
+            assert!(cluster.now - start_time < Duration::from_secs(1), "no commit of {index}");
+            cluster.take_step();
+        }
+        cluster.now - start_time
+    };
+    assert_eq!(measure_commit(&mut cluster), Duration::ZERO);
+    cluster.get_node(follower).is_application_stalled = true;
+    assert_eq!(measure_commit(&mut cluster), Duration::from_millis(80));
+    assert_eq!(measure_commit(&mut cluster), Duration::ZERO);
+}
+
+#[test]
+fn held_commit_is_released_when_the_follower_has_executed() {
+    let mut cluster = Cluster::start();
+    let [leader, follower, ..] = cluster.sort_voters();
+    cluster.get_node(follower).is_application_stalled = true;
+    let index = cluster.propose(leader, "entry");
+    cluster.take_step();
+    assert_eq!(cluster.get_consensus(leader).get_status().commit_index, index - 1);
+    cluster.get_consensus(follower).handle_delivered();
+    cluster.take_step();
+    assert_eq!(cluster.get_consensus(leader).get_status().commit_index, index);
+}
+
+#[test]
 fn barrier_needs_three_voters_other_than_the_restarted_one() {
     let mut cluster = Cluster::start();
     let [_, restarted, first, second, _] = cluster.sort_voters();

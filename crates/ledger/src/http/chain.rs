@@ -106,14 +106,16 @@ pub(super) async fn check_health() -> &'static str {
 #[utoipa::path(get, path = "/readyz", tag = "node",
     responses((status = OK, description = "It is ready", body = String)))]
 pub(super) async fn check_readiness(State(server): Shared) -> ApiResult<&'static str> {
-    let silent_voters = server.node.get_consensus_status().silent_voters;
-    if !silent_voters.is_empty() {
+    let status = server.node.get_consensus_status();
+    for (voters, cause) in [
+        (status.silent_voters, "recovery waits for the voters"),
+        (status.damaged_voters, "recovery needs an operator, because the data is damaged"),
+    ] {
         let peers = &server.node.get_config().peers;
-        let addresses: Vec<_> =
-            silent_voters.iter().map(|&node| &peers[usize::from(node)]).collect();
-        return Err(
-            Error::Unavailable(format!("recovery waits for the voters at {addresses:?}")).into()
-        );
+        let addresses: Vec<_> = voters.iter().map(|&node| &peers[usize::from(node)]).collect();
+        if !addresses.is_empty() {
+            return Err(Error::Unavailable(format!("{cause} at {addresses:?}")).into());
+        }
     }
     server.get_recovered_height()?;
     if server.node.get_status().leader.is_none() {

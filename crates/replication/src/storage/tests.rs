@@ -1,4 +1,5 @@
 use std::io::Read;
+use std::path::Path;
 
 use proptest::prelude::*;
 
@@ -34,10 +35,6 @@ fn list_terms(storage: &Storage) -> Vec<u64> {
     storage.get_stored_state().entries.iter().map(|entry| entry.term).collect()
 }
 
-fn list_segment_paths(storage: &Storage) -> Vec<PathBuf> {
-    storage.segments.iter().map(|segment| segment.file.path.clone()).collect()
-}
-
 #[test]
 fn later_entries_replace_earlier_ones_across_segments() {
     let directory = tempfile::tempdir().unwrap();
@@ -58,7 +55,7 @@ fn compaction_removes_files_and_keeps_the_hard_state_and_later_entries() {
     let directory = tempfile::tempdir().unwrap();
     let mut storage = open_storage(directory.path());
     append_entries(&mut storage, 1, 1..=30);
-    let paths = list_segment_paths(&storage);
+    let paths = storage.list_segment_paths().unwrap();
     let write = LogWrite { compact_through: Some(25), ..Default::default() };
     install_snapshot(&mut storage, LogPosition { term: 1, index: 25 }, write);
     assert!(paths.len() >= 10 && paths.iter().filter(|path| path.exists()).count() <= 3);
@@ -114,6 +111,79 @@ fn failed_write_names_the_file_and_loses_no_synced_entry() {
     assert_eq!(list_terms(&open_storage(directory.path())), [1]);
 }
 
+#[test]
+fn start_removes_the_segments_before_the_restart_point() {
+    let directory = tempfile::tempdir().unwrap();
+    for first_index in (1..100).step_by(10) {
+        let mut storage = open_storage(directory.path());
+        assert!(storage.list_segment_paths().unwrap().len() <= 3);
+        assert_eq!(list_terms(&storage).len(), if first_index == 1 { 0 } else { 2 });
+        append_entries(&mut storage, 1, first_index..=first_index + 9);
+        let position = LogPosition { term: 1, index: first_index + 7 };
+        install_snapshot(&mut storage, position, LogWrite::default());
+    }
+}
+
+/// Returns the contents of the snapshot and the segments in `directory`, sorted.
+fn read_data_files(directory: &Path) -> Vec<Vec<u8>> {
+    let paths = fs::read_dir(directory).unwrap().map(|item| item.unwrap().path());
+    let paths = paths.filter(|path| path.is_file() && !path.ends_with("lock"));
+    let mut contents: Vec<_> = paths.map(|path| fs::read(path).unwrap()).collect();
+    contents.sort();
+    contents
+}
+
+#[test]
+fn damage_keeps_every_file_in_quarantine_until_the_node_has_recovered() {
+    let (snapshot, segment) = ("snapshot", "0000000000000001.log");
+    for (name, offset, restart_index) in [(snapshot, 9, 0), (snapshot, 50, 0), (segment, 100, 2)] {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        let mut storage = open_storage(directory);
+        append_entries(&mut storage, 1, 1..=10);
+        install_snapshot(&mut storage, LogPosition { term: 1, index: 2 }, LogWrite::default());
+        assert!(!storage.quarantine_damaged_snapshot().unwrap());
+        drop(storage);
+        let mut damaged = fs::read(directory.join(name)).unwrap();
+        damaged[offset] ^= 1;
+        fs::write(directory.join(name), &damaged).unwrap();
+        let original_files = read_data_files(directory);
+
+        open_storage(directory).quarantine_damaged_snapshot().unwrap();
+        let mut storage = open_storage(directory);
+        let stored = storage.get_stored_state();
+        assert!(stored.is_damaged && stored.entries.is_empty());
+        assert_eq!(stored.restart_point.position.index, restart_index);
+        let kept_files = [directory, &directory.join("quarantine")].map(read_data_files).concat();
+        assert!(original_files.iter().all(|file| kept_files.contains(file)));
+
+        storage.apply_write(LogWrite { is_recovered: true, ..Default::default() }, None).unwrap();
+        drop(storage);
+        assert!(!open_storage(directory).get_stored_state().is_damaged);
+        assert!(!directory.join("quarantine").exists());
+        assert_eq!(fs::read(directory.join("damaged")).unwrap(), damaged);
+    }
+}
+
+#[test]
+fn missing_snapshot_is_damage_and_a_torn_segment_is_not() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut storage = open_storage(directory.path());
+    append_entries(&mut storage, 1, 1..=10);
+    install_snapshot(&mut storage, LogPosition { term: 1, index: 8 }, LogWrite::default());
+    let last_number = storage.get_last_segment().number;
+    drop(storage);
+    for number in [last_number, last_number + 1] {
+        let segment = SegmentFile::open(get_segment_path(directory.path(), number)).unwrap();
+        (&segment.file).write_all(b"torn").unwrap();
+        let stored = open_storage(directory.path()).get_stored_state();
+        assert_eq!((stored.is_damaged, stored.entries.len()), (false, 2));
+    }
+    assert_eq!(fs::read(directory.path().join("cut-tail")).unwrap(), b"torn");
+    fs::remove_file(directory.path().join("snapshot")).unwrap();
+    assert!(open_storage(directory.path()).get_stored_state().is_damaged);
+}
+
 fn damage_file(path: &Path, offset: prop::sample::Index, is_truncation: bool) {
     let mut contents = fs::read(path).unwrap();
     let offset = offset.index(contents.len());
@@ -137,7 +207,7 @@ proptest! {
         let directory = tempfile::tempdir().unwrap();
         let mut storage = open_storage(directory.path());
         append_entries(&mut storage, 1, 1..=10);
-        let path = file.get(&list_segment_paths(&storage)).clone();
+        let path = file.get(&storage.list_segment_paths().unwrap()).clone();
         drop(storage);
         damage_file(&path, offset, is_truncation);
         let mut storage = open_storage(directory.path());
@@ -152,7 +222,7 @@ proptest! {
     }
 
     #[test]
-    fn damaged_snapshot_is_refused_with_advice(
+    fn damaged_snapshot_yields_an_error(
         contents in prop::collection::vec(any::<u8>(), 0..50),
         offset: prop::sample::Index,
         is_truncation: bool,
@@ -168,7 +238,7 @@ proptest! {
         prop_assert_eq!(read_contents().unwrap(), contents);
         damage_file(path, offset, is_truncation);
         let message = read_contents().unwrap_err().to_string();
-        prop_assert!(message.contains("delete the data directory"), "{}", message);
+        prop_assert!(message.contains("from its peers"), "{}", message);
     }
 
     #[test]

@@ -1,0 +1,206 @@
+//! Opens a data directory, and repairs it after a crash or damage.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use leasehold_consensus::{HardState, LogPosition, SnapshotMetadata};
+use leasehold_protocol::{ChainId, NodeIndex};
+
+use super::{LogReader, Quarantine, SEGMENT_BYTES, Segment, Storage};
+use crate::files::{HEADER_BYTES, PathContext, is_damage, lock, read_header, sync_directory};
+use crate::segment::{Record, SEGMENT_MAGIC, SegmentFile, get_segment_path, parse_segment_number};
+use crate::snapshot::{SnapshotReader, SnapshotStore};
+
+/// Covers a segment's header and first record, which are synced before anything is appended.
+const NEW_SEGMENT_BYTES: u64 = 2 * HEADER_BYTES as u64;
+/// Receives the bytes that were last cut from the end of the log.
+const CUT_TAIL_NAME: &str = "cut-tail";
+
+impl Storage {
+    /// Creates `directory` if it is missing. Returns the snapshot from which the application
+    /// starts; without one it starts from genesis. If that snapshot cannot be loaded, the
+    /// application calls [`Storage::quarantine_damaged_snapshot`].
+    ///
+    /// The last segment is cut at its first invalid record, as a crash can leave one there. Other
+    /// damage moves the log to the quarantine. The restart rules treat both as an old disk.
+    pub fn open(
+        directory: &Path,
+        chain_id: ChainId,
+        node: NodeIndex,
+    ) -> io::Result<(Self, Option<SnapshotReader>)> {
+        let lock_file = lock_directory(directory).with_path(directory)?;
+        let mut storage = Self {
+            directory: directory.to_owned(),
+            chain_id,
+            node,
+            segment_bytes: SEGMENT_BYTES,
+            segments: VecDeque::new(),
+            cleared_at: LogPosition::default(),
+            hard_state: HardState::default(),
+            restart_point: SnapshotMetadata::default(),
+            quarantine: Quarantine::open(directory)?,
+            reader: LogReader::default(),
+            snapshots: SnapshotStore::open(directory, chain_id)?,
+            _lock_file: lock_file,
+        };
+        // The files of another chain or node cause an error before anything is moved.
+        let snapshot = match storage.snapshots.open_restart_point() {
+            Err(error) if !is_damage(&error) => return Err(error),
+            result => result,
+        };
+        let damaged_segment = storage.replay_segments()?;
+        let Ok(snapshot) = snapshot else {
+            storage.quarantine_snapshot()?;
+            return Ok((storage, None));
+        };
+        storage.restart_point =
+            snapshot.as_ref().map(SnapshotReader::get_metadata).unwrap_or_default();
+        if damaged_segment.is_some() || storage.starts_after_restart_point() {
+            storage.quarantine_files(storage.list_segment_paths()?, damaged_segment)?;
+        } else if storage.segments.is_empty() || !storage.continues_restart_point() {
+            storage.clear_log()?;
+        }
+        // After a process crash, what was just read may exist only in the page cache.
+        storage.sync_log()?;
+        sync_directory(directory)?;
+        // Consensus starts at the restart point, so it would not count the earlier entries.
+        storage.compact_log(storage.restart_point.position.index)?;
+        Ok((storage, snapshot))
+    }
+
+    /// Verifies the restart point's checksums. If one fails, empties the data directory and
+    /// returns true: the application then starts from genesis.
+    pub fn quarantine_damaged_snapshot(&mut self) -> io::Result<bool> {
+        let Some(mut snapshot) = self.snapshots.open_restart_point()? else { return Ok(false) };
+        match io::copy(&mut snapshot, &mut io::sink()) {
+            Err(error) if is_damage(&error) => self.quarantine_snapshot().map(|()| true),
+            result => result.map(|_| false),
+        }
+    }
+
+    /// The log is of no use without the snapshot that it continues.
+    fn quarantine_snapshot(&mut self) -> io::Result<()> {
+        let path = self.snapshots.get_restart_path();
+        self.restart_point = SnapshotMetadata::default();
+        let mut paths = vec![path.clone()];
+        paths.extend(self.list_segment_paths()?);
+        self.quarantine_files(paths, Some(path))
+    }
+
+    /// `paths` includes every segment, oldest first.
+    fn quarantine_files(
+        &mut self,
+        paths: Vec<PathBuf>,
+        damaged_path: Option<PathBuf>,
+    ) -> io::Result<()> {
+        self.quarantine.add_files(&paths, damaged_path.as_deref())?;
+        self.segments.clear();
+        self.clear_log()
+    }
+
+    fn list_segment_numbers(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for item in fs::read_dir(&self.directory).with_path(&self.directory)? {
+            numbers.extend(parse_segment_number(&item?.path()));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub(super) fn list_segment_paths(&self) -> io::Result<Vec<PathBuf>> {
+        let numbers = self.list_segment_numbers()?.into_iter();
+        Ok(numbers.map(|number| get_segment_path(&self.directory, number)).collect())
+    }
+
+    /// Returns the first segment with a defect that no crash can cause.
+    fn replay_segments(&mut self) -> io::Result<Option<PathBuf>> {
+        let numbers = self.list_segment_numbers()?;
+        for &number in &numbers {
+            let path = get_segment_path(&self.directory, number);
+            let is_last = numbers.last() == Some(&number);
+            if self.segments.back().is_some_and(|previous| previous.number + 1 != number)
+                || !self.replay_segment(number, &path, is_last).with_path(&path)?
+            {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns false if the file is damaged.
+    fn replay_segment(&mut self, number: u64, path: &Path, is_last: bool) -> io::Result<bool> {
+        let file = Arc::new(SegmentFile::open(path.to_owned())?);
+        let file_bytes = file.file.metadata()?.len();
+        let mut input = BufReader::new(&file.file);
+        let Some([node, _]) = read_header(&mut input, SEGMENT_MAGIC, self.chain_id)? else {
+            let is_torn = is_last && file_bytes <= NEW_SEGMENT_BYTES;
+            return if is_torn { fs::remove_file(path).map(|()| true) } else { Ok(false) };
+        };
+        if node != u64::from(self.node) {
+            return Err(io::Error::other(format!(
+                "the log belongs to the node with index {node}, and this node has index {}",
+                self.node
+            )));
+        }
+        let mut offset = HEADER_BYTES as u64;
+        self.segments.push_back(Segment {
+            number,
+            file: file.clone(),
+            byte_count: offset,
+            max_index: 0,
+        });
+        while let Some((record, byte_count)) = Record::read_from(&mut input, file_bytes - offset)? {
+            self.index_record(&record, byte_count);
+            offset += byte_count;
+        }
+        if is_last && offset < file_bytes {
+            tracing::warn!(path = %path.display(), offset, "cutting the log at an invalid record");
+            input.seek(SeekFrom::Start(offset))?;
+            // A write that was torn by a full disk leaves no space for the copy.
+            let copy = File::create(self.directory.join(CUT_TAIL_NAME));
+            if let Err(error) = copy.and_then(|mut copy| io::copy(&mut input, &mut copy)) {
+                tracing::warn!(%error, "cannot keep the bytes that are cut from the log");
+            }
+            file.file.set_len(offset)?;
+        }
+        Ok(is_last || offset == file_bytes)
+    }
+
+    /// True if a snapshot or a segment is missing.
+    fn starts_after_restart_point(&self) -> bool {
+        let first_index = lock(&self.reader.0).keys().next().copied();
+        let base_index = first_index.map_or(self.cleared_at.index, |first| first - 1);
+        base_index > self.restart_point.position.index
+    }
+
+    /// False after a crash between storing a fetched snapshot and clearing the log, and after a cut.
+    fn continues_restart_point(&self) -> bool {
+        let position = self.restart_point.position;
+        let locations = lock(&self.reader.0);
+        match locations.get(&position.index) {
+            Some(location) => location.metadata.term == position.term,
+            None => {
+                self.cleared_at == position
+                    && locations.keys().next().is_none_or(|first| first - 1 == position.index)
+            }
+        }
+    }
+}
+
+fn lock_directory(directory: &Path) -> io::Result<File> {
+    fs::create_dir_all(directory)?;
+    if let Some(parent) = directory.canonicalize()?.parent() {
+        sync_directory(parent)?;
+    }
+    let file = File::create(directory.join("lock"))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(fs::TryLockError::Error(error)) => Err(error),
+        Err(fs::TryLockError::WouldBlock) => {
+            Err(io::Error::other("another process is using the data directory"))
+        }
+    }
+}

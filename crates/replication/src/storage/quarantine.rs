@@ -1,0 +1,70 @@
+//! Keeps the files that damage made unusable, until the node has recovered from its peers.
+//!
+//! The directory's existence is also the durable form of `StoredState::is_damaged`.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::files::{PathContext, close_in_background, sync_directory};
+
+const QUARANTINE_NAME: &str = "quarantine";
+/// The file that caused the last quarantine. It stays after the recovery, for diagnosis.
+const DAMAGED_NAME: &str = "damaged";
+
+pub(super) struct Quarantine {
+    data_directory: PathBuf,
+    path: PathBuf,
+    is_active: bool,
+}
+
+impl Quarantine {
+    pub fn open(data_directory: &Path) -> io::Result<Self> {
+        let path = data_directory.join(QUARANTINE_NAME);
+        let is_active = path.try_exists().with_path(&path)?;
+        Ok(Self { data_directory: data_directory.to_owned(), path, is_active })
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    /// Moves the last of `paths` first, so that a crash leaves a prefix of the data.
+    pub fn add_files(&mut self, paths: &[PathBuf], damaged_path: Option<&Path>) -> io::Result<()> {
+        tracing::error!(
+            ?damaged_path,
+            quarantine = %self.path.display(),
+            "a file is damaged or missing; the node recovers from its peers"
+        );
+        let was_active = std::mem::replace(&mut self.is_active, true);
+        fs::create_dir_all(&self.path).with_path(&self.path)?;
+        sync_directory(&self.data_directory)?;
+        for path in paths.iter().rev() {
+            let target = self.path.join(path.file_name().expect("the path is that of a file"));
+            let result = if !was_active && damaged_path == Some(path) {
+                fs::rename(path, self.data_directory.join(DAMAGED_NAME))
+            } else if target.exists() {
+                // Only the earlier file can hold data that no peer has.
+                fs::remove_file(path)
+            } else {
+                fs::rename(path, target)
+            };
+            result.with_path(path)?;
+        }
+        sync_directory(&self.path)?;
+        sync_directory(&self.data_directory)
+    }
+
+    pub fn remove_files(&mut self) -> io::Result<()> {
+        let items = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let files: Vec<_> = items.filter_map(|item| File::open(item.path()).ok()).collect();
+        match fs::remove_dir_all(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result.with_path(&self.path)?,
+        }
+        sync_directory(&self.data_directory)?;
+        close_in_background(files);
+        self.is_active = false;
+        Ok(())
+    }
+}
