@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+use leasehold_protocol::NodeIndex;
 use leasehold_protocol::limits::VOTER_COUNT;
 
 use crate::log::get_charged_bytes;
@@ -51,6 +53,13 @@ impl Consensus {
 
     fn deliver(&mut self, event: Event) {
         self.actions.push_back(Action::Deliver(event));
+    }
+
+    /// Drops the data while the application is behind, which bounds the queue to it.
+    pub(crate) fn deliver_forwarded(&mut self, from: NodeIndex, data: Bytes) {
+        if self.delivery.unhandled_bytes < WINDOW_BYTES {
+            self.deliver(Event::Forwarded { from, data });
+        }
     }
 
     pub(crate) fn deliver_restore(&mut self, position: LogPosition) {

@@ -1,6 +1,7 @@
 //! Messages between ledger nodes. They have their own encoding, which keeps network input away
 //! from the protobuf parser of raft-rs.
 
+use bytes::Bytes;
 use leasehold_protocol::NodeIndex;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -17,16 +18,13 @@ pub struct Message {
 }
 
 impl Message {
-    /// Appends, empty ones too, share one connection so that they stay in order.
-    pub fn is_bulk(&self) -> bool {
+    pub fn is_append(&self) -> bool {
         matches!(&self.body, Body::Raft(message) if message.kind == RaftKind::Append)
     }
 
-    pub fn get_entries(&self) -> &[Entry] {
-        match &self.body {
-            Body::Raft(message) => &message.entries,
-            _ => &[],
-        }
+    /// Appends, empty ones too, share one connection so that they stay in order.
+    pub fn is_bulk(&self) -> bool {
+        self.is_append() || matches!(self.body, Body::Forwarded(_))
     }
 }
 
@@ -71,6 +69,8 @@ pub enum Body {
         term: Term,
         last_position: LogPosition,
     },
+    /// Between the applications of two nodes.
+    Forwarded(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -179,6 +179,7 @@ impl Consensus {
             }
             Body::ConfirmResponse { term, round } => self.handle_confirmation(from, term, round),
             Body::Executed { index } => self.handle_executed(from, index),
+            Body::Forwarded(data) => self.deliver_forwarded(from, data),
             _ => {}
         }
         self.advance();
@@ -239,6 +240,11 @@ impl Consensus {
             self.append_entry(data);
             self.advance();
         }
+    }
+
+    /// Sends `data` to the application of `to`. It may be lost, duplicated or reordered.
+    pub fn forward(&mut self, to: NodeIndex, data: Bytes) {
+        self.send(to, Body::Forwarded(data));
     }
 
     pub(crate) fn append_entry(&mut self, data: Bytes) {

@@ -151,6 +151,8 @@ pub enum Event {
     Recovered,
     /// The application should write a snapshot. It occurs once per restart point.
     SnapshotDue,
+    /// The data of a peer's `Consensus::forward`.
+    Forwarded { from: NodeIndex, data: Bytes },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

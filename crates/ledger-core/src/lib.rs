@@ -6,6 +6,7 @@
 
 mod builder;
 mod class;
+mod forwarding;
 mod leader;
 mod message;
 mod sequencer;

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use leasehold_consensus::{LogPosition, Term};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
-use leasehold_protocol::{Demand, LeaseId, PrincipalId, SignedTransaction};
+use leasehold_protocol::{Demand, LeaseId, NodeIndex, PrincipalId, SignedTransaction};
 
 use crate::View;
 
-/// Chosen by the driver, and not reused within a process.
+/// Chosen by the driver, below 2^63, and not reused within a process.
 pub type ConnectionId = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +55,11 @@ pub enum Output {
     Respond {
         connection: ConnectionId,
         response: LedgerResponse,
+    },
+    /// Pass the data to `Consensus::forward`.
+    Forward {
+        to: NodeIndex,
+        data: Bytes,
     },
     Propose {
         term: Term,

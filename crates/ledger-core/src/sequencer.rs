@@ -8,6 +8,7 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{Block, Error, Height, NodeIndex, Time};
 
+use crate::forwarding::{Forwarder, Received, route_output};
 use crate::leader::{Leader, refuse_request};
 use crate::{BlockRecord, Command, Output, PerClass, View};
 
@@ -31,7 +32,10 @@ pub struct Sequencer {
     view: Arc<View>,
     uncommitted: VecDeque<ExecutedEntry>,
     leader: Option<Leader>,
+    forwarder: Forwarder,
     snapshot: Option<PendingSnapshot>,
+    /// `Event::Recovered` has occurred. The view denies it while its state is released.
+    is_recovered: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -52,7 +56,9 @@ impl Sequencer {
             view: Arc::new(view),
             uncommitted: VecDeque::new(),
             leader: None,
+            forwarder: Forwarder::default(),
             snapshot: None,
+            is_recovered: false,
             outputs: VecDeque::new(),
         }
     }
@@ -70,7 +76,7 @@ impl Sequencer {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        self.outputs.pop_front().map(route_output)
     }
 
     /// An error means that this node cannot execute its leader's block, and must stop.
@@ -96,7 +102,18 @@ impl Sequencer {
                 });
             }
             Event::Following { leader } => self.follow_leader(leader),
-            Event::Recovered => self.publish(|view| view.is_recovered = true),
+            Event::Recovered => {
+                self.is_recovered = true;
+                self.publish(|view| view.is_recovered = true);
+            }
+            Event::Forwarded { from, data } => {
+                // The executor repeats what is lost, so a message that does not decode is dropped.
+                match self.forwarder.receive_message(&self.view.state, from, &data) {
+                    Ok(Some(Received::Command(command))) => self.execute_command(now, command),
+                    Ok(Some(Received::Response(output))) => self.outputs.push_back(output),
+                    Ok(None) | Err(_) => {}
+                }
+            }
             Event::SnapshotDue => {
                 let (position, height) = (self.view.position, self.view.get_height());
                 self.snapshot = Some(PendingSnapshot { position, height, is_written: false });
@@ -107,25 +124,46 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Replaces the state with that of a peer's snapshot.
-    pub fn handle_restore(&mut self, position: LogPosition, state: State) {
+    /// Drops every version of the state, so that a restore does not hold two states in memory.
+    /// The node answers no client until `handle_restore`, and takes no event before it.
+    pub fn release_state(&mut self) {
         self.step_down(None);
         self.uncommitted.clear();
         self.snapshot = None;
         self.publish(|view| {
-            (view.position, view.state, view.leading_term) = (position, state, None);
+            (view.position, view.state) = (LogPosition::default(), view.state.to_empty());
+            (view.is_recovered, view.leading_term) = (false, None);
             view.blocks.clear();
         });
     }
 
-    pub fn handle_snapshot_written(&mut self, position: LogPosition) {
-        if let Some(snapshot) = &mut self.snapshot {
-            snapshot.is_written |= snapshot.position == position;
-        }
+    /// Follows `release_state`, with the state of a peer's snapshot.
+    pub fn handle_restore(&mut self, position: LogPosition, state: State) {
+        let is_recovered = self.is_recovered;
+        self.publish(|view| {
+            (view.position, view.state, view.is_recovered) = (position, state, is_recovered);
+        });
+    }
+
+    /// Returns false if a restore has made the snapshot obsolete.
+    pub fn handle_snapshot_written(&mut self, position: LogPosition) -> bool {
+        let Some(snapshot) = self.snapshot.as_mut().filter(|it| it.position == position) else {
+            return false;
+        };
+        snapshot.is_written = true;
         self.advance_restart_point();
+        true
     }
 
     pub fn handle_command(&mut self, now: Time, command: Command) {
+        let leader = self.view.leader.filter(|leader| *leader != self.view.node);
+        match leader.and_then(|leader| self.forwarder.forward_command(leader, &command)) {
+            Some(output) => self.outputs.push_back(output),
+            None => self.execute_command(now, command),
+        }
+    }
+
+    fn execute_command(&mut self, now: Time, command: Command) {
         match (&mut self.leader, command) {
             (Some(leader), command) => {
                 leader.handle_command(now, &self.view.state, command, &mut self.outputs);
@@ -176,6 +214,7 @@ impl Sequencer {
         if let Some(leader) = &mut self.leader {
             leader.handle_published(now, &self.view.state, &mut self.outputs);
         }
+        self.forwarder.remove_ended_leases(&self.view.state);
         self.advance_restart_point();
     }
 

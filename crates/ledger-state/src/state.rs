@@ -173,6 +173,18 @@ impl State {
         Self { chain: Chain { id, start_height: self.get_height() }, ..self.clone() }
     }
 
+    /// Returns a state at height 0 with this one's chain and parameters, and nothing else.
+    pub fn to_empty(&self) -> Self {
+        let header = Header {
+            parameters: self.header.parameters,
+            height: 0,
+            last_delegation_number: 0,
+            last_lease_id: 0,
+            last_outcome_cursor: 0,
+        };
+        Self::new(self.chain, header)
+    }
+
     pub fn get_height(&self) -> Height {
         self.header.height
     }

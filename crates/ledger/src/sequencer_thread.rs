@@ -31,6 +31,8 @@ pub(crate) fn lower_thread_priority() {
 pub(crate) enum Input {
     /// The sender is dropped when the event has been handled.
     Event(Event, Sender<()>),
+    /// The sender is dropped when the state has been freed.
+    ReleaseState(Sender<()>),
     Restore(LogPosition, Box<State>),
     SnapshotWritten(LogPosition, WrittenSnapshot),
     Failure(anyhow::Error),
@@ -57,6 +59,9 @@ impl Application for InputSender {
     }
 
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()> {
+        let (sender, released) = crossbeam_channel::bounded(0);
+        self.send_input(Input::ReleaseState(sender));
+        _ = released.recv();
         let position = snapshot.position();
         self.send_input(Input::Restore(position, Box::new(State::read_snapshot(snapshot)?)));
         Ok(())
@@ -71,6 +76,7 @@ pub(crate) struct SequencerThread {
     node: NodeHandle,
     sequencer: Sequencer,
     input_sender: Sender<Input>,
+    snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
     /// Freeing a block takes milliseconds. This reference outlasts those of the readers, so that
     /// none of them does it.
@@ -87,6 +93,7 @@ impl SequencerThread {
             node,
             sequencer,
             input_sender,
+            snapshot_thread: None,
             written_snapshot: None,
             retired_view: None,
             execution_time: None,
@@ -136,14 +143,26 @@ impl SequencerThread {
                     self.execution_time = Some(self.record_step("execute", now));
                 }
             }
+            Input::ReleaseState(_released) => self.release_state(),
             Input::Restore(position, state) => self.sequencer.handle_restore(position, *state),
             Input::SnapshotWritten(position, snapshot) => {
-                self.written_snapshot = Some(snapshot);
-                self.sequencer.handle_snapshot_written(position);
+                if self.sequencer.handle_snapshot_written(position) {
+                    self.written_snapshot = Some(snapshot);
+                }
             }
             Input::Failure(error) => return Err(error),
         }
         Ok(())
+    }
+
+    fn release_state(&mut self) {
+        self.sequencer.release_state();
+        self.dispatch_outputs();
+        (self.retired_view, self.written_snapshot) = (None, None);
+        // That thread holds a version of the state. The input queue has room for its result.
+        if let Some(thread) = self.snapshot_thread.take() {
+            thread.join().expect("the snapshot thread does not panic");
+        }
     }
 
     fn handle_timeout(&mut self) {
@@ -168,6 +187,7 @@ impl SequencerThread {
                         drop(responder.send(response));
                     }
                 }
+                Output::Forward { to, data } => self.node.0.replication.forward(to, data),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),
                 Output::WriteSnapshot { position, state } => self.spawn_snapshot(position, state),
                 Output::SetRestartPoint(_) => {
@@ -194,10 +214,10 @@ impl SequencerThread {
         self.retired_view.replace(previous)
     }
 
-    fn spawn_snapshot(&self, position: LogPosition, state: Box<State>) {
+    fn spawn_snapshot(&mut self, position: LogPosition, state: Box<State>) {
         let replication = self.node.0.replication.clone();
         let sender = InputSender(self.input_sender.clone());
-        thread::spawn(move || {
+        self.snapshot_thread = Some(thread::spawn(move || {
             lower_thread_priority();
             let start_time = Time::read_clock();
             let result =
@@ -210,7 +230,7 @@ impl SequencerThread {
                 }
                 Err(error) => Input::Failure(error),
             });
-        });
+        }));
     }
 
     /// Returns the end of the step.

@@ -30,6 +30,7 @@ const MAX_INPUT_BATCH: usize = 64;
 pub(crate) enum Input {
     Message(NodeIndex, Message),
     Propose(Term, Bytes),
+    Forward(NodeIndex, Bytes),
     /// `InputSender::reads` is no longer empty.
     Reads,
     Persisted(WriteId),
@@ -150,6 +151,7 @@ impl RaftThread {
                 consensus.handle_message(now, from, message);
             }
             Input::Propose(term, data) => consensus.propose(now, term, data),
+            Input::Forward(to, data) => consensus.forward(to, data),
             Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),
             Input::Loaded(first, entries) => consensus.handle_loaded(now, first, entries),

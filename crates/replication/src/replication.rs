@@ -141,6 +141,11 @@ impl Replication {
         self.inputs.send(Input::Propose(term, data));
     }
 
+    /// See `Consensus::forward`.
+    pub fn forward(&self, to: NodeIndex, data: Bytes) {
+        self.inputs.send(Input::Forward(to, data));
+    }
+
     /// Returns an index at or after every entry that committed before this call. Concurrent calls
     /// share their messages, and a call waits through an election.
     pub async fn read_index(&self) -> Result<LogIndex, Unavailable> {

@@ -31,6 +31,9 @@ const MAX_HELLO_BYTES: usize = 256;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Queued messages join one frame until it has this size.
 const FRAME_BATCH_BYTES: usize = 64 << 10;
+const QUEUE_LENGTH: usize = 1024;
+/// An append is dropped behind this many messages, because Raft repeats it anyway.
+const APPEND_QUEUE_LENGTH: usize = 64;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -49,10 +52,6 @@ impl Lane {
             Self::Bulk => 5,
             Self::Snapshot => 10,
         })
-    }
-
-    fn get_queue_length(self) -> usize {
-        if self == Self::Control { 1024 } else { 64 }
     }
 }
 
@@ -98,7 +97,9 @@ pub(crate) struct Transport {
 impl Transport {
     pub(crate) fn send(&self, to: NodeIndex, message: Message) {
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
-        if let Some(queue) = lock(&self.queues).get(&(to, lane)) {
+        if let Some(queue) = lock(&self.queues).get(&(to, lane))
+            && (!message.is_append() || QUEUE_LENGTH - queue.capacity() < APPEND_QUEUE_LENGTH)
+        {
             drop(queue.try_send(message));
         }
     }
@@ -207,7 +208,7 @@ impl Transport {
         lane: Lane,
         is_outgoing: bool,
     ) -> io::Error {
-        let (sender, mut queue) = mpsc::channel(lane.get_queue_length());
+        let (sender, mut queue) = mpsc::channel(QUEUE_LENGTH);
         if is_outgoing {
             lock(&self.queues).insert((peer, lane), sender.clone());
         }

@@ -42,7 +42,7 @@ impl Application for SharedState {
             }
             Event::Leading { term } => state.leading_term = Some(term),
             Event::Following { .. } => state.leading_term = None,
-            Event::Recovered | Event::SnapshotDue => {}
+            Event::Recovered | Event::SnapshotDue | Event::Forwarded { .. } => {}
         }
     }
 

@@ -27,7 +27,7 @@ const PAUSE_RECOVERY_BLOCKS: Height = 15;
 /// Returns `None` if the fault has no target at present.
 type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 26] = [
+pub const FAULTS: [(&str, StartFault); 27] = [
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
@@ -49,6 +49,7 @@ pub const FAULTS: [(&str, StartFault); 26] = [
     ("fault.executor_credit_loss", Faults::drop_credits),
     ("fault.executor_drain", Faults::drain_executor),
     ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
+    ("fault.executor_cut_from_leader", Faults::cut_executor_from_leader),
     ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
     ("fault.client_kill", |faults, world| faults.kill(pick_running(CLIENTS, world)?, world)),
     ("fault.client_pause", |faults, world| faults.pause(pick_running(CLIENTS, world)?, world)),
@@ -399,6 +400,17 @@ impl Faults {
                 self.block_link(peer, index, world);
             }
         }
+        Some(())
+    }
+
+    /// The executor stays healthy, because it still reaches a member of every quorum.
+    fn cut_executor_from_leader(&mut self, world: &mut World) -> Option<()> {
+        let (index, leader) = (pick_running(EXECUTORS, world)?, find_leader(world)?);
+        if VOTERS.into_iter().any(|voter| !world.context.network.are_connected(index, voter)) {
+            return None;
+        }
+        let voters = [leader, world.context.rng.random_range(VOTERS)];
+        self.separate_groups(&[index], &voters, world);
         Some(())
     }
 

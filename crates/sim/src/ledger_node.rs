@@ -248,12 +248,15 @@ impl LedgerNode {
         match delivery {
             Delivery::Restore(snapshot) => {
                 context.increment_counter("ledger.snapshot_restored");
+                self.sequencer.release_state();
+                self.runnable_sessions.extend(self.sessions.keys());
+                self.flush_outputs(context, now);
                 self.sequencer.handle_restore(snapshot.position, snapshot.read_state());
             }
             Delivery::Event(event) => {
                 match &event {
                     Event::Appended(_) => self.consensus.handle_delivered(),
-                    Event::Committed { .. } => {}
+                    Event::Committed { .. } | Event::Forwarded { .. } => {}
                     event => context.write_trace(self.process, format_args!("{event:?}")),
                 }
                 match event {
@@ -318,7 +321,10 @@ impl LedgerNode {
     fn dispatch_output(&mut self, context: &mut Context, now: Time, output: Output) {
         match output {
             Output::Publish(view) => {
-                context.checker.check_view(context.now, &view, &mut context.counters);
+                // Any other view has the genesis state or a released one, and serves nobody.
+                if view.is_recovered || view.position != LogPosition::default() {
+                    context.checker.check_view(context.now, &view, &mut context.counters);
+                }
                 let waiting = self.sessions.iter().filter(|(_, session)| session.needs_view());
                 self.runnable_sessions.extend(waiting.map(|(connection, _)| connection));
             }
@@ -327,6 +333,10 @@ impl LedgerNode {
                     session.handle_response(response);
                     self.runnable_sessions.push(connection);
                 }
+            }
+            Output::Forward { to, data } => {
+                context.increment_counter("ledger.forwarded");
+                self.consensus.forward(to, data);
             }
             Output::Propose { term, data } => {
                 context.checker.record_seal(context.now, term, &data);

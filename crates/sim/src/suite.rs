@@ -41,6 +41,7 @@ const RARE_PATHS: &[&str] = &[
     "executor.stale_commit",
     "executor.suspended",
     "ledger.election",
+    "ledger.forwarded",
     "ledger.log_compacted",
     "ledger.log_loaded",
     "ledger.log_truncated",

@@ -62,6 +62,24 @@ fn rolls_back_when_an_executor_is_cut_off_from_the_ledger() {
 }
 
 #[test]
+fn keeps_committing_through_a_follower_when_cut_off_from_the_leader() {
+    run_system(
+        |options| options.proxies = Proxies::ALL,
+        async |system| {
+            // These checkpoints exceed a renewal's one write, so they need credits.
+            let options =
+                MatchOptions { noise_bytes: 2000, ..place_matches("match", EXECUTORS[0]) };
+            let matches = Matches::start(&system.client, options).await?;
+            let leader = system.find_leader(TIMEOUT)?;
+            let _partition = system.partition(&[EXECUTORS[0].into()], &[leader.into()])?;
+            system.wait_for_blocks(25).await?;
+            matches.wait_for_progress().await?;
+            matches.stop_without_reverts().await
+        },
+    );
+}
+
+#[test]
 fn revokes_without_loss_from_an_executor_that_renews_but_serves_no_client() {
     run_system(
         |options| options.proxies = Proxies::ALL,

@@ -133,6 +133,8 @@ impl Engine {
     pub(super) fn schedule_renewal(&mut self, has_demand: bool, now: Time) {
         let block_count = self.count_unrenewed_blocks();
         let Some(lease) = &mut self.lease else { return };
+        let overdue_height = lease.reference_height + RENEWAL_BLOCKS + 2;
+        self.voters.set_renewal_overdue(self.feed.height >= overdue_height);
         lease.renew_at = match block_count {
             _ if self.is_draining && !lease.is_drain_committed => Time::ZERO,
             ..RENEWAL_BLOCKS => Time::MAX,

@@ -1,7 +1,8 @@
 //! The links to the voters: finding the leader, and keeping the feed running on some voter.
 //!
 //! In steady state the feed comes from the leader, and nothing else is sent. Otherwise all voters
-//! are asked for their status every `PROBE_PERIOD`.
+//! are asked for their status every `PROBE_PERIOD`, and the follower that supplies the feed
+//! forwards demand and commits.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,6 +26,9 @@ const LINK_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A large block on a slow link looks like silence, so the timeout of an established link doubles
 /// up to this many times until it delivers something.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// A follower may hear the leader and not reach it. While a renewal is overdue, each follower gets
+/// this long to forward one.
+const FORWARD_TIMEOUT: Duration = Duration::from_millis(900);
 
 #[derive(Clone, Copy, Default)]
 struct Link {
@@ -36,6 +40,8 @@ struct Link {
     round_trip: Option<Duration>,
     /// The voter refused the feed, and is not asked again before this time.
     feed_retry_at: Time,
+    /// When the voter last became the feed's source.
+    follow_time: Option<Time>,
 }
 
 struct LeaseFeed {
@@ -58,6 +64,7 @@ pub(super) struct Voters {
     /// The greatest term in which a voter has claimed to lead.
     term: u64,
     feed: Option<LeaseFeed>,
+    is_renewal_overdue: bool,
     probe_at: Time,
     last_request_id: RequestId,
     actions: VecDeque<LedgerAction>,
@@ -71,6 +78,7 @@ impl Voters {
             leader: None,
             term: 0,
             feed: None,
+            is_renewal_overdue: false,
             probe_at: Time::ZERO,
             last_request_id: 0,
             actions: VecDeque::new(),
@@ -90,14 +98,22 @@ impl Voters {
         self.leader.is_some()
     }
 
-    pub fn get_leader_round_trip(&self) -> Duration {
-        self.leader.and_then(|node| self.links[usize::from(node)].round_trip).unwrap_or_default()
+    /// Returns the leader, or else the follower that can forward to it.
+    fn find_route(&self) -> Option<NodeIndex> {
+        self.leader.or_else(|| Some(self.feed.as_ref()?.source?.0))
     }
 
-    /// Drops the request if no leader is known. Its sender repeats it when one is found.
+    pub fn get_leader_round_trip(&self) -> Duration {
+        let round_trip =
+            self.find_route().and_then(|node| self.links[usize::from(node)].round_trip);
+        // A follower's own round trip to the leader is assumed to be as long.
+        round_trip.unwrap_or_default() * if self.has_leader() { 1 } else { 2 }
+    }
+
+    /// Drops the request if there is no route. Its sender repeats it when one is found.
     pub fn send_to_leader(&mut self, request: LedgerRequest) {
-        if let Some(leader) = self.leader {
-            self.actions.push_back(LedgerAction::Send(leader, request));
+        if let Some(node) = self.find_route() {
+            self.actions.push_back(LedgerAction::Send(node, request));
         }
     }
 
@@ -154,7 +170,7 @@ impl Voters {
         }
     }
 
-    /// Returns whether the node is a leader that has not received the requests in flight.
+    /// Returns whether the node is a new route, which has not received the requests in flight.
     pub fn handle_status(&mut self, node: NodeIndex, status: &NodeStatus, now: Time) -> bool {
         let link = &mut self.links[usize::from(node)];
         if let Some(since) = link.pending_since.take() {
@@ -168,16 +184,35 @@ impl Voters {
             return is_new;
         }
         self.forget_leader(node);
-        // Without the leader nothing commits, but clients should learn what has happened.
-        if let Some(feed) = &self.feed
-            && can_serve
-            && status.height > feed.height
-            && (feed.source.is_none() || now >= feed.progress_time + FEED_TIMEOUT)
-        {
+        if can_serve && self.is_better_follower(node, status, now) {
             self.leader = None;
+            let is_new = self.find_route() != Some(node);
             self.follow_voter(node, now);
+            return is_new;
         }
         false
+    }
+
+    /// Whether `node` should replace a source that supplies no blocks or forwards no renewal.
+    fn is_better_follower(&self, node: NodeIndex, status: &NodeStatus, now: Time) -> bool {
+        let Some(feed) = &self.feed else { return false };
+        let Some((source, _)) = feed.source.filter(|_| now < feed.progress_time + FEED_TIMEOUT)
+        else {
+            return status.height > feed.height;
+        };
+        let is_followed_within = |node: NodeIndex, duration| {
+            self.links[usize::from(node)].follow_time.is_some_and(|time| now < time + duration)
+        };
+        self.is_renewal_overdue
+            && !self.has_leader()
+            && status.leader.is_some()
+            && status.height >= feed.height
+            && !is_followed_within(source, FORWARD_TIMEOUT)
+            && !is_followed_within(node, FORWARD_TIMEOUT * (self.links.len() as u32 - 1))
+    }
+
+    pub fn set_renewal_overdue(&mut self, is_overdue: bool) {
+        self.is_renewal_overdue = is_overdue;
     }
 
     pub fn start_feed(&mut self, lease: LeaseId, height: Height, now: Time) {
@@ -209,6 +244,7 @@ impl Voters {
             None => {}
         }
         (feed.source, feed.progress_time) = (Some((node, id)), now);
+        self.links[usize::from(node)].follow_time = Some(now);
         let digest = SignaturePurpose::Connection.compute_digest(&nonce);
         let proof = Bytes::copy_from_slice(&self.key.sign_digest(&digest));
         let request =

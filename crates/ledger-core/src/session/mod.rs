@@ -76,7 +76,7 @@ impl Session {
             LedgerRequest::Cancel { id } => return self.streams.cancel(id, &mut self.commands),
             LedgerRequest::Demand(demand) => {
                 let (connection, lease) = (self.connection, self.streams.get_lease());
-                let lease = lease.filter(|_| view.leading_term.is_some());
+                let lease = lease.filter(|_| view.leader.is_some());
                 self.commands.extend(lease.map(|lease| Command::Demand {
                     connection,
                     lease,
@@ -175,7 +175,9 @@ impl Session {
         encoding: Bytes,
         is_renewal: bool,
     ) -> Result<(), Error> {
-        view.check_leading()?;
+        if view.leader.is_none() || !view.is_recovered {
+            return Err(Error::NotLeader { leader: view.leader });
+        }
         let transaction = SignedTransaction::decode(encoding)?;
         if view.state.find_receipt(&transaction.id).is_some() {
             return Ok(());

@@ -95,6 +95,8 @@ impl Reads {
             self.pop_linearizable(now, view).or_else(|| self.pop_poll(now, view))?;
         self.pending_bytes -= read.byte_count;
         let id = read.id;
+        // A restore can have released the state since the read arrived.
+        let readiness = readiness.and_then(|()| view.check_recovered());
         Some(match readiness.and_then(|()| view.state.answer_query(&read.query)) {
             Ok(answer) => LedgerResponse::Answer { id, height: view.get_height(), answer },
             Err(error) => LedgerResponse::Refused { id, error },

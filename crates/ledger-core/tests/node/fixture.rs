@@ -49,6 +49,7 @@ pub struct Node {
     pub now: Time,
     pub last_position: LogPosition,
     pub proposal: Option<Bytes>,
+    pub forwarded: Vec<(NodeIndex, Bytes)>,
     pub snapshots: Vec<LogPosition>,
     pub restart_points: Vec<LogPosition>,
     nonce: u64,
@@ -79,6 +80,7 @@ impl Node {
             now: Time::ZERO,
             last_position: LogPosition::default(),
             proposal: None,
+            forwarded: Vec::new(),
             snapshots: Vec::new(),
             restart_points: Vec::new(),
             nonce: 0,
@@ -229,6 +231,7 @@ impl Node {
                 Output::Respond { connection, response } => {
                     self.sessions[connection as usize].handle_response(response);
                 }
+                Output::Forward { to, data } => self.forwarded.push((to, data)),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),
                 Output::SetRestartPoint(position) => self.restart_points.push(position),

@@ -1,5 +1,6 @@
 //! Renewals, expiries and lease feeds.
 
+use leasehold_consensus::Event;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{LeaseEvent, LeaseId};
 
@@ -68,4 +69,29 @@ fn replays_the_feed_of_an_ended_lease_only_for_its_key() {
     assert_eq!(node.take_kinds(EXECUTOR), ["feed_block"; 3]);
     node.follow_lease(EXECUTOR, lease, 17);
     assert_eq!(node.take_kinds(EXECUTOR), ["lease_ended"]);
+}
+
+#[test]
+fn forwards_a_renewal_once_and_returns_its_refusal_to_the_executor() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    run_to_height(&mut node, 10);
+    node.deliver_event(Event::Following { leader: Some(3) });
+    node.take_responses(EXECUTOR);
+    node.send_renewal(lease);
+    let (to, renewal) = node.forwarded.pop().unwrap();
+    assert_eq!(to, 3);
+
+    // The same node plays the receiver, first as a deposed leader and then as the leader.
+    node.deliver_event(Event::Forwarded { from: 4, data: renewal.clone() });
+    let (to, refusal) = node.forwarded.pop().unwrap();
+    assert_eq!(to, 4);
+    node.deliver_event(Event::Forwarded { from: 3, data: refusal });
+    assert_eq!(node.take_kinds(EXECUTOR), ["not_leader"]);
+    node.win_election();
+    for expected_count in [1, 0] {
+        node.deliver_event(Event::Forwarded { from: 4, data: renewal.clone() });
+        assert_eq!(node.run_block().transactions.len(), expected_count);
+    }
+    assert_eq!(run_to_expiry(&mut node, lease), 25);
 }

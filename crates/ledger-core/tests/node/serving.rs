@@ -85,3 +85,23 @@ fn refuses_a_wrong_signature_and_a_truncated_transaction_at_once() {
     assert_eq!(node.take_kinds(ALICE), ["unauthorized", "malformed"]);
     assert_eq!(node.run_block().write_count, 0);
 }
+
+#[test]
+fn holds_no_state_and_answers_no_read_during_a_restore() {
+    let mut node = Node::start_leading();
+    let (consistency, query) = (Consistency::MinHeight(0), Query::Parameters);
+    let request = LedgerRequest::Query { id: 1, consistency, query };
+    node.send_request(BOB, request.clone());
+    node.submit_body(ALICE, create_write("a", b"1"));
+    let block = std::sync::Arc::downgrade(&node.run_block());
+    let (position, state) = (node.get_view().position, node.get_view().state.clone());
+
+    node.sequencer.release_state();
+    node.dispatch_outputs();
+    assert_eq!((block.strong_count(), node.get_view().state.get_key_count()), (0, 0));
+    node.send_request(BOB, request.clone());
+    assert_eq!(node.take_kinds(BOB), ["unavailable"; 2]);
+    node.sequencer.handle_restore(position, state);
+    node.send_request(BOB, request);
+    assert_eq!(node.take_kinds(BOB), ["answer"]);
+}

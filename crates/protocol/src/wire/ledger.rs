@@ -46,7 +46,7 @@ pub enum LedgerRequest {
         after_height: Height,
         proof: Bytes,
     },
-    /// Has no answer other than credits.
+    /// Has no answer other than credits. A follower forwards this request and the next.
     Demand(Demand),
     /// Only the feed resolves a commit. A `Refused` says that this copy of it was dropped.
     /// `is_renewal` marks the commit of one write that renews the lease without credit.
