@@ -25,8 +25,8 @@ use crate::http::start_http_server;
 use crate::metrics::Metrics;
 use crate::sequencer_thread::{InputSender, SequencerThread};
 
-/// The client listener and the HTTP listener.
-const PUBLIC_LISTENER_COUNT: usize = 2;
+/// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
+const DESCRIPTORS_PER_CONNECTION: usize = 3;
 const INPUT_QUEUE_LENGTH: usize = 8;
 /// Holds the requests that arrive while the sequencer executes one block.
 const COMMAND_QUEUE_LENGTH: usize = 16_384;
@@ -41,7 +41,7 @@ pub fn run_ledger(
     mut config: LedgerConfig,
     required_poll_answers: Option<usize>,
 ) -> anyhow::Result<()> {
-    config.limits = config.limits.fit_open_file_limit(PUBLIC_LISTENER_COUNT);
+    config.limits = config.limits.fit_open_file_limit(DESCRIPTORS_PER_CONNECTION);
     let genesis = config.load_genesis()?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let (position, state) = match load_state(&genesis, snapshot) {

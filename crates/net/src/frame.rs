@@ -17,12 +17,31 @@ pub const FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 const BUFFER_BYTES: usize = 32 * 1024;
 
 /// The memory that the large incomplete frames of many connections may occupy together.
+///
+/// A frame is charged as its bytes arrive, so a header alone holds nothing. Frames that grow this
+/// way could all wait for each other, so half of the budget is lent only for a frame's whole rest.
 #[derive(Clone, Debug)]
-pub struct FrameBudget(Arc<Semaphore>);
+pub struct FrameBudget {
+    increments: Arc<Semaphore>,
+    remainders: Arc<Semaphore>,
+}
 
 impl FrameBudget {
+    /// `max_bytes` must be at least twice the size of the largest frame.
     pub fn new(max_bytes: usize) -> Self {
-        Self(Arc::new(Semaphore::new(max_bytes)))
+        let create_half = || Arc::new(Semaphore::new(max_bytes / 2));
+        Self { increments: create_half(), remainders: create_half() }
+    }
+
+    /// Returns a permit for more of a frame whose buffer is full. Cancel-safe.
+    async fn acquire_bytes(&self, buffer_bytes: usize, frame_bytes: usize) -> OwnedSemaphorePermit {
+        let missing_bytes = (frame_bytes - buffer_bytes) as u32;
+        let increment = missing_bytes.min(buffer_bytes as u32);
+        match self.increments.clone().try_acquire_many_owned(increment) {
+            Ok(permit) => permit,
+            Err(_) => (self.remainders.clone().acquire_many_owned(missing_bytes).await)
+                .expect("the semaphore is never closed"),
+        }
     }
 }
 
@@ -35,7 +54,7 @@ pub struct FrameReader<R> {
     budget: Option<FrameBudget>,
     /// These two belong to the incomplete frame at the start of `buffer`.
     deadline: Option<Instant>,
-    permit: Option<OwnedSemaphorePermit>,
+    permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
@@ -47,7 +66,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             frame_timeout: None,
             budget: None,
             deadline: None,
-            permit: None,
+            permits: Vec::new(),
         }
     }
 
@@ -110,7 +129,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             // Otherwise an idle connection would keep the large allocation.
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
-        (self.deadline, self.permit) = (None, None);
+        self.deadline = None;
+        self.permits.clear();
         Ok(Some(frame))
     }
 
@@ -122,19 +142,24 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(FRAME_HEADER_BYTES + length as usize)
     }
 
+    /// Returns the size that the buffer may have for the incomplete frame. Cancel-safe.
+    async fn charge_frame(&mut self, frame_bytes: usize) -> usize {
+        let Some(budget) = &self.budget else { return frame_bytes.max(BUFFER_BYTES) };
+        let charged_bytes: usize = self.permits.iter().map(|permit| permit.num_permits()).sum();
+        let mut allowed_bytes = BUFFER_BYTES + charged_bytes;
+        while self.buffer.len() >= allowed_bytes {
+            let permit = budget.acquire_bytes(allowed_bytes, frame_bytes).await;
+            allowed_bytes += permit.num_permits();
+            self.permits.push(permit);
+        }
+        allowed_bytes
+    }
+
     async fn fill_buffer(&mut self) -> io::Result<usize> {
         let frame_bytes = self.get_frame_bytes()?;
-        if frame_bytes > BUFFER_BYTES
-            && self.permit.is_none()
-            && let Some(FrameBudget(semaphore)) = &self.budget
-        {
-            let byte_count = u32::try_from(frame_bytes).unwrap_or(u32::MAX);
-            let permit = semaphore.clone().acquire_many_owned(byte_count).await;
-            self.permit = Some(permit.map_err(io::Error::other)?);
-        }
-        let missing_bytes = frame_bytes - self.buffer.len();
-        if self.buffer.capacity() - self.buffer.len() < missing_bytes {
-            self.buffer.reserve(frame_bytes.max(BUFFER_BYTES) - self.buffer.len());
+        let allowed_bytes = self.charge_frame(frame_bytes).await;
+        if self.buffer.capacity() < frame_bytes.min(allowed_bytes) {
+            self.buffer.reserve(allowed_bytes - self.buffer.len());
         }
         match self.input.read_buf(&mut self.buffer).await {
             // A peer that exits sends no TLS close_notify. Lengths reveal truncation without it.

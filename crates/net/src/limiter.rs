@@ -10,6 +10,10 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 /// File descriptors that clients cannot take: for the log, snapshots and links to other nodes.
 const RESERVED_DESCRIPTORS: usize = 512;
+/// For the listener between ledger nodes, which anyone can fill with unfinished handshakes. It
+/// takes half of the reserve, and a peer needs three connections at most.
+pub const PEER_LIMITS: ListenerLimits =
+    ListenerLimits { max_connections: RESERVED_DESCRIPTORS / 2, max_connections_per_host: 128 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

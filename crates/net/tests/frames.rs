@@ -61,20 +61,51 @@ async fn times_out_a_slow_frame_but_not_an_idle_connection() {
     assert_eq!(start.elapsed(), FRAME_TIMEOUT);
 }
 
-#[tokio::test(start_paused = true)]
-async fn delays_only_large_frames_while_the_budget_is_taken() {
-    let budget = FrameBudget::new(MAX_FRAME_BYTES + 4);
-    let (mut stalled_output, mut stalled_reader) = create_pair(64);
+/// Returns a reader that has received `byte_count` bytes of the largest frame, and its input.
+async fn start_frame(
+    budget: &FrameBudget,
+    byte_count: usize,
+) -> (DuplexStream, FrameReader<DuplexStream>) {
     let (mut output, mut reader) = create_pair(1 << 20);
-    stalled_reader.set_budget(Some(budget.clone()));
-    reader.set_budget(Some(budget));
-    stalled_output.write_u32_le(MAX_FRAME_BYTES as u32).await.unwrap();
-    assert!(timeout(FRAME_TIMEOUT, stalled_reader.read_frame()).await.is_err());
+    reader.set_budget(Some(budget.clone()));
+    output.write_u32_le(MAX_FRAME_BYTES as u32).await.unwrap();
+    output.write_all(&vec![0; byte_count]).await.unwrap();
+    assert!(timeout(FRAME_TIMEOUT, reader.read_frame()).await.is_err());
+    (output, reader)
+}
 
+#[tokio::test(start_paused = true)]
+async fn delays_only_large_frames_and_only_for_bytes_that_have_arrived() {
+    let budget = FrameBudget::new(2 * MAX_FRAME_BYTES);
+    let (mut output, mut reader) = create_pair(1 << 20);
+    reader.set_budget(Some(budget.clone()));
+    let mut stalled = Vec::new();
+    for _ in 0..200 {
+        stalled.push(start_frame(&budget, 0).await);
+    }
+    write_frame(&mut output, &[0; MAX_FRAME_BYTES]).await.unwrap();
+    assert!(timeout(FRAME_TIMEOUT, reader.read_frame()).await.unwrap().is_ok());
+
+    for _ in 0..2 {
+        stalled.push(start_frame(&budget, MAX_FRAME_BYTES - 1).await);
+    }
     write_frame(&mut output, b"small").await.unwrap();
     write_frame(&mut output, &[0; MAX_FRAME_BYTES]).await.unwrap();
     assert_eq!(reader.read_frame().await.unwrap().unwrap(), &b"small"[..]);
     assert!(timeout(FRAME_TIMEOUT, reader.read_frame()).await.is_err());
-    drop(stalled_reader);
+    drop(stalled);
     assert_eq!(reader.read_frame().await.unwrap().unwrap().len(), MAX_FRAME_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn completes_concurrent_frames_that_together_exceed_the_budget() {
+    let budget = FrameBudget::new(2 * MAX_FRAME_BYTES);
+    let mut readers = tokio::task::JoinSet::new();
+    for _ in 0..20 {
+        let (mut output, mut reader) = create_pair(1000);
+        reader.set_budget(Some(budget.clone()));
+        tokio::spawn(async move { write_frame(&mut output, &[0; MAX_FRAME_BYTES]).await });
+        readers.spawn(async move { reader.read_frame().await.unwrap().unwrap().len() });
+    }
+    assert_eq!(timeout(FRAME_TIMEOUT, readers.join_all()).await.unwrap(), [MAX_FRAME_BYTES; 20]);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{Config, Consensus, Event, LogIndex, LogPosition, Status, Term};
-use leasehold_net::{Connector, Listener, ListenerLimits, TlsFiles};
+use leasehold_net::{Connector, Listener, PEER_LIMITS, TlsFiles};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex, Time};
 use tokio::runtime::Runtime;
@@ -21,8 +21,6 @@ use crate::transport::Transport;
 use crate::{Error, SnapshotReader, Storage, WrittenSnapshot};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-const PEER_LIMITS: ListenerLimits =
-    ListenerLimits { max_connections: 1024, max_connections_per_host: 128 };
 
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
