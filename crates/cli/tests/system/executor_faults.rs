@@ -131,6 +131,24 @@ fn rolls_back_when_only_the_upload_of_checkpoints_is_blocked() {
 }
 
 #[test]
+fn rolls_back_when_only_large_commits_are_lost() {
+    run_system(keep_defaults, async |system| {
+        let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;
+        let small = MatchOptions { count: 2, ..place_matches("small", EXECUTORS[0]) };
+        let large =
+            MatchOptions { count: 1, noise_bytes: 8000, ..place_matches("large", EXECUTORS[0]) };
+        let small = Matches::start(&system.client, small).await?;
+        let large = Matches::start(&system.client, large).await?;
+        large.wait_for_progress().await?;
+        let fault_time = Instant::now();
+        interceptor.set_policy(Policy::DropLargeCommits);
+        system.confirm_writable(large.all[0].get_counter_key(), fault_time).await?;
+        large.stop_after_rollback().await?;
+        small.stop_after_rollback().await.map(drop)
+    });
+}
+
+#[test]
 fn replays_every_tick_when_the_successors_executor_dies_too() {
     run_system(
         |options| options.executor_count = 3,

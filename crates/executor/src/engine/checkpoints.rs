@@ -128,9 +128,7 @@ impl Checkpointer {
         if let Some(commit) = self.sent_commits.iter_mut().find(|commit| commit.request_id == id) {
             tracing::debug!(%error, "a voter refused a commit");
             commit.is_refused = true;
-            if !commit.checkpoints.is_empty() {
-                self.upload.record_answer();
-            }
+            commit.checkpoints.iter().for_each(|(number, ..)| self.upload.record_answer(*number));
         }
     }
 
@@ -203,9 +201,9 @@ impl Engine {
         // It may be too late for the next block, so it counts as pending for one more.
         let mut plan = Plan { is_renewal: true, ..Plan::new(self.feed.height + 2, 1, now, now) };
         self.run_slice(&mut plan, now);
-        if plan.packer.is_empty() && self.checkpointer.upload.is_stalled(self.feed.height) {
+        if plan.packer.is_empty() && self.checkpointer.upload.is_stalled() {
             return tracing::warn!(
-                "not renewing the lease, because no checkpoint reaches the ledger"
+                "not renewing the lease, because checkpoints do not reach the ledger"
             );
         }
         self.seal_commit(&mut plan, now);
@@ -251,8 +249,11 @@ impl Engine {
     fn pack_checkpoint(&mut self, plan: &mut Plan, index: DelegationIndex, now: Time) -> usize {
         let Some(urgency) = self.schedule.get_due_urgency(index, now) else { return 0 };
         let budget = self.parameters.budget;
-        let Checkpointer { encoder, buffer, .. } = &mut self.checkpointer;
+        let Checkpointer { encoder, buffer, upload, .. } = &mut self.checkpointer;
         let delegation = &self.delegations[index];
+        if !upload.permits_checkpoint(delegation.assignment.number) {
+            return 0;
+        }
         let work_bytes = CHECKPOINT_BYTES + delegation.get_value_bytes();
         let (mut checkpoint, state) = delegation.encode_checkpoint(encoder, buffer);
         if self.is_draining {
@@ -345,10 +346,8 @@ impl Engine {
             lease.is_drain_committed |= commit.is_draining;
         }
         let checkpoint_count = commit.checkpoints.len();
-        if checkpoint_count > 0 {
-            self.checkpointer.upload.record_answer();
-        }
         for (number, index, state) in commit.checkpoints {
+            self.checkpointer.upload.record_answer(number);
             if !self.is_active(number, index) {
                 continue;
             }
@@ -383,14 +382,15 @@ impl Engine {
             .extract_if(.., |commit| commit.target_height + VALIDITY_BLOCKS <= height)
             .collect();
         self.counters.expired_commits += expired.len() as u64;
-        for commit in expired.iter().filter(|commit| !commit.checkpoints.is_empty()) {
-            self.checkpointer.upload.record_loss(commit.reference_height, height);
-        }
-        for (number, index, _) in expired.into_iter().flat_map(|commit| commit.checkpoints) {
-            if self.is_active(number, index) {
-                self.schedule.finish_checkpoint(index, false);
+        for commit in expired {
+            for (number, index, _) in commit.checkpoints {
+                if self.is_active(number, index) {
+                    self.schedule.finish_checkpoint(index, false);
+                    self.checkpointer.upload.record_loss(number, commit.reference_height, height);
+                }
             }
         }
+        self.checkpointer.upload.complete_block(height);
     }
 
     /// A revert can end a delegation while its checkpoint is in flight, and free its index.

@@ -1,9 +1,11 @@
-//! Detects that checkpoints no longer reach the ledger although empty renewals do.
+//! Detects that a delegation's checkpoints no longer reach the ledger although other commits do.
 //!
-//! Such an executor would hold its records and commit nothing, for as long as the fault lasts. So
-//! it stops sending empty renewals, and its lease expires unless a checkpoint gets through.
+//! The executor would hold those records and commit nothing, for as long as the fault lasts. So it
+//! sends only their checkpoints, and its lease expires unless one gets through.
 
-use leasehold_protocol::Height;
+use std::collections::BTreeMap;
+
+use leasehold_protocol::{DelegationNumber, Height};
 
 /// Three attempts in a row. With the lease's 15 blocks, the records are writable within 15 s.
 const STALL_BLOCKS: u64 = 12;
@@ -11,33 +13,51 @@ const STALL_BLOCKS: u64 = 12;
 /// credit. That wait is the ledger's overload, which must not cost a lease.
 const RETRY_BLOCKS: u64 = 7;
 
+/// The heights from the first sending to the last expiry, in a run of unanswered checkpoints.
+struct Losses {
+    first_height: Height,
+    last_height: Height,
+}
+
+impl Losses {
+    fn is_stall(&self) -> bool {
+        self.last_height - self.first_height >= STALL_BLOCKS
+    }
+}
+
 #[derive(Default)]
 pub(super) struct UploadMonitor {
-    /// The heights from the first sending to the last expiry, in a run of unanswered commits.
-    losses: Option<(Height, Height)>,
+    /// Empty unless commits are being lost.
+    losses: BTreeMap<DelegationNumber, Losses>,
+    stalled_count: usize,
 }
 
 impl UploadMonitor {
-    /// The ledger included or refused a commit with checkpoints, so it received one.
-    pub fn record_answer(&mut self) {
-        self.losses = None;
+    /// The ledger included or refused a checkpoint, so it received one.
+    pub fn record_answer(&mut self, number: DelegationNumber) {
+        let was_stalled = self.losses.remove(&number).is_some_and(|losses| losses.is_stall());
+        self.stalled_count -= usize::from(was_stalled);
     }
 
-    /// A commit with checkpoints, sent at `send_height`, expired at `height` without an answer.
-    pub fn record_loss(&mut self, send_height: Height, height: Height) {
-        let first_height = self.get_run_start(height).unwrap_or(send_height);
-        self.losses = Some((first_height, height));
+    /// A checkpoint, sent at `send_height`, expired at `height` without an answer.
+    pub fn record_loss(&mut self, number: DelegationNumber, send_height: Height, height: Height) {
+        let new = Losses { first_height: send_height, last_height: height };
+        self.losses.entry(number).or_insert(new).last_height = height;
     }
 
-    pub fn is_stalled(&self, height: Height) -> bool {
-        let (Some(first), Some((_, last))) = (self.get_run_start(height), self.losses) else {
-            return false;
-        };
-        last - first >= STALL_BLOCKS
+    /// Follows the losses of the block at `height`.
+    pub fn complete_block(&mut self, height: Height) {
+        self.losses.retain(|_, losses| height < losses.last_height + RETRY_BLOCKS);
+        self.stalled_count = self.losses.values().filter(|losses| losses.is_stall()).count();
     }
 
-    fn get_run_start(&self, height: Height) -> Option<Height> {
-        self.losses.filter(|(_, last)| height <= last + RETRY_BLOCKS).map(|(first, _)| first)
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_count > 0
+    }
+
+    /// During a stall, the checkpoint of any other delegation would renew the lease.
+    pub fn permits_checkpoint(&self, number: DelegationNumber) -> bool {
+        !self.is_stalled() || self.losses.get(&number).is_some_and(Losses::is_stall)
     }
 }
 
@@ -45,16 +65,32 @@ impl UploadMonitor {
 mod tests {
     use super::*;
 
+    const LARGE: DelegationNumber = DelegationNumber(1);
+    const SMALL: DelegationNumber = DelegationNumber(2);
+
+    /// Loses a checkpoint of `LARGE` from each of `send_heights`, while those of `SMALL` commit.
+    fn run_blocks(send_heights: &[Height], last_height: Height) -> UploadMonitor {
+        let mut monitor = UploadMonitor::default();
+        for height in 4..=last_height {
+            monitor.record_answer(SMALL);
+            if send_heights.contains(&(height - 4)) {
+                monitor.record_loss(LARGE, height - 4, height);
+            }
+            monitor.complete_block(height);
+        }
+        monitor
+    }
+
     #[test]
     fn stalls_only_during_an_unbroken_run_of_losses() {
-        let mut monitor = UploadMonitor::default();
-        for send_height in [0, 20, 40, 44] {
-            monitor.record_loss(send_height, send_height + 4);
-            assert!(!monitor.is_stalled(send_height + 4));
+        let send_heights = [0, 20, 40, 44, 48];
+        for height in 4..70 {
+            let is_expected = (52..52 + RETRY_BLOCKS).contains(&height);
+            assert_eq!(run_blocks(&send_heights, height).is_stalled(), is_expected, "{height}");
         }
-        monitor.record_loss(48, 52);
-        assert!(monitor.is_stalled(52 + RETRY_BLOCKS) && !monitor.is_stalled(53 + RETRY_BLOCKS));
-        monitor.record_answer();
-        assert!(!monitor.is_stalled(52));
+        let mut monitor = run_blocks(&send_heights, 52);
+        assert!(monitor.permits_checkpoint(LARGE) && !monitor.permits_checkpoint(SMALL));
+        monitor.record_answer(LARGE);
+        assert!(!monitor.is_stalled() && monitor.permits_checkpoint(SMALL));
     }
 }

@@ -24,6 +24,8 @@ pub enum Policy {
     HoldResponses,
     /// Drops the commits that carry a checkpoint. Empty renewals pass.
     DropCheckpoints,
+    /// Drops the commits of more than one write, as a path with too small an MTU does.
+    DropLargeCommits,
     DropCommits,
 }
 
@@ -106,6 +108,7 @@ impl Interceptor {
                 true
             }
             Policy::DropCheckpoints if !checkpoints.is_empty() => false,
+            Policy::DropLargeCommits if transaction.len() > 4096 => false,
             Policy::DropCommits => false,
             _ => return Ok(true),
         };
