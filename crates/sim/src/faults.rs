@@ -224,9 +224,8 @@ impl Faults {
                 && let Program::Executor(node) = &process.program
                 && node.engine.is_drained()
             {
-                // It could not tell the ledger, which may still place delegations on its lease.
-                if node.is_suspended {
-                    world.context.checker.record_executor_fault(index);
+                if let Some(lease) = node.engine.get_status(Time::ZERO).lease {
+                    world.context.checker.record_drain_exit(lease, node.is_suspended);
                 }
                 self.undos
                     .retain(|(_, undo)| !matches!(undo, Undo::KillDraining(it) if *it == index));

@@ -77,12 +77,11 @@ impl Run {
         let ready: Vec<_> = VOTERS.filter(is_ready).collect();
         let network = &self.world.context.network;
         let are_connected = |a: usize, b: usize| network.are_connected(ready[a], ready[b]);
-        let has_quorum = (0..ready.len()).any(|a| {
+        (0..ready.len()).any(|a| {
             (0..a).any(|b| {
                 are_connected(a, b) && (0..b).any(|c| are_connected(a, c) && are_connected(b, c))
             })
-        });
-        has_quorum && !self.faults.is_ledger_degraded()
+        })
     }
 
     fn check_deadlines(&mut self) {
@@ -105,8 +104,8 @@ impl Run {
         context.checker.check_silent_leases(available_time, &responsive_leases);
         let height = context.checker.get_height();
         let has_advanced = std::mem::replace(&mut self.sampled_height, height) < height;
-        self.stall =
-            if has_advanced || !is_available { Duration::ZERO } else { self.stall + elapsed };
+        let is_stalled = is_available && !has_advanced && !self.faults.is_ledger_degraded();
+        self.stall = if is_stalled { self.stall + elapsed } else { Duration::ZERO };
         assert!(self.stall < MAX_STALL, "liveness: a connected quorum commits no block");
     }
 

@@ -29,11 +29,15 @@ struct Silence {
 pub struct LeaseHistory {
     delegation_count: u64,
     active_delegations: BTreeSet<DelegationNumber>,
+    /// The delegations for which a client received `applied`.
+    applied_delegations: BTreeSet<DelegationNumber>,
     end_times: BTreeMap<DelegationNumber, Time>,
     /// The leases that an executor learned of.
     held_leases: BTreeSet<LeaseId>,
     /// The last height at which each executor had a fault, by name.
     fault_heights: BTreeMap<String, Height>,
+    /// The leases whose suspended executor exited after a drain, without telling the ledger.
+    abandoned_leases: BTreeSet<LeaseId>,
     silences: BTreeMap<LeaseId, Silence>,
 }
 
@@ -68,7 +72,7 @@ impl Checker {
     /// Returns the name of the counter for this kind of end.
     fn check_end(&self, delegation: &DelegationInfo) -> &'static str {
         let end = delegation.end.as_ref().expect("an inactive delegation has an end");
-        let number = delegation.assignment.number;
+        let (number, lease) = (delegation.assignment.number, delegation.assignment.lease);
         let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
         let max_delay_blocks = ttl_blocks + LEADER_GRACE_BLOCKS + 1;
         if let Some(revoke_height) = delegation.revoke_height {
@@ -82,17 +86,22 @@ impl Checker {
                     || end.height >= revoke_height + ttl_blocks,
                 "P2: delegation {number} reverts before its executor's self-fence"
             );
+        } else if end.is_reverted && self.leases.abandoned_leases.contains(&lease) {
+            assert!(
+                !self.leases.applied_delegations.contains(&number),
+                "P5: a drain of {} reverts delegation {number}, which applied a transaction",
+                delegation.executor
+            );
         } else if end.is_reverted {
-            let is_held = self.leases.held_leases.contains(&delegation.assignment.lease);
+            let is_held = self.leases.held_leases.contains(&lease);
             let delay_blocks = max_delay_blocks + REGISTER_VALIDITY_BLOCKS * u64::from(!is_held);
             let fault_height = self.leases.fault_heights.get(&delegation.executor);
             assert!(
                 fault_height.is_some_and(|height| end.height <= height + delay_blocks),
                 "P5: delegation {number} of healthy {} reverts at height {} (last fault at \
-                 {fault_height:?}, lease {}, held: {is_held})",
+                 {fault_height:?}, lease {lease}, held: {is_held})",
                 delegation.executor,
                 end.height,
-                delegation.assignment.lease,
             );
         }
         match (end.reason, end.is_reverted, &end.continuation) {
@@ -114,6 +123,13 @@ impl Checker {
         self.leases.fault_heights.insert(get_executor_name(executor), self.get_height());
     }
 
+    /// The ledger may still place delegations on a lease that it does not know to be draining.
+    pub fn record_drain_exit(&mut self, lease: LeaseId, is_suspended: bool) {
+        if is_suspended {
+            self.leases.abandoned_leases.insert(lease);
+        }
+    }
+
     /// Called when an executor has applied a transaction under `lease`.
     pub fn check_lease_is_live(&self, lease: Option<LeaseId>) {
         let has_ended = lease.is_some_and(|lease| self.get_state().has_lease_ended(lease));
@@ -121,7 +137,8 @@ impl Checker {
     }
 
     /// Called when a client is told that a transaction was applied.
-    pub fn check_applied(&self, delegation: DelegationNumber, send_time: Time) {
+    pub fn check_applied(&mut self, delegation: DelegationNumber, send_time: Time) {
+        self.leases.applied_delegations.insert(delegation);
         assert!(
             self.leases.end_times.get(&delegation).is_none_or(|end_time| send_time <= *end_time),
             "P2: a transaction is applied that was sent after delegation {delegation} ended"
