@@ -24,13 +24,13 @@ Of `ledger/src/http`, the connection, WebSocket, stream, record and transaction 
    fragments. The fragments, up to 1 MiB per connection, then had no timeout and did not count toward the 512 MiB limit.
 3. **tungstenite's buffers kept the capacity of the largest message in each direction,** and no limit counted it: see
    `listener-limits.md`.
+4. **The reserve was not a strict bound.** The peer listener accepted 1,024 connections, and each HTTP submission on a follower
+   opens one to the leader. The first now takes half of the reserve, and the second is counted with the public listeners.
+5. **A frame's header alone took its share of the `FrameBudget`:** see `listener-limits.md`.
+6. **Frequent restarts kept old log segments forever:** see `raft-log.md`.
 
 ## Open
 
-- The 512 reserved descriptors are not a strict bound: the peer listener accepts 1,024 connections, and each HTTP
-  submission on a follower opens one to the leader.
-- A frame's header alone takes its share of the ledger's 128 MiB `FrameBudget` for 10 s. About 128 anonymous connections
-  can therefore delay other anonymous requests above 32 KiB. Executors are exempt.
 - The executor's client listener refuses connections when it is full. It does not evict the largest host, as `Listener` does.
 
 ## Two changes of the simulator after failing seeds
@@ -38,7 +38,7 @@ Of `ledger/src/http`, the connection, WebSocket, stream, record and transaction 
 Both diffs were read, and the seeds were not run again. Neither changes a check or a limit.
 
 - `43ca794` keeps a voter down until its last pending restart, and lets a power loss include a voter that is already down.
-  It removes one accidental fault: a running leader that its peers reach and the executors do not. That fault does expire
-  the leases of running executors. `docs/guarantees.md` excludes it from P5: a healthy executor reaches every running voter.
+  It removes one accidental fault: a running leader that its peers reach and the executors do not. That fault then expired
+  the leases of running executors. Followers now forward commits, and the simulator has a fault of its own for it.
 - `f110b27` limits the workload's `Close` to the writes of one transaction, and the rest follow in later ones. The liveness
   check still applies. The limit also shortens these batches under the default budget, where a write holds 64 delegations.

@@ -23,6 +23,10 @@ A frame's header may claim 1 MiB, so connections times frame size is 8 GiB. Fram
 never wait for it. With 1,000 connections per listener that each sent all but one byte of a 1 MiB request, the peak resident memory in three runs was
 360, 357 and 354 MiB on the ledger node, and 667, 476 and 630 MiB on the executor (`crates/cli/tests/security/bad_input.rs`).
 
+At first a header took its frame's whole share, so 128 connections that sent 4 bytes each held the budget for 10 s. Charging bytes only as they
+arrive would let honest frames deadlock, each waiting for the others' share. So one half of the budget is charged in doubling steps and never waited
+for, and the other half is lent for a frame's whole rest, in order. To delay others' large requests a client must now send at least 32 MiB every 10 s.
+
 The executor's metrics port first used `axum::serve`, which sets no timeout for a request's headers. It now serves one request per connection
 under one timeout.
 

@@ -30,6 +30,17 @@ A snapshot is committed state, so it is valid whoever leads when it arrives, and
 that an election or a lost message could leave behind. Entries before the restart point stay until the log has 1 GiB, so
 that a follower that fetched the previous snapshot can usually continue from it.
 
+A node that restored a snapshot kept serving its old state until the new one was loaded. It now frees the old one first, and reports `recovering`
+meanwhile: it is too far behind for a default read anyway. With 5 million imported records of 64 bytes, a paused follower fell behind its peers'
+logs and was resumed (one run each, `VmHWM`):
+
+| Resident memory (MiB) | Before the restore | Peak | 15 s later |
+|---|---|---|---|
+| Both states | 584 | 1,160 | 1,148 |
+| Old state freed first | 587 | 692 | 660 |
+
+The first row, scaled to the 4.4 GiB of `headroom`, would have been up to twice that. The restore was not measured at that size.
+
 Two precautions protect the log's syncs. Their gains were not measured separately. A snapshot is synced every
 16 MiB instead of once, and the last close of a deleted file, which frees its blocks, runs on another thread.
 

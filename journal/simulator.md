@@ -23,7 +23,7 @@ in production code.
 |---|---|---|
 | An executor that was told to drain while its `Register` was in flight exited at once. The lease was created, received delegations, and expired. | P5, in the first 1,000 runs | The drain waits for the registration. |
 | An executor without delegations that is told to drain during a ledger outage exits without telling the ledger, which may then place a delegation on its lease. | P5, 3 of 1,000 runs | Kept: nothing was applied, so no play is lost, and the alternative is to hold up a shutdown for the whole outage. The checker counts that exit as a fault of the executor. |
-| Overlapping power losses restarted a voter with its links to the executors still blocked. It won an election, and their leases expired. | P5, 1 of 3,000 and 1 of 50,000 runs after a partial fix | A bug of the fault injector. It does show a limit: followers do not forward commits, so an executor that reaches only followers loses its lease. |
+| Overlapping power losses restarted a voter with its links to the executors still blocked. It won an election, and their leases expired. | P5, 1 of 3,000 and 1 of 50,000 runs after a partial fix | A bug of the fault injector. It also showed that an executor that reached only followers lost its lease: see `renewal-and-progress.md`. |
 | The workload closed four delegations in one transaction, where the strict budget allowed three, and repeated the refused request forever. | Liveness, 1 of 50,000 runs | A bug of the workload. The SDK halves its own batches after that refusal. |
 | The checker required the ledger to keep the checkpoint of a delegation that had timed out. | P1, 8 of 100 runs | A bug of the checker. |
 
