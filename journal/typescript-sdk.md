@@ -40,3 +40,6 @@ Reading the two handles side by side found more than either test suite had. In T
 - An overloaded executor's refusal reached the application, while later transactions went ahead.
 
 In Rust, one committed transaction of another slot, such as an operator's `leasehold apply`, disabled replay for the rest of the name.
+
+In both, `join` looked up the token's origin, which the ledger forgets 24 hours after that delegation ends, so no token opened a
+long-lived successor. It now falls back to `DelegationByOrigin`.

@@ -3,7 +3,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { raceTimeout, sleep } from "./async.js";
 import { Delegation } from "./delegation.js";
-import { createInvalidError, LeaseholdError, RefusedError } from "./errors.js";
+import { createInvalidError, hasCode, LeaseholdError, RefusedError } from "./errors.js";
 import { Handle, type HandleOptions } from "./handle.js";
 import { Ledger, retryUntilAnswered } from "./ledger.js";
 import { BLOCK_TIME_MS, checkKeys, checkSlot, countBlocks } from "./limits.js";
@@ -253,7 +253,14 @@ export class Client {
   ): Promise<Delegation> {
     const { encoding, access } = decodeToken(token);
     if (access.type === "owner") throw createInvalidError("the token names no delegation");
-    const { assignment } = await this.getDelegation(access.value.origin);
+    const { origin } = access.value;
+    const { assignment } = await this.getDelegation(origin).catch(async (error: unknown) => {
+      if (!hasCode(error, "not_found")) throw error;
+      // The ledger forgets the origin 24 hours after its end, while a successor may be active.
+      const { answer } = await this.#ledger.query({ type: "delegationByOrigin", value: origin });
+      if (!answer[0]) throw error;
+      return answer[0];
+    });
     return this.#openHandle(
       assignment,
       { ...options, slot: access.type === "writer" ? access.value.slot : null },

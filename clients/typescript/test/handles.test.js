@@ -38,6 +38,20 @@ describe("a handle", { concurrency: true, timeout: 120_000 }, () => {
     await game.closed;
   });
 
+  test("joins a successor whose origin the ledger has forgotten", async () => {
+    const game = await delegate(client, "origin");
+    const [origin, token] = [game.number, game.issueToken(1)];
+    await game.revoke();
+    await game.resume();
+    const guest = await createFilteredClient((message) => {
+      const answer = message.value.answer;
+      if (answer?.type === "delegations" && answer.value[0]?.assignment.number === origin)
+        answer.value = [null];
+      return message;
+    });
+    assert.equal((await guest.join(token)).number, game.number);
+  });
+
   test("requests a checkpoint before its buffer is full", async () => {
     const game = await delegate(client, "buffer", { bufferBytes: 2000 });
     await game.apply(increment("buffer"));
@@ -84,8 +98,10 @@ describe("a handle", { concurrency: true, timeout: 120_000 }, () => {
     });
     await assert.rejects(delegate(owner, "granted"), { code: "outcome_unknown" });
   });
+});
 
-  test("reports after a revert only what the ledger and its replay establish", async () => {
+describe("after its executor is killed, a handle", { timeout: 120_000 }, () => {
+  test("reports only what the ledger and its replay establish", async () => {
     const executor = "executor-1";
     const late = await createFilteredClient((message) => {
       if (message.type === "answer" && message.value.answer.type === "checkpoint")

@@ -148,6 +148,7 @@ test("encodes every ledger request", () => {
     tag("listing", { prefix: "a", after: "b", limit: 10 }),
     tag("delegations", { numbers: [delegation], withKeys: true }),
     tag("delegationByName", { owner, name: "m" }),
+    tag("delegationByOrigin", delegation),
     tag("delegationPage", { owner, after: delegation, limit: 10 }),
     tag("checkpoint", delegation),
     tag("outcomes", { owner, afterCursor: 2, limit: 10 }),

@@ -32,6 +32,9 @@ impl State {
                 let number = origin.map(|origin| self.find_latest_number(origin));
                 Answer::Delegations(vec![number.and_then(|number| self.find_info(number, true))])
             }
+            Query::DelegationByOrigin(origin) => {
+                Answer::Delegations(vec![self.find_info(self.find_latest_number(*origin), false)])
+            }
             Query::ListDelegations { owner, after, limit } => {
                 self.list_delegations(*owner, *after, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)
             }

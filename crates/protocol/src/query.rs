@@ -45,6 +45,9 @@ pub enum Query {
     Principals(Option<PublicKey>),
     /// `Parameters`.
     Parameters,
+    /// `Delegations` with one element: the latest with this origin, without its keys. A token
+    /// names the origin, which the ledger forgets 24 hours after its end.
+    DelegationByOrigin(DelegationNumber),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

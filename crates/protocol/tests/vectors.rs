@@ -183,6 +183,7 @@ fn encode_ledger_requests() -> Vec<u8> {
         Query::ListRecords { prefix: "a".into(), after: Some("b".into()), limit: 10 },
         Query::Delegations { numbers: vec![NUMBER], with_keys: true },
         Query::DelegationByName { owner, name: "m".into() },
+        Query::DelegationByOrigin(NUMBER),
         Query::ListDelegations { owner, after: Some(NUMBER), limit: 10 },
         Query::Checkpoint(NUMBER),
         Query::Outcomes { owner: Some(owner), after_cursor: 2, limit: 10 },

@@ -3,6 +3,7 @@
 import {
   Client,
   EndedError,
+  LeaseholdError,
   RolledBackError,
   Transaction,
   type ClientOptions,
@@ -13,6 +14,8 @@ import {
 } from "@leasehold/client";
 import { COLUMN_COUNT, KEYS, MATCH_KEYS, movePosition, ROW_COUNT } from "./rules.js";
 
+const MAX_NOTICES = 50;
+const RETRY_DELAY_MS = 1000;
 const STEPS = new Map<string, [number, number]>([
   ["ArrowLeft", [-1, 0]],
   ["ArrowRight", [1, 0]],
@@ -27,21 +30,24 @@ function findElement(selector: string): HTMLElement {
 }
 
 function addNotice(text: string, kind = "info"): void {
-  findElement("#notices").prepend(
-    Object.assign(document.createElement("li"), { textContent: text, className: kind }),
-  );
+  const list = findElement("#notices");
+  list.prepend(Object.assign(document.createElement("li"), { textContent: text, className: kind }));
+  list.children[MAX_NOTICES]?.remove();
 }
 
 function showError(error: unknown): void {
-  addNotice(`Refused: ${(error as Error).message}`, "warning");
+  const hadNoEffect = error instanceof LeaseholdError && error.code !== "outcome_unknown";
+  addNotice(`${hadNoEffect ? "Refused" : "Error"}: ${(error as Error).message}`, "warning");
 }
 
 async function callServer<T>(path: string): Promise<T> {
-  const { result, error } = (await (await fetch(path, { method: "POST" })).json()) as {
+  const { result, error, code } = (await (await fetch(path, { method: "POST" })).json()) as {
     result: T;
     error?: string;
+    code?: string;
   };
-  if (error !== undefined) throw new Error(error);
+  if (error !== undefined)
+    throw code === undefined ? new Error(error) : new LeaseholdError(code, error);
   return result;
 }
 
@@ -62,6 +68,8 @@ function renderPanel(panel: string, records: Records | State, caption: string): 
   findElement(`${panel} .caption`).textContent = caption;
 }
 
+for (const panel of ["#live", "#ledger"])
+  findElement(panel).append((findElement("#panel") as HTMLTemplateElement).content.cloneNode(true));
 const client = new Client(await callServer<ClientOptions>("/settings"));
 let match: Delegation | undefined;
 
@@ -82,21 +90,22 @@ function handleEvent(event: HandleEvent): void {
     // Moves that were made on the lost state stay refused until the new state is on the screen.
     match?.acknowledgeRollback();
     addNotice(`Playing on delegation ${String(event.state.delegation)}.`);
-  } else if (event.type === "closed" && !(event.reason instanceof EndedError)) {
-    showError(event.reason);
+  } else if (event.type === "closed") {
+    match = undefined;
+    if (!(event.reason instanceof EndedError)) showError(event.reason);
   }
 }
 
 async function joinMatch(): Promise<void> {
   match?.close();
+  match = undefined;
   const joined = (match = await client.join(await callServer<string>("/join"), {
     subscribe: true,
   }));
-  joined.addListener(handleEvent);
-  handleEvent({ type: "opened", state: joined.state });
-  void joined.closed.then(() => {
-    if (match === joined) match = undefined;
+  joined.addListener((event) => {
+    if (match === joined) handleEvent(event);
   });
+  handleEvent({ type: "opened", state: joined.state });
 }
 
 async function showLedger(): Promise<void> {
@@ -107,9 +116,17 @@ async function showLedger(): Promise<void> {
       : "not delegated";
     renderPanel("#ledger", records, `block ${String(records.height)}, ${status}`);
   };
-  render(await client.read(MATCH_KEYS));
-  for await (const { height } of client.watch({ prefix: "" }))
-    render(await client.read(MATCH_KEYS, { minHeight: height }));
+  // A watch ends with `gap` after the tab was suspended, and a read fails during a long outage.
+  for (;;) {
+    try {
+      render(await client.read(MATCH_KEYS));
+      for await (const { height } of client.watch({ prefix: "" }))
+        render(await client.read(MATCH_KEYS, { minHeight: height }));
+    } catch (error) {
+      showError(error);
+      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    }
+  }
 }
 
 async function showOutcomes(): Promise<void> {

@@ -2,6 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import {
+  ConflictError,
   EndedError,
   LeaseholdError,
   RefusedError,
@@ -26,13 +27,15 @@ import {
 const TICK_MS = 50;
 const BOT_STEP_MS = 900;
 const PLAYER_SLOT = 1;
+const TRANSIENT_CODES = ["unavailable", "overloaded"];
 const CONTESTANTS = [
   { name: "player", position: KEYS.player, score: KEYS.playerScore, wallet: KEYS.playerWallet },
   { name: "bot", position: KEYS.bot, score: KEYS.botScore, wallet: KEYS.botWallet },
 ];
 
 export class Game {
-  #matchCount = 0;
+  /** Advances only when a match has ended, so a start that is repeated charges no second fee. */
+  #matchNumber = 1;
   #match?: Promise<Delegation>;
 
   constructor(private readonly client: Client) {}
@@ -75,20 +78,32 @@ export class Game {
     for (const { wallet, score } of CONTESTANTS)
       transaction.transfer(wallet, KEYS.pool, ENTRY_FEE).delete(score);
     try {
-      const match = await this.client.delegate(`match/${String(++this.#matchCount)}`, {
+      const match = await this.client.delegate(`match/${String(this.#matchNumber)}`, {
         keys: MATCH_KEYS,
         transaction,
         subscribe: true,
         autoResume: true,
       });
-      void this.#playMatch(match)
-        .catch(console.error)
-        .finally(() => (this.#match = undefined));
+      void this.#playMatch(match).then(
+        () => {
+          this.#clearMatch(true);
+        },
+        (error: unknown) => {
+          if (!hasEnded(error)) console.error(error);
+          match.close();
+          this.#clearMatch(hasEnded(error));
+        },
+      );
       return match;
     } catch (error) {
-      this.#match = undefined;
+      this.#clearMatch(hasEnded(error));
       throw error;
     }
+  }
+
+  #clearMatch(isEnded: boolean): void {
+    this.#match = undefined;
+    if (isEnded) this.#matchNumber++;
   }
 
   /** Each tick is computed from the delegation's state alone, so a rollback needs no repair. */
@@ -107,12 +122,16 @@ export class Game {
         }
         await match.apply(createTick(state, tickIndex % (BOT_STEP_MS / TICK_MS) === 0));
       } catch (error) {
-        if (error instanceof EndedError) return;
         if (error instanceof RolledBackError) match.acknowledgeRollback();
-        else if (!(error instanceof RefusedError) || error.code === "invalid") throw error;
+        else if (!(error instanceof RefusedError && TRANSIENT_CODES.includes(error.code)))
+          throw error;
       }
     }
   }
+}
+
+function hasEnded(error: unknown): boolean {
+  return error instanceof EndedError || error instanceof ConflictError;
 }
 
 function choosePosition(): Uint8Array {

@@ -67,9 +67,8 @@ async function handleRequest({
   try {
     return createJson(200, { result: await action() });
   } catch (error) {
-    return createJson(error instanceof LeaseholdError ? 409 : 500, {
-      error: (error as Error).message,
-    });
+    const code = error instanceof LeaseholdError ? error.code : undefined;
+    return createJson(code === undefined ? 500 : 409, { error: (error as Error).message, code });
   }
 }
 

@@ -31,7 +31,6 @@ import {
 } from "./types.js";
 
 const placement = struct({ executor: option(text), isRequired: bool, avoid: list(uint) });
-export type Placement = Infer<typeof placement>;
 
 const permission = variants({ administer: unit, execute: unit, write: text });
 
@@ -107,6 +106,7 @@ const query = variants({
   receipt: transactionId,
   principals: option(publicKey),
   parameters: unit,
+  delegationByOrigin: uint,
 });
 export type Query = Infer<typeof query>;
 

@@ -119,7 +119,6 @@ export const end = struct({
   reason: names("finished", "timed_out", "moved", "revoked", "lease_expired"),
   continuation: variants({ resumable: unit, successor: assignment, terminal: outcome }),
 });
-export type End = Infer<typeof end>;
 
 export const holderRank = struct({ delegation: uint, epoch: uint });
 export type HolderRank = Infer<typeof holderRank>;

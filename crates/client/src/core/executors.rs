@@ -38,7 +38,7 @@ pub(super) struct Lease {
     /// The least height of the next query.
     query_height: Height,
     shared_links: Vec<Option<ConnectionId>>,
-    heard_at: Time,
+    contact_at: Time,
     used_at: Time,
     avoided_until: Time,
     silence: Option<Silence>,
@@ -68,7 +68,7 @@ pub(super) struct Link {
     free_channels: Vec<ChannelId>,
     bound_count: usize,
     created_at: Time,
-    heard_at: Option<Time>,
+    contact_at: Option<Time>,
     used_at: Time,
     /// The ticks since the oldest request after the last answer. Ticks need no clock reading.
     pub unanswered_ticks: Option<u32>,
@@ -96,7 +96,7 @@ impl Link {
 
     pub fn observe_input(&mut self, now: Time) {
         if !self.has_other_lease {
-            self.heard_at = Some(now);
+            self.contact_at = Some(now);
         }
     }
 
@@ -109,7 +109,7 @@ impl Link {
     /// alone does not show that requests reach it.
     fn get_service_time(&self) -> Option<Time> {
         let is_answering = self.has_answered && self.get_answer_delay() < SUSPICION_DELAY;
-        self.heard_at.filter(|_| is_answering || self.is_suspended)
+        self.contact_at.filter(|_| is_answering || self.is_suspended)
     }
 
     fn get_answer_delay(&self) -> Duration {
@@ -177,13 +177,13 @@ impl Executors {
         handle: HandleId,
     ) -> &Lease {
         let lease =
-            self.leases.entry(id).or_insert_with(|| Lease { heard_at: now, ..Lease::default() });
+            self.leases.entry(id).or_insert_with(|| Lease { contact_at: now, ..Lease::default() });
         lease.used_at = now;
         lease.query_height = lease.query_height.max(start_height);
         if lease.info.is_none() && !lease.is_ended {
             lease.waiting.insert(handle);
         }
-        let needs_query = lease.info.is_none() || now - lease.heard_at >= SUSPICION_DELAY;
+        let needs_query = lease.info.is_none() || now - lease.contact_at >= SUSPICION_DELAY;
         if needs_query && !lease.is_querying && !lease.is_ended {
             lease.is_querying = true;
             self.requested_leases.insert(id);
@@ -213,7 +213,7 @@ impl Executors {
         lease.query_height = height + 1;
         lease.is_ended = info.is_none();
         lease.info = info.cloned().or(lease.info.take());
-        if now - lease.heard_at >= SUSPICION_DELAY {
+        if now - lease.contact_at >= SUSPICION_DELAY {
             let first =
                 Silence { first_height: height, first_answer_time: now, last_answer_time: now };
             lease.silence.get_or_insert(first).last_answer_time = now;
@@ -256,7 +256,7 @@ impl Executors {
                 free_channels: Vec::new(),
                 bound_count: 0,
                 created_at: now,
-                heard_at: None,
+                contact_at: None,
                 used_at: now,
                 unanswered_ticks: None,
                 has_answered: false,
@@ -312,8 +312,8 @@ impl Executors {
         network.send(connection, &ExecutorRequest::Release { channel });
     }
 
-    /// Discounts time for which this process did not run, and so could not hear its executors.
-    pub fn forgive_silence(&mut self, now: Time) {
+    /// Discounts time for which this process did not run, and so could not read from its executors.
+    pub fn restart_silence_timers(&mut self, now: Time) {
         self.links.values_mut().for_each(|link| link.created_at = now);
         self.leases.values_mut().for_each(|lease| lease.silence = None);
     }
@@ -326,11 +326,12 @@ impl Executors {
                 link.used_at = now;
             }
             if let Some(lease) = self.leases.get_mut(&link.lease) {
-                lease.heard_at = lease.heard_at.max(link.get_service_time().unwrap_or_default());
+                lease.contact_at =
+                    lease.contact_at.max(link.get_service_time().unwrap_or_default());
                 lease.used_at = now;
             }
             link.unanswered_ticks = link.unanswered_ticks.map(|ticks| ticks + 1);
-            let silence = now - link.created_at.max(link.heard_at.unwrap_or_default());
+            let silence = now - link.created_at.max(link.contact_at.unwrap_or_default());
             let delay = silence.max(link.get_answer_delay());
             let is_suspect = link.is_suspended || link.has_other_lease || delay >= SUSPICION_DELAY;
             if is_suspect && !link.is_suspect {
@@ -354,19 +355,20 @@ impl Executors {
 
 impl Lease {
     fn check_silence(&mut self, now: Time) {
-        let is_heard = now - self.heard_at < SUSPICION_DELAY;
-        self.silence
-            .take_if(|silence| is_heard || now - silence.last_answer_time > MAX_LEDGER_ANSWER_AGE);
+        let has_contact = now - self.contact_at < SUSPICION_DELAY;
+        self.silence.take_if(|silence| {
+            has_contact || now - silence.last_answer_time > MAX_LEDGER_ANSWER_AGE
+        });
         let renewal_height = self.info.as_ref().map_or(0, |info| info.renewal_height);
         self.is_revocable = !self.is_ended
-            && now - self.heard_at >= REVOKE_DELAY
+            && now - self.contact_at >= REVOKE_DELAY
             && self.silence.as_ref().is_some_and(|silence| {
                 renewal_height > silence.first_height
                     && silence.last_answer_time - silence.first_answer_time >= MIN_LEDGER_CONTACT
             });
         if self.is_revocable {
             self.avoided_until = now + AVOIDANCE_TIME;
-        } else if is_heard {
+        } else if has_contact {
             self.avoided_until = Time::ZERO;
         }
     }

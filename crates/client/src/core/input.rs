@@ -49,7 +49,7 @@ impl Core {
     pub(super) fn drop_link(&mut self, connection: ConnectionId) {
         self.context.ledger.network.disconnect(connection);
         if let Some(link) = self.context.executors.links.remove(connection) {
-            link.iter_handles().for_each(|id| self.handles[id].detach(&mut self.context));
+            link.iter_handles().for_each(|id| self.handles[id].detach_channel(&mut self.context));
         }
     }
 

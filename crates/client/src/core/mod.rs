@@ -130,7 +130,7 @@ impl Core {
             return;
         }
         if now - self.next_tick >= STALL_THRESHOLD {
-            self.context.executors.forgive_silence(now);
+            self.context.executors.restart_silence_timers(now);
         }
         self.next_tick = now + TICK_INTERVAL;
         self.run_at(now, |core| {

@@ -41,7 +41,7 @@ pub struct Fixture {
     executor_input: Vec<u8>,
     pub executor: Option<(ConnectionId, LeaseId)>,
     peers: BTreeMap<ConnectionId, Peer>,
-    greeted: BTreeSet<ConnectionId>,
+    established: BTreeSet<ConnectionId>,
     requests: Vec<(ConnectionId, NodeIndex, LedgerRequest)>,
 }
 
@@ -67,7 +67,7 @@ impl Fixture {
             executor_input: Vec::new(),
             executor: None,
             peers: BTreeMap::new(),
-            greeted: BTreeSet::new(),
+            established: BTreeSet::new(),
             requests: Vec::new(),
         }
     }
@@ -160,7 +160,7 @@ impl Fixture {
         let mut rest = &output[..];
         while let Some(payload) = take_frame(&mut rest, usize::MAX).unwrap() {
             match self.peers[&connection] {
-                _ if self.greeted.insert(connection) => {
+                _ if self.established.insert(connection) => {
                     let mut hello = Vec::new();
                     append_frame(&mut hello, |frame| {
                         frame.extend(Hello::decode(payload, CHAIN_ID).unwrap().encode())
@@ -227,6 +227,11 @@ impl Fixture {
             ),
             Query::Leases(Some(leases)) => {
                 Answer::Leases(leases.into_iter().map(create_lease).collect())
+            }
+            Query::DelegationByOrigin(origin) => {
+                let latest =
+                    self.delegations.values().rfind(|info| info.assignment.origin == origin);
+                Answer::Delegations(vec![latest.cloned()])
             }
             Query::Checkpoint(_) => Answer::Checkpoint(None),
             Query::Receipt(_) => Answer::Receipt(None),

@@ -1,4 +1,4 @@
-//! Handles whose connection, slot or delegation is lost at an awkward moment.
+//! Handles whose connection, slot or delegation is lost while transactions are in flight.
 
 use std::time::Duration;
 
@@ -280,6 +280,22 @@ fn counts_only_its_own_transactions_after_releasing_its_slot() {
     info.slots = vec![SlotState { slot: 0, count: 7, epoch_starts: vec![0], rank: RANK }];
     fixture.advance_time(2 * BLOCK_TIME);
     assert_eq!(take_outcomes(&mut fixture), ["applied 1..=2", "committed ..=2", "closed: invalid"]);
+}
+
+#[test]
+fn joins_a_successor_whose_origin_the_ledger_has_forgotten() {
+    let mut fixture = Fixture::new();
+    create_delegation(&mut fixture, 9, 1);
+    fixture.delegations.get_mut(&9).unwrap().assignment.origin = DelegationNumber(1);
+    for origin in [1, 2] {
+        let (target, token) = (Target::Latest(DelegationNumber(origin)), Default::default());
+        let options = HandleOptions::default();
+        fixture.core.open_handle(fixture.now, target, Credential::Token(token), options);
+    }
+    fixture.advance_time(2 * BLOCK_TIME);
+    let opens = take_opens(&mut fixture);
+    assert_eq!(opens.iter().map(|open| open.assignment.number.0).collect::<Vec<_>>(), [9]);
+    assert_eq!(take_outcomes(&mut fixture), ["closed: not_found"]);
 }
 
 #[test]

@@ -267,6 +267,19 @@ fn delegation_is_abandoned_after_ten_minutes_and_forgotten_after_a_day() {
 }
 
 #[test]
+fn successor_is_found_by_an_origin_that_the_ledger_has_forgotten() {
+    let (mut ledger, first) = create_reverted_delegation();
+    let successor = ledger.resume_delegation(first.number).unwrap();
+    ledger.skip_blocks(RESUMABLE_BLOCKS);
+    ledger.skip_blocks(OUTCOME_RETENTION_BLOCKS);
+    assert_eq!(ledger.find_info(first.number), None);
+    assert_matches!(
+        ledger.answer_query(Query::DelegationByOrigin(first.number)),
+        Answer::Delegations(found) if found[0].as_ref().unwrap().assignment == successor
+    );
+}
+
+#[test]
 fn cleanup_keeps_up_with_full_blocks_of_delegations() {
     let mut ledger = Ledger::new();
     let lease = ledger.register_lease("first");

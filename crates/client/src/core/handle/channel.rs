@@ -1,4 +1,4 @@
-//! A handle's conversation with its executor.
+//! A handle's channel to its executor.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,11 +62,11 @@ impl Handle {
             self.poll_at = context.ledger.now;
             context.executors.release_channel(&mut context.ledger.network, (connection, id));
         }
-        self.detach(context);
+        self.detach_channel(context);
     }
 
     /// Leaves the channel. In-flight transactions stay in flight until a slot count decides them.
-    pub fn detach(&mut self, context: &mut Context) {
+    pub fn detach_channel(&mut self, context: &mut Context) {
         let Some(channel) = self.channel.take() else { return };
         let now = context.ledger.now;
         let address = (channel.connection, channel.id);
@@ -133,7 +133,7 @@ impl Handle {
         context.ready.push(self.id);
         if self.close_reason.is_some() {
             self.doubt = Doubt::Until(snapshot.sequence);
-            return self.detach(context);
+            return self.detach_channel(context);
         }
         match (writer, self.epoch) {
             (None, _) => {}
@@ -147,7 +147,7 @@ impl Handle {
             }
             (Some(_), Some(_)) => {
                 self.close_reason = Some(Error::Displaced.into());
-                return self.detach(context);
+                return self.detach_channel(context);
             }
         }
         if self.keys.is_none() {
@@ -158,7 +158,7 @@ impl Handle {
         let state = self.to_state(keys, snapshot);
         self.complete_recovery(context, &state);
         self.seen_sequence = state.sequence;
-        self.emit(context, Event::Opened(Arc::new(state)));
+        self.emit_event(context, Event::Opened(Arc::new(state)));
         self.pipeline.window_bytes = INITIAL_WINDOW_BYTES;
         self.retry_at = context.ledger.now + WINDOW_DOUBLING_TIME;
         self.send_transactions(context);
@@ -207,7 +207,7 @@ impl Handle {
             self.seen_sequence = self.seen_sequence.max(sequence);
             let (first, delegation) = (numbers.start, self.number);
             let last_sequence = sequence.saturating_sub(remaining.into());
-            self.emit(
+            self.emit_event(
                 context,
                 Event::Applied { first, count, delegation, last_sequence, is_sequence_exact },
             );
@@ -221,7 +221,7 @@ impl Handle {
             self.committed_sequence = self.committed_sequence.max(sequence);
             let checkpoint = Committed { delegation: self.number, sequence, height };
             let through = self.pipeline.get_last_committed();
-            self.emit(context, Event::Committed { through, checkpoint });
+            self.emit_event(context, Event::Committed { through, checkpoint });
         }
     }
 
@@ -236,8 +236,8 @@ impl Handle {
             || slot_number != self.pipeline.get_slot_count() + 1
             || matches!(error, Error::OutOfOrder { .. })
         {
-            // The numbering is out of step. Opening again gives the slot's count.
-            return self.detach(context);
+            // The slot numbers disagree. Opening again gives the slot's count.
+            return self.detach_channel(context);
         }
         // The executor expects this slot number again, so it rejects the rest of the pipeline.
         channel.stale_rejection_count = in_flight_count - 1;
@@ -248,16 +248,16 @@ impl Handle {
             Error::Overloaded { retry_after_ms, .. }
                 if is_replay || self.options.request.retries_overloaded =>
             {
-                self.pause(context, Duration::from_millis(retry_after_ms.into()));
+                self.pause_sending(context, Duration::from_millis(retry_after_ms.into()));
             }
             Error::Suspended
             | Error::Ending(_)
             | Error::StaleDelegation(_)
             | Error::LeaseEnded(_)
-            | Error::Unavailable(_) => self.pause(context, PAUSE_TIME),
+            | Error::Unavailable(_) => self.pause_sending(context, PAUSE_TIME),
             _ if is_replay => {
                 self.recovery = Recovery::RollbackToSnapshot;
-                self.detach(context);
+                self.detach_channel(context);
             }
             error => {
                 self.reject_first(context, error.into());
@@ -271,11 +271,11 @@ impl Handle {
         let Some(entry) = self.pipeline.remove_first_unapplied() else { return false };
         let number = entry.number;
         self.is_finishing &= entry.result.is_none();
-        self.emit(context, Event::Rejected { number, error: Box::new(error) });
+        self.emit_event(context, Event::Rejected { number, error: Box::new(error) });
         true
     }
 
-    fn pause(&mut self, context: &mut Context, duration: Duration) {
+    fn pause_sending(&mut self, context: &mut Context, duration: Duration) {
         (self.is_paused, self.retry_at) = (true, context.ledger.now + duration);
         context.ready.push(self.id);
     }
@@ -283,7 +283,7 @@ impl Handle {
     pub fn handle_update(&mut self, context: &mut Context, sequence: Sequence, operations: &[u8]) {
         self.seen_sequence = self.seen_sequence.max(sequence);
         let operations = Bytes::copy_from_slice(operations);
-        self.emit(context, Event::Update(Update { sequence, operations }));
+        self.emit_event(context, Event::Update(Update { sequence, operations }));
     }
 
     pub fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {
@@ -296,13 +296,13 @@ impl Handle {
         self.pending_read_count -= 1;
         self.is_resume_requested &= self.pending_read_count > 0;
         self.seen_sequence = self.seen_sequence.max(snapshot.sequence);
-        self.emit(context, Event::Snapshot(Arc::new(self.to_state(keys, snapshot))));
+        self.emit_event(context, Event::Snapshot(Arc::new(self.to_state(keys, snapshot))));
     }
 
     pub fn handle_closed(&mut self, context: &mut Context, reason: CloseReason) {
         let Some(channel) = &mut self.channel else { return };
         let was_open = std::mem::take(&mut channel.is_open);
-        self.detach(context);
+        self.detach_channel(context);
         let error = match reason {
             CloseReason::Requested => return,
             CloseReason::Ended(end) => {

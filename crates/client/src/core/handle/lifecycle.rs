@@ -1,4 +1,4 @@
-//! A handle's view of the ledger: locating, classifying, resuming, revoking and closing.
+//! A handle's view of the ledger: locating, classifying and closing.
 //!
 //! A healthy handle sends nothing to the ledger. Any other polls its delegation once per block,
 //! and the committed slot counts decide every transaction that its executor did not.
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    self as protocol, AbandonCause, Answer, Assignment, Continuation, DelegationInfo,
-    DelegationNumber, Effect, Height, Outcome, Query,
+    AbandonCause, Answer, Assignment, Continuation, DelegationInfo, DelegationNumber, Effect,
+    Height, Outcome, Query,
 };
 
 use super::{Doubt, Handle, Phase, Recovery};
@@ -67,7 +67,7 @@ impl Handle {
             return true;
         }
         if self.recovery == Recovery::RollbackToCheckpoint {
-            self.fetch(context, Query::Checkpoint(self.number));
+            self.start_fetch(context, Query::Checkpoint(self.number));
         }
         let lease =
             context.executors.use_lease(now, assignment.lease, assignment.start_height, self.id);
@@ -102,7 +102,7 @@ impl Handle {
             self.recovery = Recovery::RollbackToCheckpoint;
         }
         if self.recovery == Recovery::RollbackToCheckpoint {
-            return self.fetch(context, Query::Checkpoint(self.number));
+            return self.start_fetch(context, Query::Checkpoint(self.number));
         }
         match (continuation, &self.keys) {
             _ if self.close_reason.is_some() => self.advance_closing(context),
@@ -111,7 +111,7 @@ impl Handle {
                 Continuation::Terminal(Outcome::Abandoned(AbandonCause::KeysChanged(_))),
                 Some(keys),
             ) => {
-                self.fetch(context, Query::Records(keys.clone()));
+                self.start_fetch(context, Query::Records(keys.clone()));
             }
             (Continuation::Terminal(_), _) => self.close(context, Error::Ended(info)),
             (Continuation::Resumable, _) if self.requests.is_resuming => {}
@@ -132,7 +132,7 @@ impl Handle {
     fn advance_closing(&mut self, context: &mut Context) {
         if self.recovery != Recovery::None || self.pipeline.get_replay_range().is_some() {
             self.recovery = Recovery::RollbackToCheckpoint;
-            self.fetch(context, Query::Checkpoint(self.number));
+            self.start_fetch(context, Query::Checkpoint(self.number));
         } else if let Some(reason) = self.close_reason.clone() {
             self.close(context, reason);
         }
@@ -154,7 +154,7 @@ impl Handle {
             || (self.options.resumes_automatically && !self.is_revoke_requested)
     }
 
-    pub(super) fn locate(&mut self, number: DelegationNumber, is_exact: bool) {
+    pub(super) fn start_locating(&mut self, number: DelegationNumber, is_exact: bool) {
         (self.phase, self.number) = (Phase::Locating { is_exact }, number);
     }
 
@@ -171,7 +171,7 @@ impl Handle {
         if self.started.as_ref().is_none_or(|started| started.assignment != assignment) {
             let started = Arc::new(Started { assignment, executor });
             self.started = Some(started.clone());
-            self.emit(context, Event::Started(started));
+            self.emit_event(context, Event::Started(started));
         }
     }
 
@@ -179,11 +179,11 @@ impl Handle {
         if self.is_creator && self.keys.is_none() {
             reason = reason.into_incomplete(self.number);
         }
-        self.detach(context);
+        self.detach_channel(context);
         while self.reject_first(context, reason.clone()) {}
         (self.phase, self.close_reason) = (Phase::Closed, Some(reason.clone()));
         self.complete_revoke(context);
-        self.emit(context, Event::Closed(Box::new(reason)));
+        self.emit_event(context, Event::Closed(Box::new(reason)));
     }
 
     pub fn handle_delegated(&mut self, context: &mut Context, result: Result<Effect>) {
@@ -193,13 +193,15 @@ impl Handle {
                 self.is_creator = true;
                 self.start_delegation(context, assignment)
             }
-            Ok(Effect::Delegated { assignment, .. }) => self.locate(assignment.number, false),
+            Ok(Effect::Delegated { assignment, .. }) => {
+                self.start_locating(assignment.number, false)
+            }
             Ok(_) => self.close(context, Error::unexpected_response()),
             Err(error) => self.close(context, error),
         }
     }
 
-    fn poll_ledger(&mut self, context: &mut Context) {
+    pub(super) fn poll_ledger(&mut self, context: &mut Context) {
         if !self.requests.is_polling && context.ledger.now >= self.requests.retry_at {
             self.requests.is_polling = true;
             // The client's height is common to all handles, so their polls share queries.
@@ -222,6 +224,9 @@ impl Handle {
         }
         self.poll_height = self.poll_height.max(Some(height + 1));
         match (&self.phase, info) {
+            (Phase::Locating { is_exact: false }, None) => {
+                self.start_fetch(context, Query::DelegationByOrigin(number))
+            }
             (Phase::Locating { .. }, None) => {
                 self.close(context, Error::not_found(format!("delegation {number}")));
             }
@@ -256,7 +261,7 @@ impl Handle {
         match get_continuation(&info) {
             None => self.start_delegation(context, info.assignment),
             Some(Continuation::Successor(successor)) if !is_exact => {
-                self.locate(successor.number, false)
+                self.start_locating(successor.number, false)
             }
             Some(Continuation::Resumable) => self.phase = Phase::Ended(Arc::new(info)),
             Some(_) => self.close(context, Error::Ended(Arc::new(info))),
@@ -267,7 +272,7 @@ impl Handle {
     fn handle_progress(&mut self, context: &mut Context, info: DelegationInfo) {
         self.report_start(context, info.assignment, info.executor.clone());
         if info.end.is_some() {
-            self.detach(context);
+            self.detach_channel(context);
         }
         let slot = info.slots.iter().find(|state| Some(state.slot) == self.options.slot);
         let epoch = slot.zip(self.epoch);
@@ -300,17 +305,18 @@ impl Handle {
         self.seen_sequence = info.committed_sequence;
         let info = Arc::new(info);
         self.phase = Phase::Ended(info.clone());
-        self.emit(context, Event::Ended(info));
+        self.emit_event(context, Event::Ended(info));
     }
 
-    fn fetch(&mut self, context: &mut Context, query: Query) {
+    fn start_fetch(&mut self, context: &mut Context, query: Query) {
         if !self.requests.is_fetching && context.ledger.now >= self.requests.retry_at {
             self.requests.is_fetching = true;
             context.start_fetch(self.id, self.number, query);
         }
     }
 
-    /// Handles the kept state of a rollback, or the ledger's records after a conflict.
+    /// Handles the latest delegation of an origin, the kept state of a rollback, or the ledger's
+    /// records after a conflict.
     pub fn handle_fetch(
         &mut self,
         context: &mut Context,
@@ -318,9 +324,7 @@ impl Handle {
         answer: Option<(Height, Answer)>,
     ) {
         self.requests.is_fetching = false;
-        let (Some((height, answer)), Some(keys)) = (answer, self.keys.clone()) else {
-            return self.delay_requests(context);
-        };
+        let Some((height, answer)) = answer else { return self.delay_requests(context) };
         if number != self.number || matches!(self.phase, Phase::Closed) {
             return;
         }
@@ -328,15 +332,21 @@ impl Handle {
         let precedes_end =
             matches!(&self.phase, Phase::Ended(info) if height < info.committed_height);
         match answer {
+            Answer::Delegations(mut found) if matches!(self.phase, Phase::Locating { .. }) => {
+                match found.pop().flatten() {
+                    Some(latest) => self.start_locating(latest.assignment.number, false),
+                    None => self.close(context, Error::not_found(format!("delegation {number}"))),
+                }
+            }
             // A closing handle may have asked while the delegation was still committing.
             Answer::Checkpoint(_) if is_rolling_back && precedes_end => {
-                self.fetch(context, Query::Checkpoint(number))
+                self.start_fetch(context, Query::Checkpoint(number))
             }
             Answer::Checkpoint(Some(state)) if is_rolling_back => {
                 self.report_rollback(context, to_committed_state(number, state), true);
             }
             Answer::Checkpoint(None) if is_rolling_back => self.report_expired_checkpoint(context),
-            Answer::Records(records) => {
+            Answer::Records(records) if let Some(keys) = self.keys.clone() => {
                 self.report_conflict(context, Records { height, keys, records })
             }
             _ => {}
@@ -351,82 +361,6 @@ impl Handle {
             let conflict =
                 Conflict { delegation: self.number, changed_keys: keys.clone(), records };
             self.close(context, Error::Conflict(Arc::new(conflict)));
-        }
-    }
-
-    fn queue_resume(&mut self, context: &mut Context) {
-        if !self.requests.is_resuming
-            && context.ledger.now >= self.requests.retry_at
-            && let Some(key) = self.get_owner_key()
-        {
-            context.batches.queue_resume(key, &self.options.resume_placement, self.id, self.number);
-            self.requests.is_resuming = true;
-        }
-    }
-
-    pub fn handle_resumed(
-        &mut self,
-        context: &mut Context,
-        number: DelegationNumber,
-        result: Result<Assignment>,
-    ) {
-        self.requests.is_resuming = false;
-        let Phase::Ended(info) = &mut self.phase else { return };
-        match result {
-            _ if number != self.number => {}
-            Ok(successor) => {
-                let end = Arc::make_mut(info).end.as_mut().expect("the delegation has ended");
-                end.continuation = Continuation::Successor(successor);
-            }
-            Err(error @ Error::Refused(protocol::Error::Unauthorized(_))) => {
-                self.close_reason = Some(error)
-            }
-            // The poll finds the reason if the delegation is no longer resumable.
-            Err(_) => {
-                self.poll_ledger(context);
-                self.delay_requests(context);
-            }
-        }
-    }
-
-    /// `unreachable` is set in an automatic revoke, which may be merged into one of the whole lease.
-    fn queue_revoke(&mut self, context: &mut Context, unreachable: Option<Assignment>) {
-        if !self.requests.is_revoking
-            && context.ledger.now >= self.requests.retry_at
-            && let Some(key) = self.get_owner_key()
-        {
-            let lease = unreachable.map(|assignment| assignment.lease);
-            context.batches.queue_revoke(key, lease, self.id, self.number);
-            self.requests.is_revoking = true;
-        }
-    }
-
-    pub fn handle_revoke_failure(
-        &mut self,
-        context: &mut Context,
-        number: DelegationNumber,
-        error: Error,
-    ) {
-        if number != self.number {
-            return;
-        }
-        self.requests.is_revoking = false;
-        self.delay_requests(context);
-        if let Error::Refused(protocol::Error::Unauthorized(_)) = error {
-            (self.is_revoke_requested, self.options.revokes_automatically) = (false, false);
-            if std::mem::take(&mut self.is_revoke_awaited) {
-                context.revoke_results.push((self.id, Err(error)));
-            }
-        }
-    }
-
-    pub(super) fn complete_revoke(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.is_revoke_awaited) {
-            let result = match &self.close_reason {
-                None | Some(Error::Ended(_) | Error::Conflict(_)) => Ok(()),
-                Some(reason) => Err(reason.clone()),
-            };
-            context.revoke_results.push((self.id, result));
         }
     }
 

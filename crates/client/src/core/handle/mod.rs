@@ -1,8 +1,10 @@
 //! The state machine of one handle. `channel` talks to the executor, `lifecycle` follows the
-//! ledger, and `pipeline` holds the transactions.
+//! ledger, `owner` resumes and revokes, `replay` recovers from a revert, and `pipeline` holds the
+//! transactions.
 
 mod channel;
 mod lifecycle;
+mod owner;
 mod pipeline;
 mod replay;
 
@@ -23,6 +25,9 @@ use super::{Context, HandleId};
 use crate::{
     Error, Event, HandleOptions, Result, Rollback, Started, TransactionBuffer, TransactionNumber,
 };
+
+/// Reads that timed out stay pending until a channel opens.
+const MAX_PENDING_READS: u32 = 1 << 14;
 
 /// The delegation that a new handle opens.
 #[derive(Clone, Debug)]
@@ -62,7 +67,7 @@ struct Channel {
     stale_rejection_count: u32,
 }
 
-/// What the handle owes the application after a revert.
+/// The recovery that is pending after a revert.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Recovery {
     None,
@@ -201,8 +206,8 @@ impl Handle {
             options,
         };
         match target {
-            Target::Latest(number) => handle.locate(number, false),
-            Target::Exact(number) => handle.locate(number, true),
+            Target::Latest(number) => handle.start_locating(number, false),
+            Target::Exact(number) => handle.start_locating(number, true),
             Target::New(delegate) => match handle.get_owner_key() {
                 Some(key) => {
                     context.start_delegate(id, key.clone(), delegate, handle.options.request)
@@ -283,6 +288,10 @@ impl Handle {
         if let Some(info) = self.get_idle_end() {
             return Err(Error::Ended(info.clone()));
         }
+        if self.pending_read_count == MAX_PENDING_READS {
+            let reason = format!("the handle has {MAX_PENDING_READS} pending reads");
+            return Err(protocol::Error::Overloaded { reason, retry_after_ms: 100 }.into());
+        }
         self.pending_read_count += 1;
         self.send_reads(context, 1);
         Ok(())
@@ -304,18 +313,6 @@ impl Handle {
         self.rollback.take()
     }
 
-    pub fn request_resume(&mut self) {
-        (self.is_resume_requested, self.is_revoke_requested) = (true, false);
-    }
-
-    pub fn request_revoke(&mut self, context: &mut Context) {
-        (self.is_revoke_requested, self.is_resume_requested) = (true, false);
-        self.is_revoke_awaited = true;
-        if let Phase::Closed = self.phase {
-            self.complete_revoke(context);
-        }
-    }
-
     /// Returns the reason if the handle has reported `Closed`.
     pub fn get_close_reason(&self) -> Option<&Error> {
         self.close_reason.as_ref().filter(|_| matches!(self.phase, Phase::Closed))
@@ -334,7 +331,7 @@ impl Handle {
     }
 
     #[inline]
-    fn emit(&self, context: &mut Context, event: Event) {
+    fn emit_event(&self, context: &mut Context, event: Event) {
         context.events.push((self.id, event));
     }
 }

@@ -44,7 +44,7 @@ impl Handle {
                 if self.has_version_guards {
                     self.translate_version_guards(state);
                 }
-                self.emit(context, Event::Replayed { first, last, delegation: self.number });
+                self.emit_event(context, Event::Replayed { first, last, delegation: self.number });
             }
             _ => self.report_rollback(context, state.clone(), false),
         }
@@ -63,7 +63,7 @@ impl Handle {
         self.seen_sequence = state.sequence;
         let rollback = Arc::new(Rollback { delegation: self.last_ended, state });
         self.rollback = Some(rollback.clone());
-        self.emit(context, Event::RolledBack { first, last, rollback });
+        self.emit_event(context, Event::RolledBack { first, last, rollback });
     }
 
     /// Fails the lost transactions and closes, because the state of their rollback is unknown.
@@ -73,7 +73,7 @@ impl Handle {
         let error =
             Error::CheckpointExpired { delegation: self.number, sequence: info.committed_sequence };
         for number in self.pipeline.take_uncommitted().into_iter().flatten() {
-            self.emit(context, Event::Rejected { number, error: Box::new(error.clone()) });
+            self.emit_event(context, Event::Rejected { number, error: Box::new(error.clone()) });
         }
         self.close(context, error);
     }

@@ -26,7 +26,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A connection that leaves a probe unanswered for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Suspect nodes are probed until this long after the last request.
-const PROBE_LINGER: Duration = Duration::from_secs(5);
+const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PENDING_REQUESTS: usize = 1 << 18;
 
 /// A transaction that took effect.
@@ -70,7 +70,7 @@ pub(super) struct Ledger {
     pub replies: VecDeque<(RequestId, Result<Reply>)>,
     nodes: Vec<Node>,
     next_node: usize,
-    /// A guess, which refusals and statuses correct.
+    /// An assumption, which refusals and statuses correct.
     leader: NodeIndex,
     term: u64,
     discover_at: Time,
@@ -159,7 +159,7 @@ impl Ledger {
                 self.drop_connection(index, format!("no response for {SILENCE_TIMEOUT:?}"));
             } else if node.is_suspect
                 && now >= node.probe_at
-                && now - self.last_request_time < PROBE_LINGER
+                && now - self.last_request_time < PROBE_IDLE_TIMEOUT
             {
                 node.probe_at = now + PROBE_INTERVAL;
                 let (consistency, query) = (Consistency::Linearizable, Query::Parameters);
@@ -199,9 +199,9 @@ impl Ledger {
         }
         let had_height = self.has_current_height();
         self.observe_height(status.height);
-        let is_news = status.term > self.term
+        let is_newer = status.term > self.term
             || (status.term == self.term && status.role == NodeRole::Leader);
-        let leader = status.leader.filter(|&leader| is_news && self.is_voter(leader));
+        let leader = status.leader.filter(|&leader| is_newer && self.is_voter(leader));
         if let Some(leader) = leader {
             (self.term, self.leader) = (status.term, leader);
             self.detach_submissions(|node| node != leader);
@@ -211,7 +211,7 @@ impl Ledger {
         }
     }
 
-    /// Replaces the leader guess if it is `node`, which does not lead or does not respond.
+    /// Replaces the assumed leader if it is `node`, which does not lead or does not respond.
     fn abandon_leader(&mut self, node: NodeIndex, hint: Option<NodeIndex>) {
         if self.leader == node {
             let next_voter = (node + 1) % self.get_voter_count();
@@ -280,13 +280,13 @@ impl Ledger {
 
     /// Refuses request `id` and returns false if the client has too many.
     fn admit_request(&mut self, id: RequestId) -> bool {
-        let has_room = self.queries.len() + self.submissions.len() < MAX_PENDING_REQUESTS;
-        if !has_room {
+        let is_below_limit = self.queries.len() + self.submissions.len() < MAX_PENDING_REQUESTS;
+        if !is_below_limit {
             let reason = format!("the client has {MAX_PENDING_REQUESTS} pending requests");
             let error = protocol::Error::Overloaded { reason, retry_after_ms: 100 };
             self.replies.push_back((id, Err(error.into())));
         }
-        has_room
+        is_below_limit
     }
 
     /// Returns when to retry after `refusal_count` refusals: exponential, with jitter, and not

@@ -104,11 +104,12 @@ impl Ledger {
         (pending.node, pending.retry_at) = (None, self.now);
         if let Some(connection) = node.and_then(|node| self.get_connection(node)) {
             self.network.send(connection, &pending.request);
-            let is_quick = self.has_healthy_node()
+            let has_short_timeout = self.has_healthy_node()
                 && !matches!(pending.choice, NodeChoice::Only(_))
                 && !pending.is_local();
             (pending.node, pending.sent_at) = (node, self.now);
-            pending.retry_at += if is_quick { ATTEMPT_TIMEOUT } else { LONG_ATTEMPT_TIMEOUT };
+            pending.retry_at +=
+                if has_short_timeout { ATTEMPT_TIMEOUT } else { LONG_ATTEMPT_TIMEOUT };
         }
         self.queries.insert(id, pending);
     }
