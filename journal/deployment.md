@@ -61,6 +61,9 @@ A principal's name is compared by its bytes, as keys are, so its composed and de
 The worse traps were valid edits without an effect. Narrowing an application's `prefixes` changed nothing on the chain, silently. Applying the
 edit from `init` would need the administrator's key and a running cluster, so `init` prints the commands instead.
 
+An edit of `genesis.toml` was worse: before its first snapshot a node replays the log on whatever the file then says. A data directory now records
+the hash of its first state. Nodes do not compare that hash with each other, which would need a new peer handshake.
+
 ## Stopping an executor host
 
 The unit first had `TimeoutStopSec=120`. A drain needs the ledger, so a stop during a longer outage ended in SIGKILL and a rollback. The

@@ -20,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
 use crate::connection::{AnonymousLimits, accept_clients};
+use crate::first_state::check_first_state;
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
@@ -49,6 +50,10 @@ pub fn run_ledger(
         result => result?,
     };
     let sequencer = Sequencer::new(&config.name, config.index, position, state);
+
+    if position == LogPosition::default() {
+        check_first_state(&config, sequencer.get_view().state.get_hash())?;
+    }
 
     let core_count = thread::available_parallelism()?.get();
     let client_thread_count = (core_count / 4).clamp(2, 8);

@@ -60,6 +60,13 @@ async fn survives_a_dead_node_continues_its_chain_and_leaves_no_process() -> any
     assert!(dev.child.wait()?.success());
     assert_eq!(dev.count_running_nodes(), 0);
 
+    // The log would have other results under another genesis.
+    let genesis_path = directory.path().join("genesis.toml");
+    let genesis = fs::read_to_string(&genesis_path)?;
+    fs::write(&genesis_path, genesis.replace("writes_per_s = 2000", "writes_per_s = 3000"))?;
+    assert_failure(directory.path(), "dev --dir .", "undo the edit of the genesis file");
+    fs::write(&genesis_path, genesis)?;
+
     let mut dev = DevProcess::start(directory.path());
     create_client()?.write(Transaction::new().expect_value("key", b"value").delete("key")).await?;
     kill_process(dev.get_node_pid(1), Signal::STOP)?;
