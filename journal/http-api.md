@@ -26,5 +26,6 @@ The two changes were not measured separately. The first version also encoded 128
 | Unsigned fields were described as signed, and then without a maximum | Unsigned formats with explicit bounds |
 | The limits of a key, and the events of a stream, were missing from the specification | Schemas for both |
 | Statuses 410 and 413, and 400 for bytes that are not a transaction, count as mismatches in its default checks | `gap` is 409, `too_large` is 400, and such bytes are `unauthorized` |
+| A key of at most 256 characters can exceed 256 bytes, which JSON Schema cannot state. Few seeds generate one. | The description gives the unit, and the two reads of keys are fuzzed in ASCII |
 
 A system test found one more: `?key=%FF` was decoded lossily, and read the key U+FFFD.
