@@ -38,6 +38,8 @@ The simulator showed it by accident: with one link down, a running executor lost
 The executor already moved its feed to a follower after 800 ms without a block, and that connection proves the lease. It now sends there
 whatever it would send to the leader, and keeps probing for a direct link. The follower verifies the signatures, and passes one message over its
 bulk connection. The direct path gained one comparison per command. A follower that hears the leader may not reach it, so while a renewal is two
-blocks late the executor tries each follower for 900 ms. Registration is not forwarded: an executor without a lease has nothing to lose.
+blocks late the executor tries each follower for 900 ms. Registration is not forwarded: an executor without a lease has nothing to lose. That was
+wrong in one case, which the simulator found: the leader committed the registration and was cut off before its receipt arrived, so the lease took a
+delegation and expired. The executor now repeats a pending registration to the followers, which answer with the receipt once they have it.
 
 The simulator's `executor_cut_from_leader` cuts an executor from the leader and perhaps another voter, and does not count as the executor's fault.

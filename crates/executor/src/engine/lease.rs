@@ -6,7 +6,7 @@ use bytes::Bytes;
 use leasehold_protocol::limits::{BLOCK_TIME, RENEWAL_BLOCKS};
 use leasehold_protocol::wire::{CloseReason, LedgerRequest, RequestId};
 use leasehold_protocol::{
-    Body, Consistency, Effect, Error, Height, LeaseId, Parameters, Query, Receipt, Time,
+    Body, Consistency, Effect, Error, Height, LeaseId, NodeIndex, Parameters, Query, Receipt, Time,
     Transaction,
 };
 
@@ -69,7 +69,9 @@ impl Registration {
 
     /// If an earlier copy was included after all, that lease is never renewed, and expires.
     pub fn handle_refusal(&mut self, id: RequestId, error: &Error, now: Time) {
-        if self.request_id == Some(id) && !matches!(error, Error::NotLeader { .. }) {
+        // These two describe the voter, and say nothing about the registration.
+        let is_transient = matches!(error, Error::NotLeader { .. } | Error::Unavailable(_));
+        if self.request_id == Some(id) && !is_transient {
             tracing::warn!(%error, "cannot register a lease");
             (self.request_id, self.transaction) = (None, None);
             self.retry_at = now + REGISTER_BACKOFF;
@@ -155,6 +157,17 @@ impl Engine {
                 query: Query::Parameters,
             },
         });
+    }
+
+    /// The leader may have created the lease before it became unreachable. A follower answers a
+    /// committed transaction with its receipt.
+    pub(super) fn request_registration_receipt(&mut self, follower: NodeIndex) {
+        if let (Some(id), Some((encoding, _))) =
+            (self.registration.request_id, &self.registration.transaction)
+        {
+            let request = LedgerRequest::Submit { id, transaction: encoding.clone() };
+            self.voters.send_request(follower, request);
+        }
     }
 
     pub(super) fn start_registration(

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
-    Answer, ChainId, DelegationNumber, Height, LeaseId, NodeIndex, Parameters, PrincipalId,
-    PublicKey, SigningKey, Time, Transition,
+    Answer, ChainId, DelegationNumber, Height, LeaseId, NodeIndex, NodeRole, Parameters,
+    PrincipalId, PublicKey, SigningKey, Time, Transition,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -189,6 +189,8 @@ impl Engine {
                     self.registration.retry_now();
                     self.resend_commits(true);
                     self.checkpointer.request_demand_report();
+                } else if status.role == NodeRole::Follower && !self.voters.has_leader() {
+                    self.request_registration_receipt(node);
                 }
             }
             LedgerResponse::FeedBlock { id, block, leader } => {

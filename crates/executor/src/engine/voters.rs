@@ -113,8 +113,12 @@ impl Voters {
     /// Drops the request if there is no route. Its sender repeats it when one is found.
     pub fn send_to_leader(&mut self, request: LedgerRequest) {
         if let Some(node) = self.find_route() {
-            self.actions.push_back(LedgerAction::Send(node, request));
+            self.send_request(node, request);
         }
+    }
+
+    pub fn send_request(&mut self, node: NodeIndex, request: LedgerRequest) {
+        self.actions.push_back(LedgerAction::Send(node, request));
     }
 
     pub fn forget_leader(&mut self, node: NodeIndex) {
@@ -153,7 +157,7 @@ impl Voters {
     fn request_status(&mut self, node: NodeIndex, now: Time) {
         self.links[usize::from(node)].pending_since = Some(now);
         let id = self.allocate_request_id();
-        self.actions.push_back(LedgerAction::Send(node, LedgerRequest::Status { id }));
+        self.send_request(node, LedgerRequest::Status { id });
     }
 
     pub fn handle_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
@@ -225,7 +229,7 @@ impl Voters {
 
     pub fn stop_feed(&mut self) {
         if let Some((node, id)) = self.feed.take().and_then(|feed| feed.source) {
-            self.actions.push_back(LedgerAction::Send(node, LedgerRequest::Cancel { id }));
+            self.send_request(node, LedgerRequest::Cancel { id });
         }
     }
 
@@ -249,7 +253,7 @@ impl Voters {
         let proof = Bytes::copy_from_slice(&self.key.sign_digest(&digest));
         let request =
             LedgerRequest::FollowLease { id, lease: feed.lease, after_height: feed.height, proof };
-        self.actions.push_back(LedgerAction::Send(node, request));
+        self.send_request(node, request);
     }
 
     /// Returns whether the block is the feed's next.
@@ -293,7 +297,7 @@ impl Voters {
             consistency: Consistency::Linearizable,
             query: Query::Leases(Some(vec![feed.lease])),
         };
-        self.actions.push_back(LedgerAction::Send(node, query));
+        self.send_request(node, query);
         self.forget_leader(node);
     }
 
