@@ -14,6 +14,11 @@ those drivers. Nothing was measured, and only the two fixes were run, as unit te
 
 Of `ledger/src/http`, the connection, WebSocket, stream, record and transaction code was read, and the other handlers were not.
 
+A second reading used the source of raft 0.7.0 (`step`, `handle_append_entries`, `handle_append_response`, `handle_heartbeat`,
+`handle_transfer_leader`, `tick_heartbeat`, `maybe_append`), of tokio (`read_buf`, `split`) and of tokio-rustls (`poll_write_vectored`), and found
+no mismatch with them. It did find that a voter could campaign while its application loaded a snapshot: see `restart-rules.md`. After a failed
+`fdatasync`, Linux may keep the pages and mark them clean, so the restarted node can read entries that its disk lacks. That is an old disk.
+
 ## Fixed
 
 1. **Clients could take every file descriptor.** A node raises its soft `RLIMIT_NOFILE`, but nothing compared the hard

@@ -58,7 +58,8 @@ ordinary heartbeat response repeats an append only after 300 ms.
   and every read in that time would wait.
 - **Election timeouts differ by construction:** 0.8, 0.9, 1.0, 1.1 and 1.2 s, rotated by term. With random
   ones, a split vote doubles the time. A voter whose application is more than 8 entries behind does not
-  campaign, because it could build no block.
+  campaign, because it could build no block. At first that counted only the entries beyond the 16 MiB delivery window, so with small
+  blocks a voter could win while it was loading a snapshot.
 - **Genesis is index 0.** The voters are fixed, so no entry or snapshot has to hold the membership, and a
   first start writes no copy of the import.
 - **A failed transfer ends the term.** The application gets `Leading` at most once per term, so a proposal

@@ -51,6 +51,13 @@ impl Consensus {
         self.advance();
     }
 
+    /// Returns the number of committed entries that the application has not handled.
+    pub(crate) fn count_application_lag(&self) -> u64 {
+        let unhandled_count = self.delivery.unhandled_sizes.len() as u64;
+        let handled_index = self.delivery.last_index.saturating_sub(unhandled_count);
+        self.raft.raft_log.committed.saturating_sub(handled_index)
+    }
+
     fn deliver(&mut self, event: Event) {
         self.actions.push_back(Action::Deliver(event));
     }

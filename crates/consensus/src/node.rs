@@ -146,7 +146,7 @@ impl Consensus {
     fn can_campaign(&self) -> bool {
         is_voter(self.config.node)
             && self.recovery.is_complete()
-            && self.raft.raft_log.committed <= self.delivery.commit_index + MAX_CAMPAIGN_LAG_ENTRIES
+            && self.count_application_lag() <= MAX_CAMPAIGN_LAG_ENTRIES
     }
 
     pub fn handle_message(&mut self, now: Time, from: NodeIndex, message: Message) {

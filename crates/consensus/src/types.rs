@@ -37,7 +37,8 @@ pub struct Config {
     pub process_id: ProcessId,
     /// The peers that must answer a restarted voter's polls when none leads. Fewer than all four
     /// is an operator's decision: it loses committed entries if this node's disk, or that of an
-    /// answering peer, is old and only the silent peers hold them.
+    /// answering peer, is old and only the silent peers hold them. Lower it to
+    /// end an outage whose missing voters cannot be replaced: see `journal/restart-rules.md`.
     pub required_poll_answers: usize,
     /// Synced entries beyond this size leave memory, and `Action::Load` reads them back.
     pub cache_bytes: u64,

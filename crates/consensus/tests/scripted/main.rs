@@ -252,15 +252,20 @@ fn leader_steps_down_if_its_successor_does_not_take_over() {
 
 #[test]
 fn voter_whose_application_is_behind_does_not_campaign() {
-    let mut cluster = Cluster::start();
-    let [leader, first, second, third, current] = cluster.sort_voters();
-    for node in [first, second, third] {
-        cluster.get_node(node).is_application_stalled = true;
+    // Small entries all fit the delivery window, and large ones do not.
+    for (entry_bytes, rotation) in [(100, 0), (100, 1), (4 << 20, 0), (4 << 20, 1)] {
+        let mut cluster = Cluster::start();
+        let [leader, mut followers @ ..] = cluster.sort_voters();
+        followers.rotate_left(rotation);
+        let [stalled @ .., current] = followers;
+        for node in stalled {
+            cluster.get_node(node).is_application_stalled = true;
+        }
+        let data = Bytes::from(vec![1; entry_bytes]);
+        (0..20).for_each(|_| _ = cluster.propose(leader, data.clone()));
+        cluster.stop_node(leader);
+        assert_eq!(cluster.wait_for_leader(&ALL), current);
     }
-    let data = Bytes::from(vec![1; 4 << 20]);
-    (0..20).for_each(|_| _ = cluster.propose(leader, data.clone()));
-    cluster.stop_node(leader);
-    assert_eq!(cluster.wait_for_leader(&ALL), current);
 }
 
 #[test]
