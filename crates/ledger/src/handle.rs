@@ -10,7 +10,7 @@ use leasehold_ledger_core::{BlockRecord, Command, ConnectionId, View};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
-    Answer, ChainId, Consistency, Error, Height, NodeIndex, NodeStatus, Parameters, Query, Receipt,
+    Answer, ChainId, Consistency, Error, Height, NodeStatus, Parameters, Query, Receipt,
     WatchBlock, WatchFilter,
 };
 use leasehold_replication::Replication;
@@ -43,7 +43,7 @@ pub enum SubmitError {
     /// This copy of the transaction had no effect.
     Refused(Error),
     /// The transaction may still commit. Submitting the same bytes again is safe.
-    Undecided { leader: Option<NodeIndex> },
+    Undecided,
 }
 
 pub struct Watch(SessionDriver);
@@ -109,7 +109,7 @@ impl NodeHandle {
         match session.receive_response().await {
             LedgerResponse::Receipt { receipt, .. } => Ok(receipt),
             LedgerResponse::Refused { error, .. } => Err(SubmitError::Refused(error)),
-            LedgerResponse::Undecided { leader, .. } => Err(SubmitError::Undecided { leader }),
+            LedgerResponse::Undecided { .. } => Err(SubmitError::Undecided),
             response => unreachable!("a submission received {response:?}"),
         }
     }

@@ -15,5 +15,5 @@ mod sequencer_thread;
 mod session_driver;
 mod transport;
 
-pub use handle::{NodeHandle, SubmitError, Watch};
+use handle::{NodeHandle, SubmitError};
 pub use node::run_ledger;

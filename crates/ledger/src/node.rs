@@ -118,7 +118,7 @@ fn load_state(
     snapshot: Option<SnapshotReader>,
 ) -> anyhow::Result<(LogPosition, State)> {
     let start_time = Instant::now();
-    let position = snapshot.as_ref().map(SnapshotReader::position).unwrap_or_default();
+    let position = snapshot.as_ref().map(SnapshotReader::get_position).unwrap_or_default();
     let state = match snapshot {
         Some(snapshot) => State::read_snapshot(snapshot).context("cannot load the snapshot")?,
         None if let Some(backup) = &genesis.backup => {

@@ -62,7 +62,7 @@ impl Application for InputSender {
         let (sender, released) = crossbeam_channel::bounded(0);
         self.send_input(Input::ReleaseState(sender));
         _ = released.recv();
-        let position = snapshot.position();
+        let position = snapshot.get_position();
         self.send_input(Input::Restore(position, Box::new(State::read_snapshot(snapshot)?)));
         Ok(())
     }

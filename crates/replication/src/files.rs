@@ -48,6 +48,13 @@ pub(crate) fn read_header(
     Ok(Some([20, 28].map(|offset| u64::from_le_bytes(get_array(&header, offset)))))
 }
 
+pub(crate) fn compute_checksum(prefix: &[u8], data: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(prefix);
+    hasher.update(data);
+    hasher.finalize().to_le_bytes()
+}
+
 pub(crate) fn get_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
     *bytes[offset..].first_chunk().expect("the offset is a constant within the header")
 }

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use leasehold_consensus::{Entry, HardState, LogPosition};
 use leasehold_protocol::NodeIndex;
 
-use crate::files::{PathContext, describe_corruption, get_array, read_if_complete};
+use crate::files::{
+    PathContext, compute_checksum, describe_corruption, get_array, read_if_complete,
+};
 
 pub(crate) const SEGMENT_MAGIC: [u8; 8] = *b"LSHD-LOG";
 /// Checksum, data length, kind, term and index. The checksum covers the rest and the data.
@@ -85,13 +87,6 @@ impl Record {
 
 fn get_record_bytes(data_bytes: usize) -> u64 {
     (RECORD_HEADER_BYTES + data_bytes) as u64
-}
-
-fn compute_checksum(fields: &[u8], data: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(fields);
-    hasher.update(data);
-    hasher.finalize().to_le_bytes()
 }
 
 /// Stays readable after compaction unlinks it.

@@ -8,8 +8,8 @@ use leasehold_consensus::{LogPosition, SnapshotMetadata};
 use leasehold_protocol::ChainId;
 
 use crate::files::{
-    PathContext, close_in_background, describe_corruption, encode_header, get_array, read_header,
-    read_if_complete, sync_directory,
+    PathContext, close_in_background, compute_checksum, describe_corruption, encode_header,
+    get_array, read_header, read_if_complete, sync_directory,
 };
 
 const SNAPSHOT_MAGIC: [u8; 8] = *b"LSHD-SNP";
@@ -115,11 +115,8 @@ impl Drop for WrittenSnapshot {
 }
 
 /// Covers the chunk's number, so that misplaced or zeroed blocks of the disk do not pass.
-fn compute_checksum(chunk_number: u32, chunk: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&chunk_number.to_le_bytes());
-    hasher.update(chunk);
-    hasher.finalize().to_le_bytes()
+fn compute_chunk_checksum(chunk_number: u32, chunk: &[u8]) -> [u8; 4] {
+    compute_checksum(&chunk_number.to_le_bytes(), chunk)
 }
 
 struct ChunkWriter {
@@ -131,8 +128,9 @@ struct ChunkWriter {
 impl ChunkWriter {
     fn write_chunk(&mut self) -> io::Result<()> {
         let length = (self.chunk.len() as u32).to_le_bytes();
-        self.file
-            .write_all([length, compute_checksum(self.chunk_count, &self.chunk)].as_flattened())?;
+        self.file.write_all(
+            [length, compute_chunk_checksum(self.chunk_count, &self.chunk)].as_flattened(),
+        )?;
         self.file.write_all(&self.chunk)?;
         self.chunk.clear();
         self.chunk_count += 1;
@@ -170,7 +168,7 @@ pub struct SnapshotReader {
 
 impl SnapshotReader {
     /// The last entry that the snapshot includes.
-    pub fn position(&self) -> LogPosition {
+    pub fn get_position(&self) -> LogPosition {
         self.metadata.position
     }
 
@@ -187,7 +185,7 @@ impl SnapshotReader {
         if !(has_header
             && length <= CHUNK_BYTES
             && read_if_complete(&mut self.file, &mut chunk)?
-            && compute_checksum(self.chunk_count, &chunk) == header[4..])
+            && compute_chunk_checksum(self.chunk_count, &chunk) == header[4..])
         {
             let cause = format!("chunk {} of the snapshot is damaged", self.chunk_count);
             return Err(describe_corruption(cause));

@@ -31,7 +31,7 @@ impl Transport {
         };
         let mut snapshot = (self.snapshots.open_restart_point().map_err(report_failure)?)
             .ok_or_else(|| io::Error::other("this node has no snapshot"))?;
-        send_frame(&encode_value(&snapshot.position()))?;
+        send_frame(&encode_value(&snapshot.get_position()))?;
         loop {
             let chunk = snapshot.fill_buf().map_err(report_failure)?;
             let byte_count = chunk.len();

@@ -49,8 +49,11 @@ impl Application for SharedState {
     fn restore_snapshot(&mut self, mut snapshot: SnapshotReader) -> io::Result<()> {
         let mut state = self.0.lock().unwrap();
         let restore_count = state.restore_count + 1;
-        *state =
-            State { committed_position: snapshot.position(), restore_count, ..State::default() };
+        *state = State {
+            committed_position: snapshot.get_position(),
+            restore_count,
+            ..State::default()
+        };
         snapshot.read_to_end(&mut state.committed).map(drop)
     }
 

@@ -63,9 +63,9 @@ async fn submit_to_leader(server: &Server, signed: &SignedTransaction) -> ApiRes
     let mut is_undecided = false;
     let error = loop {
         let attempt = timeout_at(deadline, submit_once(server, signed.encoding.clone())).await;
-        match attempt.unwrap_or(Err(SubmitError::Undecided { leader: None })) {
+        match attempt.unwrap_or(Err(SubmitError::Undecided)) {
             Ok(receipt) => return Ok(receipt),
-            Err(SubmitError::Undecided { .. }) => is_undecided = true,
+            Err(SubmitError::Undecided) => is_undecided = true,
             Err(SubmitError::Refused(Error::NotLeader { .. })) => {}
             Err(SubmitError::Refused(error)) => break error,
         }
@@ -97,7 +97,7 @@ async fn submit_once(server: &Server, transaction: Bytes) -> Result<Receipt, Sub
     match response {
         Some(LedgerResponse::Receipt { receipt, .. }) => Ok(receipt),
         Some(LedgerResponse::Refused { error, .. }) => Err(SubmitError::Refused(error)),
-        _ => Err(SubmitError::Undecided { leader: None }),
+        _ => Err(SubmitError::Undecided),
     }
 }
 

@@ -1,0 +1,190 @@
+//! Draws faults within the fault model, and ends them.
+
+mod kinds;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use kinds::FAULTS;
+use kinds::StartFault;
+use leasehold_consensus::LogIndex;
+use leasehold_protocol::{Height, Time};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::context::{
+    EXECUTORS, LEDGER_NODES, NORMAL_DISK_LATENCY, PROCESS_COUNT, ProcessIndex, VOTERS,
+};
+use crate::ledger_node::Disk;
+use crate::world::{Program, World};
+
+enum Undo {
+    Start(ProcessIndex),
+    Resume(ProcessIndex),
+    Unblock(ProcessIndex, ProcessIndex),
+    RestoreDiskSpeed(ProcessIndex),
+    RestoreDatagrams,
+    RestoreConnections(ProcessIndex),
+    RestoreCredits(ProcessIndex),
+    EndExecutorFault(ProcessIndex),
+    KillDraining(ProcessIndex),
+    /// The second step of a fault: this voter loses its disk, and can reach only the listed ones.
+    LoseDiskBeside(ProcessIndex, Vec<ProcessIndex>),
+}
+
+pub struct Faults {
+    /// Each run uses a subset of `FAULTS`, so that some runs repeat one kind many times.
+    enabled: Vec<(&'static str, StartFault)>,
+    mean_interval: Duration,
+    next_time: Time,
+    undos: Vec<(Time, Undo)>,
+    /// The end of the fault that is being started.
+    end_time: Time,
+    pause_heights: BTreeMap<ProcessIndex, Height>,
+    disk_copies: BTreeMap<ProcessIndex, Disk>,
+    /// The commit index when each voter that has not caught up lost its disk.
+    lost_disks: BTreeMap<ProcessIndex, LogIndex>,
+}
+
+impl Faults {
+    pub fn new(world: &mut World) -> Self {
+        let rng = &mut world.context.rng;
+        let count = rng.random_range(2..=FAULTS.len());
+        Self {
+            enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
+            mean_interval: Duration::from_millis(
+                [400, 1_500, 3_000, 3_000, 6_000][rng.random_range(0..5)],
+            ),
+            next_time: Time::ZERO + world.context.draw_duration(0..6_000_000),
+            undos: Vec::new(),
+            end_time: Time::ZERO,
+            pause_heights: BTreeMap::new(),
+            disk_copies: BTreeMap::new(),
+            lost_disks: BTreeMap::new(),
+        }
+    }
+
+    pub fn start_due_fault(&mut self, world: &mut World) {
+        if world.context.now < self.next_time {
+            return;
+        }
+        if world.context.rng.random() {
+            // Most protocol steps happen in the milliseconds after a seal.
+            let seal_count = world.context.checker.get_seal_count();
+            let timeout = Duration::from_millis(400);
+            world.run_until(timeout, |context| context.checker.get_seal_count() > seal_count);
+            let max_us = if world.context.rng.random() { 10_000 } else { 60_000 };
+            let delay = world.context.draw_duration(0..max_us);
+            world.run_for(delay);
+        }
+        let context = &mut world.context;
+        let max_interval_us = self.mean_interval.as_micros() as u64 * 2;
+        self.next_time = context.now + context.draw_duration(0..max_interval_us);
+        let max_us = [300_000, 3_000_000, 9_000_000, 18_000_000][context.rng.random_range(0..4)];
+        let max_us = max_us.min(max_interval_us * 4);
+        self.end_time = context.now + context.draw_duration(0..max_us);
+        let (name, start) = *self.enabled.choose(&mut context.rng).expect("a fault is enabled");
+        let duration = self.end_time - context.now;
+        context.write_trace(PROCESS_COUNT, format_args!("{name} for {duration:?}"));
+        if start(self, world).is_some() {
+            world.context.increment_counter(name);
+        }
+        let index = world.context.rng.random_range(LEDGER_NODES);
+        if let Some(node) = world.processes[index].get_ledger() {
+            self.disk_copies.insert(index, node.disk.clone());
+        }
+    }
+
+    /// Ends the faults that are due by `time`.
+    pub fn end_faults(&mut self, world: &mut World, time: Time) {
+        self.restart_drained_executors(world);
+        let checker = &mut world.context.checker;
+        self.lost_disks.retain(|index, commit_index| {
+            let node = world.processes[*index].get_ledger();
+            !node.is_some_and(|node| {
+                !node.disk.log.is_damaged && checker.has_commit_after(&node.disk.log, *commit_index)
+            })
+        });
+        for (_, undo) in &self.undos {
+            if let Undo::EndExecutorFault(executor) = undo {
+                checker.record_executor_fault(*executor);
+            }
+        }
+        while let Some(position) = self.undos.iter().position(|(end_time, _)| *end_time <= time) {
+            let (_, undo) = self.undos.remove(position);
+            self.undo_fault(undo, world);
+        }
+    }
+
+    fn undo_fault(&mut self, undo: Undo, world: &mut World) {
+        let context = &mut world.context;
+        match undo {
+            // A machine without power must stay down, or it would run with its links blocked.
+            Undo::Start(index) if self.has_pending_start(index) => {}
+            Undo::Start(index) => world.start_process(index),
+            Undo::Resume(index) => {
+                context.write_trace(index, format_args!("resume"));
+                world.resume_process(index);
+            }
+            Undo::Unblock(from, to) => {
+                context.write_trace(from, format_args!("unblock to {to}"));
+                context.unblock_link(from, to);
+            }
+            Undo::RestoreDiskSpeed(index) => context.disk_latencies[index] = NORMAL_DISK_LATENCY,
+            Undo::RestoreDatagrams => context.network.loss_fault_count -= 1,
+            Undo::RestoreConnections(index) => context.network.delay_fault_counts[index] -= 1,
+            Undo::RestoreCredits(index) => context.network.credit_fault_counts[index] -= 1,
+            Undo::EndExecutorFault(_) => {}
+            Undo::KillDraining(index) => {
+                context.checker.record_executor_fault(index);
+                world.stop_process(index);
+                world.start_process(index);
+            }
+            Undo::LoseDiskBeside(index, mut side) if context.accepts_new_work => {
+                self.end_time = context.now + context.draw_duration(0..300_000);
+                let has_copy = context.rng.random();
+                self.lose_disk(index, has_copy, world);
+                self.end_time += world.context.draw_duration(2_000_000..8_000_000);
+                side.push(index);
+                let others: Vec<_> = VOTERS.filter(|voter| !side.contains(voter)).collect();
+                self.separate_groups(&side, &others, world);
+            }
+            Undo::LoseDiskBeside(..) => {}
+        }
+    }
+
+    fn restart_drained_executors(&mut self, world: &mut World) {
+        for index in EXECUTORS {
+            let process = &world.processes[index];
+            if process.is_running()
+                && let Program::Executor(node) = &process.program
+                && node.engine.is_drained()
+            {
+                if let Some(lease) = node.engine.get_status(Time::ZERO).lease {
+                    world.context.checker.record_drain_exit(lease, node.is_suspended);
+                }
+                self.undos
+                    .retain(|(_, undo)| !matches!(undo, Undo::KillDraining(it) if *it == index));
+                world.context.increment_counter("executor.drained");
+                world.stop_process(index);
+                world.start_process(index);
+            }
+        }
+    }
+
+    /// Whether a ledger disk is slow, or datagrams between ledger nodes are disturbed.
+    pub fn is_ledger_degraded(&self) -> bool {
+        let is_degradation =
+            |undo: &Undo| matches!(undo, Undo::RestoreDiskSpeed(_) | Undo::RestoreDatagrams);
+        self.undos.iter().any(|(_, undo)| is_degradation(undo))
+    }
+
+    fn has_pending_start(&self, index: ProcessIndex) -> bool {
+        self.undos.iter().any(|(_, undo)| matches!(undo, Undo::Start(other) if *other == index))
+    }
+
+    fn add_undo(&mut self, undo: Undo) -> Option<()> {
+        self.undos.push((self.end_time, undo));
+        Some(())
+    }
+}
