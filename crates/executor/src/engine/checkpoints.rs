@@ -226,7 +226,7 @@ impl Engine {
         let budget = self.parameters.budget;
         let mut candidates = plan.candidates.take().unwrap_or_else(|| {
             plan.started_at = now;
-            self.schedule.iterate_candidates(now, now).collect()
+            self.schedule.iterate_candidates(now).collect()
         });
         let mut work_bytes = 0;
         while work_bytes < SLICE_BYTES {

@@ -174,12 +174,12 @@ impl Schedule {
         times.min().unwrap_or(Time::MAX)
     }
 
-    /// Returns the checkpoints that are due at `due_time`, in no order.
-    pub fn iterate_candidates(&self, now: Time, due_time: Time) -> impl Iterator<Item = Candidate> {
+    /// Returns the checkpoints that are due at `time`, in no order.
+    pub fn iterate_candidates(&self, time: Time) -> impl Iterator<Item = Candidate> {
         self.entries.iter().enumerate().filter_map(move |(index, entry)| {
             Some(Candidate {
-                urgency: entry.get_due_urgency(due_time)?,
-                weighted_age_ms: entry.get_weighted_age_ms(now),
+                urgency: entry.get_due_urgency(time)?,
+                weighted_age_ms: entry.get_weighted_age_ms(time),
                 index: Reverse(index as u32),
                 milliwrites: entry.milliwrites,
             })
@@ -188,12 +188,15 @@ impl Schedule {
 
     /// `count_writes` converts the cost of one checkpoint to that of a commit with only it.
     pub fn compute_demand(&self, now: Time, count_writes: impl Fn(u32) -> u32) -> Demand {
+        // Weights make ages grow at different rates, so the order is that at the snapshots. In
+        // the order at `now`, the credit for a large checkpoint would go to those that overtake it.
+        let snapshot_time = now + DEMAND_HORIZON;
         let mut demand = Demand::default();
         let mut max_age_ms = 0;
         for entry in &self.entries {
             if entry.is_in_flight || entry.changed_at != Time::MAX {
                 demand.round_milliwrites += u64::from(entry.milliwrites);
-                max_age_ms = max_age_ms.max(entry.get_weighted_age_ms(now));
+                max_age_ms = max_age_ms.max(entry.get_weighted_age_ms(snapshot_time));
             }
         }
         let width_ms = (u64::from(max_age_ms) / DEMAND_BUCKET_COUNT as u64 + 1)
@@ -201,7 +204,7 @@ impl Schedule {
         let mut buckets =
             [DemandBucket { weighted_age_ms: 0, milliwrites: 0 }; DEMAND_BUCKET_COUNT];
         let mut first = None;
-        for candidate in self.iterate_candidates(now, now + DEMAND_HORIZON) {
+        for candidate in self.iterate_candidates(snapshot_time) {
             first = first.max(Some(candidate));
             let milliwrites = u64::from(candidate.milliwrites);
             if candidate.urgency == Urgency::Periodic {
@@ -218,5 +221,22 @@ impl Schedule {
         demand.periodic = buckets.into_iter().rev().filter(|b| b.milliwrites > 0).collect();
         demand.min_write_count = first.map_or(0, |first| count_writes(first.milliwrites));
         demand
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_demand_in_the_order_that_the_snapshots_will_have() {
+        let at = |milliseconds| Time::ZERO + Duration::from_millis(milliseconds);
+        let large = Entry { changed_at: at(0), milliwrites: 129_000, ..Entry::UNUSED };
+        let small = Entry { changed_at: at(2300), milliwrites: 200, weight: 4, ..Entry::UNUSED };
+        let schedule = Schedule { entries: vec![large, small] };
+        // The weighted ages are 3 s and 2.8 s now, and the small checkpoint is about to overtake.
+        let demand = schedule.compute_demand(at(3000), |milliwrites| milliwrites.div_ceil(1000));
+        let costs: Vec<_> = demand.periodic.iter().map(|bucket| bucket.milliwrites).collect();
+        assert_eq!(costs, [200, 129_000]);
     }
 }
