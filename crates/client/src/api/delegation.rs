@@ -26,6 +26,9 @@ use crate::{
 /// active.
 #[derive(Clone)]
 pub struct Delegation {
+    /// `driver` and `id` repeat those of `registration`, which saves `submit` a cache miss.
+    driver: Arc<Driver>,
+    id: HandleId,
     registration: Arc<Registration>,
     snapshot: Arc<State>,
 }
@@ -89,8 +92,9 @@ impl Delegation {
         stream: Option<(StreamId, u64)>,
     ) -> Result<Self> {
         let (id, opened) = client.driver.open_handle(target, credential, options, stream);
+        let driver = client.driver.clone();
         let registration = Arc::new(Registration { client, id });
-        Ok(Self { snapshot: receive_result(opened).await?, registration })
+        Ok(Self { driver, id, snapshot: receive_result(opened).await?, registration })
     }
 
     /// Returns the state at the time that the handle opened.
@@ -303,11 +307,11 @@ impl Delegation {
     }
 
     fn get_driver(&self) -> &Driver {
-        &self.registration.client.driver
+        &self.driver
     }
 
     fn get_id(&self) -> HandleId {
-        self.registration.id
+        self.id
     }
 }
 

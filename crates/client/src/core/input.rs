@@ -2,7 +2,9 @@
 
 use leasehold_protocol::wire::{ExecutorRequest, ExecutorResponse, decode_messages};
 use leasehold_protocol::{Error, Time};
+use smallvec::SmallVec;
 
+use super::handle::Handle;
 use super::network::clear_buffer;
 use super::{ConnectionId, Core};
 
@@ -66,6 +68,7 @@ impl Core {
                     }
                 }
                 None => {
+                    self.prefetch_handles(connection, payload);
                     for response in decode_messages(payload) {
                         self.handle_executor_response(connection, response?)?;
                     }
@@ -73,6 +76,21 @@ impl Core {
             }
         }
         Ok(input.len() - rest.len())
+    }
+
+    /// Overlaps the cache misses of the notices with which `payload` begins.
+    fn prefetch_handles(&self, connection: ConnectionId, payload: &[u8]) {
+        let Some(link) = self.context.executors.links.get(connection) else { return };
+        let channels = decode_messages(payload).map_while(|response| match response {
+            Ok(
+                ExecutorResponse::Applied { channel, .. }
+                | ExecutorResponse::Committed { channel, .. },
+            ) => Some(channel),
+            _ => None,
+        });
+        let ids: SmallVec<[_; 64]> =
+            channels.filter_map(|channel| link.get_handle(channel)).collect();
+        ids.into_iter().filter_map(|id| self.handles.get(id)).for_each(Handle::prefetch_pipeline);
     }
 
     #[inline]

@@ -244,6 +244,12 @@ impl Handle {
         Ok(number)
     }
 
+    #[inline]
+    pub fn prefetch_pipeline(&self) {
+        protocol::prefetch_memory(&self.pipeline);
+        protocol::prefetch_memory(&self.seen_sequence);
+    }
+
     fn admit_transaction(&mut self, operations: &[u8], result: Option<&[u8]>) -> Result<()> {
         if let Some(reason) = &self.close_reason {
             return Err(reason.clone());

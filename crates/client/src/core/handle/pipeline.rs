@@ -3,8 +3,9 @@
 //! A transaction has two numbers. Its `TransactionNumber` is the application's and never changes.
 //! Its slot number is its position in the writer slot, and is assigned on each transmission.
 
-use std::collections::VecDeque;
 use std::ops::Range;
+
+use smallvec::SmallVec;
 
 use crate::TransactionNumber;
 
@@ -12,6 +13,7 @@ use crate::TransactionNumber;
 const HEADER_BYTES: usize = 16;
 /// The result length of a transaction that is not a finish.
 const NO_RESULT: u32 = u32::MAX;
+const INITIAL_CAPACITY: usize = 1024;
 const RETAINED_CAPACITY: usize = 256 * 1024;
 
 #[derive(Clone, Copy)]
@@ -70,7 +72,7 @@ pub(super) struct Pipeline {
     /// The slot number of the last applied transaction.
     slot_count: u64,
     /// The applied transactions that are not committed. Rejections split the ranges.
-    applied: VecDeque<Range<TransactionNumber>>,
+    applied: SmallVec<[Range<TransactionNumber>; 1]>,
     applied_count: u64,
     last_number: TransactionNumber,
     /// The last transaction that was reported as applied, on any delegation.
@@ -90,7 +92,7 @@ impl Pipeline {
             window: u32::MAX,
             window_bytes: usize::MAX,
             slot_count: 0,
-            applied: VecDeque::new(),
+            applied: SmallVec::new(),
             applied_count: 0,
             last_number: 0,
             last_applied: 0,
@@ -135,6 +137,9 @@ impl Pipeline {
     #[inline]
     pub fn push(&mut self, operations: &[u8], result: Option<&[u8]>) -> TransactionNumber {
         self.last_number += 1;
+        if self.log.capacity() == 0 {
+            self.log = Vec::with_capacity(INITIAL_CAPACITY);
+        }
         Entry { number: self.last_number, operations, result }.encode(&mut self.log);
         self.last_number
     }
@@ -169,9 +174,9 @@ impl Pipeline {
             count += 1;
         }
         let numbers = first..first + u64::from(count);
-        match self.applied.back_mut() {
+        match self.applied.last_mut() {
             Some(last) if last.end == first => last.end = numbers.end,
-            _ => self.applied.push_back(numbers.clone()),
+            _ => self.applied.push(numbers.clone()),
         }
         self.in_flight_count -= count;
         self.window = self.window.saturating_add(count);
@@ -189,17 +194,16 @@ impl Pipeline {
     pub fn mark_committed(&mut self, slot_count: u64) -> bool {
         let count = self.applied_count.saturating_sub(self.slot_count.saturating_sub(slot_count));
         self.applied_count -= count;
-        let mut remaining = count;
+        let (mut remaining, mut empty_count) = (count, 0);
         while remaining > 0 {
-            let range = self.applied.front_mut().expect("applied_count is the sum of the ranges");
+            let range = &mut self.applied[empty_count];
             let length = remaining.min(range.end - range.start);
             range.start += length;
             remaining -= length;
             self.last_committed = range.start - 1;
-            if range.is_empty() {
-                self.applied.pop_front();
-            }
+            empty_count += usize::from(range.is_empty());
         }
+        self.applied.drain(..empty_count);
         if self.retains_applied {
             let skip_entry = |offset, _| offset + Entry::decode(&self.log[offset..]).get_length();
             self.release_log((0..count).fold(self.head, skip_entry));
@@ -246,7 +250,7 @@ impl Pipeline {
     }
 
     /// Removes and returns the numbers of the applied transactions that are not committed.
-    pub fn take_uncommitted(&mut self) -> VecDeque<Range<TransactionNumber>> {
+    pub fn take_uncommitted(&mut self) -> SmallVec<[Range<TransactionNumber>; 1]> {
         self.applied_count = 0;
         self.release_log(self.unapplied);
         std::mem::take(&mut self.applied)
@@ -256,7 +260,7 @@ impl Pipeline {
     /// the first and the last of their numbers.
     pub fn roll_back(&mut self, includes_applied: bool) -> (TransactionNumber, TransactionNumber) {
         let first_applied =
-            self.applied.front().filter(|_| includes_applied).map(|range| range.start);
+            self.applied.first().filter(|_| includes_applied).map(|range| range.start);
         let first = first_applied.or(self.get_first_unapplied()).unwrap_or(self.last_number + 1);
         self.log.truncate(self.unapplied);
         self.rewind();
@@ -290,7 +294,10 @@ impl Pipeline {
         }
         self.log.drain(..head);
         (self.head, self.unapplied, self.unsent) = (0, self.unapplied - head, self.unsent - head);
-        if self.log.capacity() > RETAINED_CAPACITY.max(8 * self.log.len()) {
+        if self.log.is_empty() {
+            // The allocator passes the memory to the next handle while it is still in the cache.
+            self.log = Vec::new();
+        } else if self.log.capacity() > RETAINED_CAPACITY.max(8 * self.log.len()) {
             self.log.shrink_to(RETAINED_CAPACITY);
         }
     }
