@@ -133,10 +133,7 @@ impl State {
 }
 
 pub fn collect_values(views: &[RecordView<'_>]) -> RecordSet {
-    let value_bytes = views.iter().filter_map(|view| view.value).map(<[u8]>::len).sum();
-    let mut values = RecordSet::with_capacity(views.len(), value_bytes);
-    views.iter().for_each(|view| values.push_value(view.value));
-    values
+    RecordSet::copy_values(views.iter().map(|view| view.value))
 }
 
 pub fn collect_records(views: &[RecordView<'_>]) -> Records {

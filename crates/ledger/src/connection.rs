@@ -24,6 +24,8 @@ use crate::transport::{Closed, Transport};
 
 const TURN_DURATION: Duration = Duration::from_millis(1);
 const TURN_OUTPUT_BYTES: usize = 64 * 1024;
+/// Holds the answers of most turns without growing.
+const INITIAL_OUTPUT_BYTES: usize = 8 * 1024;
 /// Only one large request or response makes a turn this long.
 const EXPENSIVE_TURN_DURATION: Duration = Duration::from_millis(10);
 const MAX_INCOMPLETE_FRAME_BYTES: usize = 128 * 1024 * 1024;
@@ -172,6 +174,9 @@ impl<T: Transport> Connection<T> {
                 self.session.exchange_read_indexes();
                 return Ok(false);
             } else if let Some(response) = self.session.poll_response(now) {
+                if self.output.capacity() == 0 {
+                    self.output.reserve(INITIAL_OUTPUT_BYTES);
+                }
                 append_value(&mut self.output, &response);
             } else if !self.input.is_empty() {
                 self.handle_next_request()?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::limits::{MAX_KEY_BYTES, MAX_RECORDS};
 use crate::{Error, RecordIndex, check_limit};
@@ -26,16 +27,21 @@ pub fn check_key(key: &str) -> Result<(), Error> {
     check_limit("the key's size in bytes", key.len(), MAX_KEY_BYTES)
 }
 
-impl Storage {
-    fn push_key(&mut self, key: &str) -> Result<(), Error> {
-        check_key(key)?;
-        self.text.push_str(key);
-        self.ends.push(self.text.len() as u32);
-        Ok(())
-    }
+fn check_key_count(key_count: usize) -> Result<(), Error> {
+    check_limit("the number of keys", key_count, MAX_RECORDS)
+}
 
-    fn into_list(mut self) -> Result<KeyList, Error> {
-        check_limit("the number of keys", self.ends.len(), MAX_RECORDS)?;
+impl Storage {
+    fn into_list(
+        mut self,
+        keys: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<KeyList, Error> {
+        for key in keys {
+            check_key(key.as_ref())?;
+            self.text.push_str(key.as_ref());
+            self.ends.push(self.text.len() as u32);
+        }
+        check_key_count(self.ends.len())?;
         self.text.shrink_to_fit();
         self.ends.shrink_to_fit();
         Ok(KeyList(Arc::new(self)))
@@ -44,9 +50,7 @@ impl Storage {
 
 impl KeyList {
     pub fn new(keys: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
-        let mut storage = Storage::default();
-        keys.into_iter().try_for_each(|key| storage.push_key(key.as_ref()))?;
-        storage.into_list()
+        Storage::default().into_list(keys)
     }
 
     pub fn len(&self) -> usize {
@@ -58,6 +62,7 @@ impl KeyList {
     }
 
     /// Panics if `index` is out of range.
+    #[inline]
     pub fn get_key(&self, index: RecordIndex) -> &str {
         let Storage { text, ends } = &*self.0;
         let index = usize::from(index);
@@ -109,10 +114,14 @@ impl<'de> Visitor<'de> for KeyListVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut keys: A) -> Result<KeyList, A::Error> {
-        let mut storage = Storage::default();
-        while let Some(key) = keys.next_element::<&str>()? {
-            storage.push_key(key).map_err(serde::de::Error::custom)?;
+        // Borrowing the keys first gives the exact size of one allocation.
+        let mut borrowed = SmallVec::<[&str; 64]>::new();
+        while let Some(key) = keys.next_element()? {
+            borrowed.push(key);
+            check_key_count(borrowed.len()).map_err(serde::de::Error::custom)?;
         }
-        storage.into_list().map_err(serde::de::Error::custom)
+        let text = String::with_capacity(borrowed.iter().map(|key| key.len()).sum());
+        let storage = Storage { text, ends: Vec::with_capacity(borrowed.len()) };
+        storage.into_list(borrowed).map_err(serde::de::Error::custom)
     }
 }

@@ -93,6 +93,13 @@ impl<'a> Operation<'a> {
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
         let (kind, record) = self.get_header();
+        // Most operations are small patches, whose three integers take one byte each.
+        if let Self::Patch { offset, bytes, .. } = *self
+            && usize::from(record) | offset as usize | bytes.len() < 0x80
+        {
+            output.extend_from_slice(&[kind as u8, record as u8, offset as u8, bytes.len() as u8]);
+            return output.extend_from_slice(bytes);
+        }
         output.push(kind as u8);
         write_varint(output, record.into());
         let mut write_fields =

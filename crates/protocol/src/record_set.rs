@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::RecordIndex;
@@ -46,6 +47,16 @@ impl RecordSet {
             spans: Vec::with_capacity(record_count),
             ..Self::default()
         }
+    }
+
+    /// Allocates the exact size, for which it iterates `values` twice.
+    pub fn copy_values<'a>(
+        values: impl ExactSizeIterator<Item = Option<&'a [u8]>> + Clone,
+    ) -> Self {
+        let value_bytes = values.clone().flatten().map(<[u8]>::len).sum();
+        let mut records = Self::with_capacity(values.len(), value_bytes);
+        values.for_each(|value| records.push_value(value));
+        records
     }
 
     #[inline]
@@ -207,6 +218,11 @@ impl<'de> Visitor<'de> for RecordSetVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut values: A) -> Result<RecordSet, A::Error> {
-        std::iter::from_fn(|| values.next_element::<Option<&[u8]>>().transpose()).collect()
+        // Borrowing the values first gives the exact size of one allocation.
+        let mut borrowed = SmallVec::<[Option<&[u8]>; 64]>::new();
+        while let Some(value) = values.next_element()? {
+            borrowed.push(value);
+        }
+        Ok(RecordSet::copy_values(borrowed.iter().copied()))
     }
 }
