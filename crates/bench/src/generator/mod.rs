@@ -24,6 +24,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use leasehold_checker::{Event, Nanos};
 use leasehold_client::{Client, ClientOptions, EventStream, RequestOptions};
+use leasehold_protocol::prefetch_memory;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
@@ -32,7 +33,7 @@ use crate::meter::Batch;
 use crate::run::{PendingWork, Run};
 use crate::sampling::{Purpose, create_generator};
 use interruptions::FaultTracker;
-use matches::{Match, MatchId};
+use matches::{Match, MatchId, parse_tag};
 use output::Output;
 use population::Population;
 use pulse::Pulse;
@@ -42,6 +43,8 @@ use traffic::Traffic;
 /// Outlasts a ledger outage, so that nearly every request has a definite outcome.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
 const WATERMARK_INTERVAL: Nanos = SECOND / 8;
+/// The matches whose cache misses overlap.
+const PREFETCH_MATCH_COUNT: usize = 16;
 /// The final hand-back is given up when no match has ended for this long.
 const HANDBACK_TIMEOUT: Nanos = 90 * SECOND;
 
@@ -122,7 +125,11 @@ impl<'a> Generator<'a> {
         let take_turn = |context: &mut Context| {
             while self.stream.poll_events(context, &mut events).is_ready() {
                 self.now = self.run.clock.read();
-                events.drain(..).for_each(|(tag, event)| self.handle_event(tag, event));
+                while !events.is_empty() {
+                    let count = events.len().min(PREFETCH_MATCH_COUNT);
+                    self.prefetch_matches(events.range(..count).map(|(tag, _)| parse_tag(*tag).0));
+                    events.drain(..count).for_each(|(tag, event)| self.handle_event(tag, event));
+                }
             }
             while pulse.poll_wait(context)?.is_ready() {
                 self.now = self.run.clock.read();
@@ -146,6 +153,10 @@ impl<'a> Generator<'a> {
         let to_completion =
             |result| Box::new(move |this: &mut Self| complete(this, result)) as Completion<'a>;
         self.requests.push(request.map(to_completion).boxed_local());
+    }
+
+    fn prefetch_matches(&self, ids: impl Iterator<Item = MatchId>) {
+        ids.filter_map(|id| self.matches.get(&id)).for_each(|game| prefetch_memory::<Match>(game));
     }
 
     fn record_event(&mut self, event: Event) {

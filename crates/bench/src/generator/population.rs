@@ -150,7 +150,7 @@ impl Generator<'_> {
         };
         self.population.schedule_task(game.end_at, Task::End(id));
         if settings.ticks_per_s > 0.0 {
-            self.ticks.schedule(
+            self.ticks.schedule_first_tick(
                 at.saturating_add(to_nanos(random.random::<f64>() / settings.ticks_per_s)),
                 id,
             );

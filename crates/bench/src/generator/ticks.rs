@@ -1,14 +1,13 @@
 //! Sends ticks at their scheduled times.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, VecDeque};
 
 use leasehold_checker::{ClientShape, Event, Nanos, PLAYER_COUNT, Tick};
 use leasehold_client::{Error, TransactionBuffer};
 
-use super::Generator;
 use super::matches::{MatchId, Session, Writer};
+use super::{Generator, PREFETCH_MATCH_COUNT};
 use crate::clock::{SECOND, to_nanos};
 use crate::meter::Entry;
 use crate::report::Metric;
@@ -20,18 +19,46 @@ const STALL_TIMEOUT: Nanos = SECOND;
 
 #[derive(Default)]
 pub struct TickSchedule {
-    queue: BinaryHeap<Reverse<(Nanos, MatchId)>>,
+    first_ticks: BinaryHeap<Reverse<(Nanos, MatchId)>>,
+    /// By match group. Ticks leave in time order and a group has one period, so each is sorted.
+    later_ticks: Vec<VecDeque<(Nanos, MatchId)>>,
+    due_ticks: Vec<(Nanos, MatchId)>,
     tick: Tick,
     transaction: TransactionBuffer,
 }
 
 impl TickSchedule {
-    pub fn schedule(&mut self, at: Nanos, id: MatchId) {
-        self.queue.push(Reverse((at, id)));
+    pub fn schedule_first_tick(&mut self, at: Nanos, id: MatchId) {
+        self.first_ticks.push(Reverse((at, id)));
+    }
+
+    fn schedule_later_tick(&mut self, group: usize, at: Nanos, id: MatchId) {
+        if group >= self.later_ticks.len() {
+            self.later_ticks.resize_with(group + 1, VecDeque::new);
+        }
+        let queue = &mut self.later_ticks[group];
+        // Only a match whose first tick was scheduled late can be out of order.
+        let index = queue.iter().rposition(|&(time, _)| time <= at).map_or(0, |index| index + 1);
+        queue.insert(index, (at, id));
+    }
+
+    /// Returns the time of the earliest tick, and its index in `later_ticks` if it is there.
+    fn find_next_tick(&self) -> Option<(Nanos, Option<usize>)> {
+        let first = self.first_ticks.peek().map(|&Reverse((at, _))| (at, None));
+        let later = (self.later_ticks.iter().enumerate())
+            .filter_map(|(group, queue)| Some((queue.front()?.0, Some(group))));
+        later.chain(first).min()
     }
 
     pub fn get_next_time(&self) -> Option<Nanos> {
-        self.queue.peek().map(|&Reverse((at, _))| at)
+        self.find_next_tick().map(|(at, _)| at)
+    }
+
+    fn pop_due_tick(&mut self, now: Nanos) -> Option<(Nanos, MatchId)> {
+        match self.find_next_tick().filter(|&(at, _)| at <= now)? {
+            (_, Some(group)) => self.later_ticks[group].pop_front(),
+            (_, None) => self.first_ticks.pop().map(|Reverse(tick)| tick),
+        }
     }
 
     /// Counts the transactions that each writer's handle accepted, until one refuses.
@@ -77,25 +104,29 @@ fn submit_transaction(
 
 impl Generator<'_> {
     pub(super) fn send_due_ticks(&mut self) {
-        let due_at = self.now;
-        for _ in 0..MAX_TICKS_PER_PULSE {
-            let Some(mut next) = self.ticks.queue.peek_mut().filter(|next| next.0.0 <= due_at)
-            else {
-                return;
-            };
-            let Reverse((scheduled_at, id)) = *next;
-            let is_live = |ended_at: Option<Nanos>| ended_at.is_none();
-            let Some(game) = self.matches.get(&id).filter(|game| is_live(game.ended_at)) else {
-                PeekMut::pop(next);
-                continue;
-            };
-            let ticks_per_s = self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s;
-            next.0.0 = scheduled_at.saturating_add(to_nanos(1.0 / ticks_per_s));
-            drop(next);
-            self.now = self.run.clock.read();
-            self.output.record_delay(&self.run.plan.timeline, scheduled_at, self.now, true);
-            self.send_tick(id, scheduled_at);
+        let (due_at, mut due_ticks) = (self.now, std::mem::take(&mut self.ticks.due_ticks));
+        for _ in 0..MAX_TICKS_PER_PULSE / PREFETCH_MATCH_COUNT {
+            let ticks = std::iter::from_fn(|| self.ticks.pop_due_tick(due_at));
+            due_ticks.extend(ticks.take(PREFETCH_MATCH_COUNT));
+            if due_ticks.is_empty() {
+                break;
+            }
+            self.prefetch_matches(due_ticks.iter().map(|&(_, id)| id));
+            due_ticks.drain(..).for_each(|(scheduled_at, id)| self.run_tick(id, scheduled_at));
         }
+        self.ticks.due_ticks = due_ticks;
+    }
+
+    fn run_tick(&mut self, id: MatchId, scheduled_at: Nanos) {
+        let Some(game) = self.matches.get(&id).filter(|game| game.ended_at.is_none()) else {
+            return;
+        };
+        let group = game.group as usize;
+        let period = to_nanos(1.0 / self.run.plan.scenario.match_groups[group].ticks_per_s);
+        self.ticks.schedule_later_tick(group, scheduled_at.saturating_add(period), id);
+        self.now = self.run.clock.read();
+        self.output.record_delay(&self.run.plan.timeline, scheduled_at, self.now, true);
+        self.send_tick(id, scheduled_at);
     }
 
     fn send_tick(&mut self, id: MatchId, scheduled_at: Nanos) {
