@@ -49,7 +49,9 @@ pub fn run_on_local_cluster(
         "machine_count is {machine_count}: start the machines, and run each shard with --profile"
     );
     let core_count = thread::available_parallelism()?.get() as u32;
-    let default_count = estimate_shard_count(&scenario).min(core_count.div_ceil(2));
+    // Each shard adds packets for every node, and the cluster needs most of a large machine.
+    let max_count = core_count.div_ceil(3).max(core_count.div_ceil(2).min(4));
+    let default_count = estimate_shard_count(&scenario).min(max_count);
     let plan =
         Plan::new(scenario, options.thread_count.unwrap_or(default_count), KEY_PREFIX.to_owned());
     let temporary = tempfile::Builder::new().prefix("leasehold-bench-").tempdir()?;
