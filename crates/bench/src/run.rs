@@ -25,8 +25,6 @@ use crate::report::{Fault, Partial};
 
 /// About 5 s of history. Beyond it the generator blocks, which shows as scheduling delay.
 const MAX_QUEUED_BATCHES: usize = 512;
-/// Lets a generator preempt a meter when cores are scarce.
-const METER_NICENESS: i32 = 10;
 const SLEEP_STEP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
@@ -174,7 +172,7 @@ impl Run {
                 let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
                 let (meter, pending_work) = (Meter::new(self, shard), self.add_pending_work());
                 threads.push(self.spawn_thread(scope, format!("meter-{shard}"), move || {
-                    lower_thread_priority();
+                    leasehold_threads::mark_background();
                     meter.consume_batches(receiver);
                     Ok(())
                 }));
@@ -216,12 +214,5 @@ impl Run {
             })
         };
         threads.into_iter().map(join).collect::<Vec<_>>().into_iter().collect()
-    }
-}
-
-/// Linux keeps the niceness per thread. A failure only costs some scheduling delay.
-fn lower_thread_priority() {
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(METER_NICENESS);
     }
 }

@@ -16,7 +16,6 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::NodeHandle;
-use crate::sequencer_thread::lower_thread_priority;
 use crate::transport::{Closed, Transport};
 
 const CHUNK_BYTES: usize = 256 * 1024;
@@ -98,7 +97,7 @@ async fn transfer_leadership(node: &NodeHandle, target: Option<NodeIndex>) -> Re
 fn serialize_state(state: State) -> mpsc::Receiver<Bytes> {
     let (sender, receiver) = mpsc::channel(CHUNK_QUEUE_LENGTH);
     thread::spawn(move || {
-        lower_thread_priority();
+        leasehold_threads::mark_background();
         if let Err(error) = state.write_snapshot(ChunkWriter(sender)) {
             tracing::warn!(%error, "a backup ended early");
         }

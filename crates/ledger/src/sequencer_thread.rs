@@ -18,15 +18,6 @@ use crate::NodeHandle;
 /// A smaller change of the wall clock is ignored, so that the differences between the blocks'
 /// timestamps are exactly those of the monotonic clock.
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
-/// Writing a snapshot takes seconds of CPU time, and nothing waits for it.
-const SNAPSHOT_NICENESS: i32 = 10;
-
-/// Only Linux has a priority per thread. A failure leaves the normal priority.
-pub(crate) fn lower_thread_priority() {
-    if cfg!(target_os = "linux") {
-        rustix::process::nice(SNAPSHOT_NICENESS).ok();
-    }
-}
 
 pub(crate) enum Input {
     /// The sender is dropped when the event has been handled.
@@ -218,7 +209,7 @@ impl SequencerThread {
         let replication = self.node.0.replication.clone();
         let sender = InputSender(self.input_sender.clone());
         self.snapshot_thread = Some(thread::spawn(move || {
-            lower_thread_priority();
+            leasehold_threads::mark_background();
             let start_time = Time::read_clock();
             let result =
                 replication.write_snapshot(position, |output| state.write_snapshot(output));

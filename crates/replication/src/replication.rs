@@ -113,6 +113,7 @@ impl Replication {
             run_writer(storage, &write_receiver, inputs)
         })?;
         let raft = replication.spawn_thread("raft", move |_| {
+            leasehold_threads::mark_interactive();
             raft_thread.run(&input_receiver);
             drop(runtimes);
             Ok(())
@@ -215,6 +216,7 @@ fn start_transport(
     inputs: &InputSender,
 ) -> io::Result<(Arc<Transport>, [OwnedRuntime; 2])> {
     let (control_handle, control_runtime) = start_runtime("peer-control", 1)?;
+    control_handle.spawn(async { leasehold_threads::mark_interactive() });
     // A leader encrypts each block once per follower.
     let (bulk_handle, bulk_runtime) = start_runtime("peer-bulk", VOTER_COUNT - 1)?;
     let server_tls = config.tls.as_ref().map(TlsFiles::load_peer_server_config).transpose()?;
