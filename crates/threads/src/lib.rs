@@ -19,12 +19,13 @@ pub fn mark_background() {
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "no library wraps sched_setattr")]
 fn request_scheduling(time_slice: Duration, added_niceness: i32) {
-    let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
+    // `sched_setattr` also sets the niceness, so it must repeat the current one.
+    let Ok(niceness) = rustix::process::nice(added_niceness) else { return };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,
         sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-        sched_nice: niceness + added_niceness,
+        sched_nice: niceness,
         sched_priority: 0,
         sched_runtime: time_slice.as_nanos() as u64,
         sched_deadline: 0,
