@@ -116,3 +116,5 @@ A holder that needs no end now sends `Release`, and the next one continues its e
 - A delayed `Open` of the released holder would look like a new holder's and fence the real one. So only a holder's first open is released.
 - A process exits right after it drops its client. The connection therefore writes its last output when its task is dropped.
 - Concurrent commands fenced each other, which still used an epoch each. They now open with `OpenIfVacant`, and release the slot before they wait for a commit.
+
+One token's holder could also use all epochs, after which the game server could not attach. The last 256 are now reserved.

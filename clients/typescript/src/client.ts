@@ -57,6 +57,10 @@ export interface WatchBlock {
 export class Client {
   readonly #ledger: Ledger;
   readonly #supervisor: Supervisor;
+  /** Releases the slots of a page that unloads, so that a reload uses no slot epoch. */
+  readonly #handlePageHide = ({ persisted }: PageTransitionEvent): void => {
+    if (!persisted) this.close();
+  };
 
   constructor({
     chainId,
@@ -74,6 +78,7 @@ export class Client {
       executorScheme,
       key === undefined ? undefined : new Signer(chainId, key),
     );
+    if ("addEventListener" in globalThis) addEventListener("pagehide", this.#handlePageHide);
   }
 
   /** Reads `keys` at one height. The read is linearizable unless `minHeight` is set. */
@@ -322,6 +327,7 @@ export class Client {
 
   /** Closes every handle and connection. Uncommitted transactions fail with `outcome_unknown`. */
   close(): void {
+    if ("removeEventListener" in globalThis) removeEventListener("pagehide", this.#handlePageHide);
     this.#supervisor.close();
   }
 

@@ -5,7 +5,9 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { Client } from "@leasehold/client";
 import { chromium } from "playwright-core";
+import WebSocket from "ws";
 
 const BROWSER_FLAGS = [
   "--disable-background-networking",
@@ -77,5 +79,24 @@ test(
     await waitForText("#ledger .sword", "merchant");
     assert.equal(await page.locator("#notices .outcome").count(), 1);
     assert.deepEqual(pageErrors, []);
+
+    // A page that reloads releases its slot, so the next join continues the slot epoch.
+    const settings = await page.evaluate(async () =>
+      (await fetch("/settings", { method: "POST" })).json(),
+    );
+    const client = new Client({ ...settings.result, createSocket: (url) => new WebSocket(url) });
+    context.after(() => client.close());
+    for (let index = 0; index < 3; index++) {
+      await page.reload();
+      await waitForText("#ledger .sword", "merchant");
+      await page.click("#play");
+      await waitForText("#notices li", "Playing on delegation 3");
+    }
+    const sequence = Number((await page.textContent("#live .caption")).split(" ").at(-1));
+    for await (const { delegations } of client.watch({ delegation: 3 })) {
+      if (!(delegations[0]?.committedSequence > sequence)) continue;
+      assert.deepEqual(delegations[0].slots[1].epochStarts, [0]);
+      break;
+    }
   },
 );

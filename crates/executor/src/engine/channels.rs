@@ -147,7 +147,12 @@ impl Engine {
         self.check_token(&token, delegation)?;
         check_access(&token.access, delegation, open.writer.as_ref())?;
         let claim = match &open.writer {
-            Some(claim) => Some(self.take_slot(index, claim, needs_vacancy)?),
+            Some(claim) => {
+                if token.access != Access::Owner {
+                    delegation.check_epoch_reserve(claim)?;
+                }
+                Some(self.take_slot(index, claim, needs_vacancy)?)
+            }
             None => {
                 let channel_count = delegation.channels.len() + 1;
                 check_limit("the number of open channels", channel_count, MAX_OBSERVERS)?;

@@ -22,6 +22,9 @@ pub(super) type DelegationIndex = usize;
 /// A short patch takes about 16 bytes of a request and touches one cache line, so a buffer of up to
 /// this many bytes per request byte has about half of its lines touched.
 const PREFETCH_RATIO: usize = 8;
+/// The last slot epochs of a delegation, of which a token's slot gets `MIN_EPOCHS_PER_SLOT` at most.
+const RESERVED_EPOCHS: usize = 256;
+const MIN_EPOCHS_PER_SLOT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ChannelAddress {
@@ -250,6 +253,27 @@ impl Delegation {
         slot.is_released = slot.attempt == 1 && slot.rank.delegation == self.assignment.number;
     }
 
+    /// Keeps one token's holder from using the epochs that the owner and other slots need.
+    pub fn check_epoch_reserve(&self, claim: &SlotClaim) -> Result<(), Error> {
+        let Some(slot) = self.find_slot(claim.slot).map(|index| &self.slots[usize::from(index)])
+        else {
+            return Ok(());
+        };
+        let is_continuing =
+            slot.is_held_by(claim.holder_id) || (slot.is_released && claim.rank.is_none());
+        // A holder that was displaced must still be told so.
+        let is_displaced = claim.rank.is_some_and(|rank| rank < slot.rank);
+        if is_continuing || is_displaced || slot.epochs.len() < MIN_EPOCHS_PER_SLOT {
+            return Ok(());
+        }
+        let limit = MAX_SLOT_EPOCHS - RESERVED_EPOCHS;
+        check_limit("the number of slot epochs for a token", self.count_epochs() + 1, limit)
+    }
+
+    fn count_epochs(&self) -> usize {
+        self.slots.iter().map(|slot| slot.epochs.len()).sum()
+    }
+
     fn start_epoch(&mut self, position: Option<usize>, claim: &SlotClaim) -> Result<usize, Error> {
         let slot = position.map(|index| &self.slots[index]);
         let epoch = slot.map_or(0, |slot| slot.epochs.len() as u32);
@@ -264,8 +288,7 @@ impl Delegation {
             }
             Some(rank) => rank,
         };
-        let epoch_count: usize = self.slots.iter().map(|slot| slot.epochs.len()).sum();
-        check_limit("the number of slot epochs", epoch_count + 1, MAX_SLOT_EPOCHS)?;
+        check_limit("the number of slot epochs", self.count_epochs() + 1, MAX_SLOT_EPOCHS)?;
         let index = position.unwrap_or_else(|| {
             self.slots.push(Slot::new(claim.slot, rank, self.sequence));
             self.slots.len() - 1

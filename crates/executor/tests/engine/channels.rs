@@ -118,6 +118,26 @@ fn continues_a_released_epoch_unless_an_earlier_open_of_its_holder_can_still_arr
 }
 
 #[test]
+fn keeps_slot_epochs_for_the_owner_and_other_slots_when_one_token_opens_without_end() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let tokens = [1, 2].map(|slot| {
+        let scope = Scope::new(None, None, false);
+        let access = Access::Writer { origin: assignment.origin, slot, scope };
+        sign_token(&get_owner_key(), access, Height::MAX)
+    });
+    let base = create_open(assignment);
+    let mut open_slot = |slot: u8, holder_id| {
+        let writer = Some(SlotClaim { slot, ..create_claim(holder_id, 1) });
+        let token = tokens[usize::from(slot) - 1].clone();
+        fixture.open_channel(Open { token, writer, ..base.clone() }).is_ok()
+    };
+    assert_eq!((0..).take_while(|&holder_id| open_slot(1, holder_id)).count(), 768);
+    assert!(open_slot(2, 0));
+    fixture.open_writer(assignment);
+}
+
+#[test]
 fn refuses_a_conditional_open_while_another_holder_is_connected() {
     let mut fixture = Fixture::new();
     let assignment = fixture.delegate("m", 1);
