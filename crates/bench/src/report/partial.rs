@@ -111,12 +111,15 @@ pub struct LedgerAudit {
     pub block_intervals: Histogram,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ProcessUsage {
     pub name: String,
     /// The mean over the measured window.
     pub cpu_cores: f64,
     pub peak_memory_bytes: u64,
+    /// The greatest sample in each minute of the window, which shows whether the use is flat.
+    pub memory_bytes_by_minute: Vec<u64>,
+    pub disk_bytes_by_minute: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
