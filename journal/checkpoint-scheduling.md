@@ -64,9 +64,20 @@ One run each at the full budget, on the shared machine. None had a violation or 
 In `bursts` the p99 lag per second rose from 2.8 s to 7.5 s while 10,000 matches started during the flood, and ended at 2.8 s.
 All 10,000 were granted within 7.9 s.
 
-`mixed` leaves 12% of the budget unused. The likely cause, not confirmed: a report names the cost of only the first checkpoint in
-line, so an executor can get part of the 129 writes that a later one needs, and has too few small checkpoints to fill them. A report
-with the largest cost per bucket would let the leader grant all or nothing.
+## Weights and large checkpoints
+
+`mixed` left 13% of the budget unused, and its 512 KiB delegations sometimes waited two rounds. The first guess was that a report names
+the cost of only the first checkpoint in line, so that a later one gets part of its 129 writes. That would have needed a new field on the
+wire, and it explains at most 3%.
+
+The cause was the order. A report sorted by the weighted age at that moment, and the snapshots by the weighted age 350 ms later. Meanwhile
+a match of weight 4 gains 1.4 s, and one of weight 1 only 0.35 s. The small checkpoints overtook a large one and took part of its credit,
+the rest was too little for it, and nothing else was due. Reports now use the ages at the time of the snapshots.
+
+| `mixed`, one run each on a shared 32-core machine | p99 lag | Worst lag | Writes/s |
+|---|---|---|---|
+| Ages at the report | 4.04 s | 7.79 s | 1,730 |
+| Ages at the snapshots, with no other change to the servers | 3.22 s | 3.95 s | 1,937 |
 
 ## 1,000 executors
 

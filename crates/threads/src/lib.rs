@@ -2,7 +2,7 @@
 //!
 //! From Linux 6.12 on, a thread that wakes up preempts one with a longer time slice. Otherwise it
 //! waits for the end of that slice, about 3 ms. Neither hint needs a privilege, and a system that
-//! refuses or ignores one only loses the gain: see `journal/read-latency.md`.
+//! refuses or ignores one only loses the gain: see `journal/busy-cores.md`.
 
 use std::time::Duration;
 

@@ -1,0 +1,53 @@
+# Millisecond tails when the benchmark fills the machine
+
+`headroom` had no valid run: the generator's p99 delay was 3 to 5 ms against 2 ms, and the p99 ack 7 to 12 ms against 5 ms. The
+benchmark used 23 to 25 of 32 cores, and the first guess was that the host withheld CPU time. But the tails were as long in seconds
+with 0.1 cores of steal as in those with 1.9.
+
+## What the trace showed
+
+In 3 s of context switches, the generator threads were preempted for more than 2 ms 522 times, while about 4 cores were idle. Only 4%
+of their wake-ups moved to another core. Linux shortens its search for an idle core as utilization nears 85%, so a thread that wakes
+queues behind a running one, for up to its time slice of 2.8 ms. The use of the cores was even over a block: there was no burst to remove.
+
+## Trials
+
+Scheduling was changed from outside during one run, for 8 s at a time, on a dedicated 32-core machine. Each cell is the median of the
+p99 of each second, in ms, for two turns.
+
+| 15 generator threads, 4 client threads per ledger node | Ack | Generator's delay | Read |
+|---|---|---|---|
+| Default | 11.7, 5.7 | 5.1, 2.4 | 78.6, 17.7 |
+| Checker threads at `SCHED_IDLE` | 7.9, 7.8 | 3.5, 3.3 | 32.9, 19.7 |
+| That, and 200 us slices for generators, executors and the read path | 6.6, 9.6 | 2.8, 3.9 | 15.1, 18.0 |
+| Idle checkers, generators pinned | 8.9, 6.7 | 3.0, 2.4 | 14.5, 11.4 |
+| Idle checkers, generators and executors pinned | 3.5, 4.1 | 1.1, 1.3 | 17.2, 16.3 |
+
+| 11 generator threads, 8 client threads per ledger node | Ack | Generator's delay | Read |
+|---|---|---|---|
+| Default | 2.2, 2.0 | 0.7, 0.7 | 12.9, 12.9 |
+| Idle checkers | 2.1, 2.1 | 0.7, 0.7 | 10.2, 10.0 |
+| That, and 200 us slices | 2.4, 2.4 | 0.8, 0.8 | 7.9, 7.7 |
+| That, and both pinned | 2.1, 2.4 | 0.7, 0.7 | 7.3, 7.4 |
+
+The host withheld more in the first run (132 s against 9 s, mostly in its first turns), so the two tables differ by more than the threads.
+
+Kept: at most a third of the cores for generators, because each adds a packet per pulse to every node; and short slices for a ledger
+node's read path, with long ones for snapshots and checkers (`crates/threads`), which is the one use of `unsafe` here. Not kept:
+
+- Pinning. It gains nothing with 11 threads, and two benchmarks on one machine would choose the same cores.
+- `SCHED_IDLE` for the checkers, which any other load could starve. Block execution at `SCHED_IDLE` took the read p99 to 180-420 ms.
+- Short slices for executors and generators: the ack was no better.
+- A pulse of 1 ms instead of 0.5 ms. It saved about 2 cores of kernel time, and uses half of the allowed delay.
+
+## Less work per tick
+
+Nearly all of the generator's own time was cache misses: a thread returns to a match after 100 ms. Each row is the time in the named
+functions before and after, from profiles of `headroom` on a shared machine.
+
+| Change | Before | After |
+|---|---|---|
+| SDK: `submit` needs no indirection, and an empty log goes back to the allocator, which hands it on while it is cached | 1.26 cores | 0.70 |
+| Generator: one queue per match group instead of a heap, with the matches prefetched | 1.14 | 0.54 |
+| Generator: the matches of a batch of events are prefetched (the prefetch included) | 0.42 | 0.20 |
+| Generator: the system's `pow` instead of `libm`'s, for Zipf draws | 0.46 | 0.16 |
