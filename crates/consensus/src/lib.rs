@@ -6,6 +6,7 @@
 
 mod commit_delay;
 mod delivery;
+mod election;
 mod leader;
 mod log;
 mod memory_disk;

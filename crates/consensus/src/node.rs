@@ -9,6 +9,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{Raft, StateRole};
 
 use crate::delivery::Delivery;
+use crate::election::{LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS};
 use crate::leader::{MAX_INFLIGHT_APPENDS, Peer};
 use crate::log::{BATCH_BYTES, Log, build_snapshot};
 use crate::message::{from_raft_id, to_raft_id};
@@ -22,12 +23,6 @@ use crate::{
 
 const TICK: Duration = Duration::from_millis(50);
 const HEARTBEAT_TICKS: usize = 2;
-/// A follower refuses votes for this long after a heartbeat, and a leader checks its quorum.
-const LEASE_TICKS: usize = 14;
-/// Each voter has another election timeout, from 0.8 to 1.2 s, so that votes rarely split.
-const MIN_ELECTION_TICKS: usize = 16;
-const ELECTION_STEP_TICKS: usize = 2;
-const MAX_CAMPAIGN_LAG_ENTRIES: u64 = 8;
 pub(crate) const QUORUM: usize = VOTER_COUNT / 2 + 1;
 
 pub(crate) fn is_voter(node: NodeIndex) -> bool {
@@ -56,6 +51,8 @@ pub struct Consensus {
     pub(crate) read_server: ReadServer,
     /// The term in which this node began to transfer its leadership. It proposes no more in it.
     pub(crate) transfer_term: Option<Term>,
+    /// The last request for a vote or a pre-vote that raft-rs sent.
+    pub(crate) vote_request: eraftpb::Message,
     /// The first indexes of the unanswered `Action::Load`s.
     pending_loads: BTreeSet<LogIndex>,
     is_fetching_snapshot: bool,
@@ -69,7 +66,7 @@ impl Consensus {
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: LEASE_TICKS,
             min_election_tick: MIN_ELECTION_TICKS,
-            max_election_tick: MIN_ELECTION_TICKS + VOTER_COUNT * ELECTION_STEP_TICKS,
+            max_election_tick: MAX_ELECTION_TICKS,
             max_size_per_msg: BATCH_BYTES,
             max_inflight_msgs: MAX_INFLIGHT_APPENDS,
             check_quorum: true,
@@ -100,6 +97,7 @@ impl Consensus {
             read_client: ReadClient::default(),
             read_server: ReadServer::default(),
             transfer_term: None,
+            vote_request: eraftpb::Message::default(),
             pending_loads: BTreeSet::new(),
             is_fetching_snapshot: false,
             actions: VecDeque::new(),
@@ -126,27 +124,6 @@ impl Consensus {
             self.tick_leader();
         }
         self.advance();
-    }
-
-    fn tick_raft(&mut self) {
-        if self.can_campaign() {
-            let rank = (u64::from(self.config.node) + self.raft.term) as usize % VOTER_COUNT;
-            let timeout_ticks = MIN_ELECTION_TICKS + rank * ELECTION_STEP_TICKS;
-            self.raft.set_randomized_election_timeout(timeout_ticks);
-            self.raft.tick();
-        } else {
-            self.raft.election_elapsed += 1;
-            if self.raft.election_elapsed >= LEASE_TICKS {
-                self.raft.leader_id = raft::INVALID_ID;
-            }
-        }
-    }
-
-    /// A leader builds no block until its application has caught up, so another voter should win.
-    fn can_campaign(&self) -> bool {
-        is_voter(self.config.node)
-            && self.recovery.is_complete()
-            && self.count_application_lag() <= MAX_CAMPAIGN_LAG_ENTRIES
     }
 
     pub fn handle_message(&mut self, now: Time, from: NodeIndex, message: Message) {
@@ -330,6 +307,7 @@ impl Consensus {
     fn flush_raft_messages(&mut self) {
         for message in std::mem::take(&mut self.raft.msgs) {
             let to = from_raft_id(message.to).expect("raft-rs addresses only known peers");
+            self.observe_vote_request(&message);
             let message = RaftMessage::from_raft(message);
             self.observe_sent(to, &message);
             // These state something about this node's term, vote or log, which must be on disk.

@@ -14,6 +14,7 @@ const STEP: Duration = Duration::from_millis(5);
 
 /// The sender, the receiver and the message.
 pub type Envelope = (NodeIndex, NodeIndex, Message);
+type LossFilter = Box<dyn FnMut(&Envelope) -> bool>;
 
 #[derive(Default)]
 pub struct Node {
@@ -32,6 +33,7 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeIndex, Node>,
     /// Only nodes on the same side exchange messages.
     pub isolated: Vec<NodeIndex>,
+    pub is_lost: Option<LossFilter>,
     pub in_flight: VecDeque<Envelope>,
     pub delivered: Vec<Envelope>,
     pub required_poll_answers: Option<usize>,
@@ -138,9 +140,11 @@ impl Cluster {
         for node in self.nodes.keys().copied().collect::<Vec<_>>() {
             self.call_node(node, |consensus| consensus.handle_timeout(now));
         }
-        while let Some((from, to, message)) = self.in_flight.pop_front() {
-            if self.isolated.contains(&from) == self.isolated.contains(&to) {
-                self.deliver_message((from, to, message));
+        while let Some(envelope @ (from, to, _)) = self.in_flight.pop_front() {
+            if self.isolated.contains(&from) == self.isolated.contains(&to)
+                && !self.is_lost.as_mut().is_some_and(|is_lost| is_lost(&envelope))
+            {
+                self.deliver_message(envelope);
             }
         }
     }

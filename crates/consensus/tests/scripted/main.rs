@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fixture::{ALL, Cluster};
-use leasehold_consensus::{Body, Role};
+use leasehold_consensus::{Body, RaftKind, Role};
 
 #[test]
 fn elects_a_leader_within_the_longest_election_timeout() {
@@ -20,6 +20,25 @@ fn elects_a_leader_within_the_longest_election_timeout() {
         cluster.restart_node(leader);
         cluster.run_for_seconds(1);
     }
+}
+
+#[test]
+fn three_voters_elect_a_leader_although_each_first_request_is_lost() {
+    let mut cluster = Cluster::start();
+    let [leader, follower, others @ ..] = cluster.sort_voters();
+    cluster.stop_node(leader);
+    cluster.stop_node(follower);
+    let mut seen_requests = Vec::new();
+    cluster.is_lost = Some(Box::new(move |(from, to, message)| {
+        let Body::Raft(message) = &message.body else { return false };
+        let request = (*from, *to, message.kind, message.term);
+        let is_first = !seen_requests.contains(&request);
+        seen_requests.push(request);
+        is_first && matches!(message.kind, RaftKind::PreVote | RaftKind::Vote)
+    }));
+    let start_time = cluster.now;
+    cluster.wait_for_leader(&others);
+    assert!(cluster.now - start_time <= Duration::from_millis(1250));
 }
 
 #[test]
