@@ -68,3 +68,8 @@ the hash of its first state. Nodes do not compare that hash with each other, whi
 
 The unit first had `TimeoutStopSec=120`. A drain needs the ledger, so a stop during a longer outage ended in SIGKILL and a rollback. The
 executor's unit now has no timeout. The cost is that a hung executor blocks `systemctl stop` until an operator kills it.
+
+## Upgrading from the first release
+
+A cluster of `7770fcd` played 300 matches for that build's load generator, while its two executors and then its five voters were replaced by the
+next build, 3 s apart. In that one run there was no violation, no revert and no lost tick, and the longest pause of a match was 0.38 s.

@@ -167,7 +167,7 @@ impl Checker {
                 let message = format!("record {record} was refused as delegated at {at} ns");
                 self.violations.add(ViolationKind::WrongRefusal, message);
             }
-            Event::Watermark { oldest_request_at } => self.advance(at, oldest_request_at),
+            Event::Watermark { oldest_request_at } => self.advance_time(at, oldest_request_at),
         }
     }
 
@@ -426,7 +426,7 @@ impl Checker {
         Ok(sequences)
     }
 
-    fn advance(&mut self, at: Nanos, oldest_request_at: Nanos) {
+    fn advance_time(&mut self, at: Nanos, oldest_request_at: Nanos) {
         self.repeat_deferred_checks(at);
         let starts = self.deferred_checks.iter().map(|(at, check)| match check {
             Check::Read(read) => read.started_at,
@@ -437,7 +437,7 @@ impl Checker {
         self.watermark_count += 1;
         for (id, lineage) in &mut self.lineages {
             if id % PRUNE_SLICE_COUNT == self.watermark_count % PRUNE_SLICE_COUNT {
-                lineage.prune(self.watermark, &mut self.tick);
+                lineage.prune_history(self.watermark, &mut self.tick);
             }
         }
         while let Some((_, id)) = self.closed_lineages.pop_front_if(|(at, _)| *at < self.watermark)

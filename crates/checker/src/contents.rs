@@ -94,7 +94,7 @@ impl Generator {
     }
 
     /// Replaces `output` with `length` random bytes.
-    fn fill(&mut self, output: &mut Vec<u8>, length: usize) {
+    fn append_bytes(&mut self, output: &mut Vec<u8>, length: usize) {
         output.resize(length.next_multiple_of(8), 0);
         for word in output.as_chunks_mut().0 {
             *word = self.draw_integer().to_le_bytes();
@@ -125,13 +125,13 @@ impl Contents {
 
     pub fn fill_initial_value(&self, record: RecordId, output: &mut Vec<u8>) {
         self.derive_record_generator(Stream::InitialValue, record)
-            .fill(output, self.get_record_bytes(record) as usize);
+            .append_bytes(output, self.get_record_bytes(record) as usize);
     }
 
     /// The first 8 bytes are a bijection of `write_id`, so values of that size are unique.
     pub fn fill_written_value(&self, record: RecordId, write_id: u64, output: &mut Vec<u8>) {
         self.derive_generator(Stream::WrittenValue, write_id)
-            .fill(output, self.get_record_bytes(record) as usize);
+            .append_bytes(output, self.get_record_bytes(record) as usize);
     }
 
     pub fn create_tick_source(
@@ -201,7 +201,7 @@ impl TickSource {
         let mut generator = Generator::derive_stream(self.seed, number.into());
         self.select_records(&mut generator, tick);
         tick.stride = self.update_bytes as usize;
-        generator.fill(&mut tick.bytes, tick.targets.len() * tick.stride);
+        generator.append_bytes(&mut tick.bytes, tick.targets.len() * tick.stride);
         for target in &mut tick.targets {
             let size = self.get_record_bytes(target.record_index.into());
             target.length = self.update_bytes.min(size);

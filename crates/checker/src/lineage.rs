@@ -251,7 +251,7 @@ impl Lineage {
     }
 
     /// Forgets the checkpoints that no read which began at or after `watermark` may return.
-    pub fn prune(&mut self, watermark: Nanos, tick: &mut Tick) {
+    pub fn prune_history(&mut self, watermark: Nanos, tick: &mut Tick) {
         let Some(index @ 1..) = self.checkpoints.iter().rposition(|c| c.observed_at < watermark)
         else {
             return;

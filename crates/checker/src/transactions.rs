@@ -78,7 +78,7 @@ impl TickState {
         }
     }
 
-    fn report(&self, kind: ObservationKind, observer: TickObserver) {
+    fn report_observation(&self, kind: ObservationKind, observer: TickObserver) {
         if self.number.is_some() {
             observer(self.scheduled_at, kind);
         }
@@ -249,7 +249,10 @@ impl TransactionLog {
                 if tick.unacknowledged_count == 0 {
                     tick.applied_at = at;
                     let update_count = self.source.update_count;
-                    tick.report(ObservationKind::Acknowledged { update_count }, observer);
+                    tick.report_observation(
+                        ObservationKind::Acknowledged { update_count },
+                        observer,
+                    );
                 }
             }
             if !is_applied && run.was_acknowledged {
@@ -263,7 +266,10 @@ impl TransactionLog {
                 tick.is_lost |= !is_applied;
                 tick.unresolved_count -= run.count;
                 if tick.unresolved_count == 0 {
-                    tick.report(ObservationKind::Resolved(tick.get_outcome()), observer);
+                    tick.report_observation(
+                        ObservationKind::Resolved(tick.get_outcome()),
+                        observer,
+                    );
                 }
             }
         }
@@ -370,7 +376,7 @@ impl TransactionLog {
     /// Reports the ticks that never got an outcome. No notice may follow.
     pub fn abandon(&mut self, observer: TickObserver) {
         for tick in self.ticks.iter().filter(|tick| tick.unresolved_count > 0) {
-            tick.report(ObservationKind::Resolved(tick.get_outcome()), observer);
+            tick.report_observation(ObservationKind::Resolved(tick.get_outcome()), observer);
         }
         let runs = self.writers.iter_mut().flat_map(|writer| &mut writer.runs);
         runs.filter(|run| !run.is_resolved()).for_each(|run| run.status = Status::Dropped);

@@ -26,7 +26,7 @@ pub struct LedgerArguments {
     /// When no voter leads, recover once N of the other voters answer, instead of all four. This
     /// loses committed blocks if an answering voter has an old or empty disk. See the operations
     /// guide first.
-    // It gains availability when one or two machines are gone for good, and is off because only an
+    // It gains availability when one or two machines are permanently lost, and is off because only an
     // operator can know that the other disks are current: see `journal/restart-rules.md`.
     #[arg(long = "unsafe-poll-answers", value_name = "N", value_parser = value_parser!(u8).range(2..=3))]
     poll_answers: Option<u8>,

@@ -11,14 +11,14 @@ use leasehold_protocol::{
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-async fn connect(cluster: &Cluster, node: NodeId) -> Result<NodeConnection> {
+async fn connect_to_node(cluster: &Cluster, node: NodeId) -> Result<NodeConnection> {
     let profile = cluster.get_profile();
     let address = &cluster.get_node(node).address;
     NodeConnection::open(&profile.create_connector()?, address, profile.chain_id).await
 }
 
 async fn write_value(cluster: &Cluster, node: NodeId, value: &[u8]) -> Result<Height> {
-    let mut connection = connect(cluster, node).await?;
+    let mut connection = connect_to_node(cluster, node).await?;
     let (profile, mut operations) = (cluster.get_profile(), Vec::new());
     let key = profile.load_key()?.expect("the default profile has a key");
     Operation::Put { record: 0, value }.encode(&mut operations);
@@ -62,7 +62,7 @@ fn serves_writes_reads_and_watches_across_a_wiped_leader_and_a_full_restart() ->
 
     let filter = WatchFilter::Prefix("k".to_owned());
     let watch = LedgerRequest::Watch { id: 1, filter, after_height: Some(height - 1) };
-    let mut watcher = runtime.block_on(connect(&cluster, replica))?;
+    let mut watcher = runtime.block_on(connect_to_node(&cluster, replica))?;
     let response = runtime.block_on(watcher.send_request(&watch))?;
     let LedgerResponse::WatchBlock { block, .. } = response else { panic!("{response:?}") };
     assert_eq!((block.height, block.keys), (height, vec!["key".to_owned()]));

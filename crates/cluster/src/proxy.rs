@@ -112,8 +112,9 @@ impl Gate {
     }
 
     async fn wait_until_open(&mut self) {
-        let is_open = |counts: &BlockCounts| counts.get(&self.direction).is_none_or(|&n| n == 0);
-        // An error means that the cluster is gone.
+        let is_open =
+            |counts: &BlockCounts| counts.get(&self.direction).is_none_or(|&count| count == 0);
+        // An error means that the cluster was dropped.
         drop(self.block_counts.wait_for(is_open).await);
     }
 }

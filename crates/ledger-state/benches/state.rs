@@ -140,7 +140,7 @@ impl Bench {
                 let (lease, numbers) =
                     (*lease, Vec::from_iter(queue.range(..COMMIT_CHECKPOINTS).copied()));
                 let checkpoints =
-                    numbers.into_iter().map(|n| self.create_hot_checkpoint(n)).collect();
+                    numbers.into_iter().map(|number| self.create_hot_checkpoint(number)).collect();
                 requests.push((EXECUTOR, self.ledger.create_commit(lease, checkpoints)));
             }
             let [execution, release] = self.run_block(requests);

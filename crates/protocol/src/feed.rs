@@ -71,7 +71,7 @@ pub struct Demand {
     pub revoked_milliwrites: u64,
     /// Periodic checkpoints, by descending age.
     pub periodic: Vec<DemandBucket>,
-    /// The cost of a commit with only the first checkpoint in line. A smaller credit is useless.
+    /// The cost of a commit with only the most overdue checkpoint. A smaller credit is useless.
     pub min_write_count: u32,
     /// One checkpoint of every delegation that is changing, for admission control.
     pub round_milliwrites: u64,

@@ -74,7 +74,7 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
 
 pub(super) async fn show_delegation(context: &Context, argument: NumberArgument) -> Result {
     let response = read_delegation(context, argument.number, Consistency::Linearizable).await?;
-    context.output.print(&response, format_delegation)
+    context.output.print_value(&response, format_delegation)
 }
 
 pub(super) async fn list_delegations(context: &Context, _: NoArguments) -> Result {
@@ -82,7 +82,7 @@ pub(super) async fn list_delegations(context: &Context, _: NoArguments) -> Resul
     let delegations: Vec<_> = infos.iter().map(Delegation::from).collect();
     context
         .output
-        .print(&json!({ "delegations": delegations }), |_| format_delegations(&delegations))
+        .print_value(&json!({ "delegations": delegations }), |_| format_delegations(&delegations))
 }
 
 pub(super) async fn revoke_delegation(context: &Context, argument: NumberArgument) -> Result {
@@ -132,7 +132,7 @@ async fn print_result_when(
             format!("the request took effect on delegation {number}, but: {}", cause.message);
         Failure::new("outcome_unknown", message)
     })?;
-    context.output.print(&response, format_delegation)
+    context.output.print_value(&response, format_delegation)
 }
 
 async fn read_delegation(

@@ -48,7 +48,7 @@ pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArgument
         let mut feed = context.client.follow_outcomes(owner, arguments.after);
         loop {
             let entry = OutcomeEntry::from(&feed.next_outcome().await?);
-            context.output.print(&entry, |entry| format_rows([to_row(entry)]))?;
+            context.output.print_value(&entry, |entry| format_rows([to_row(entry)]))?;
         }
     }
     let mut page = OutcomePage { height: 0, outcomes: Vec::new(), next_cursor: arguments.after };
@@ -65,7 +65,7 @@ pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArgument
             break;
         }
     }
-    context.output.print(&page, |page| {
+    context.output.print_value(&page, |page| {
         let headings = ["CURSOR", "HEIGHT", "DELEGATION", "NAME", "OUTCOME"];
         format_table(headings, page.outcomes.iter().map(to_row))
     })
@@ -73,7 +73,7 @@ pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArgument
 
 fn to_row(entry: &OutcomeEntry) -> [String; 5] {
     let [cursor, height, number] =
-        [entry.cursor, entry.height, entry.number].map(|n| n.to_string());
+        [entry.cursor, entry.height, entry.number].map(|field| field.to_string());
     [cursor, height, number, entry.name.clone(), format_outcome(&entry.outcome)]
 }
 
@@ -95,7 +95,7 @@ pub(super) async fn watch_changes(context: &Context, arguments: WatchArguments) 
     loop {
         let event = WatchEvent::from(&watch.next_block().await?);
         if !event.records.is_empty() || !event.delegations.is_empty() {
-            context.output.print(&event, format_event)?;
+            context.output.print_value(&event, format_event)?;
         }
     }
 }

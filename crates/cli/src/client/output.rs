@@ -46,7 +46,11 @@ pub struct Output {
 
 impl Output {
     /// Prints `value` on one line, or the text that `describe` returns for it.
-    pub fn print<T: Serialize>(self, value: &T, describe: impl FnOnce(&T) -> String) -> Result {
+    pub fn print_value<T: Serialize>(
+        self,
+        value: &T,
+        describe: impl FnOnce(&T) -> String,
+    ) -> Result {
         let text = if self.is_json { encode_json(value) } else { describe(value) };
         match writeln!(io::stdout(), "{text}") {
             // The reader, such as `head`, has all that it needs.

@@ -126,7 +126,9 @@ pub(super) async fn put_records(context: &Context, arguments: PutArguments) -> R
         unreachable!("a direct write has a ledger version")
     };
     let result = json!({ "height": height, "version": version.to_string() });
-    context.output.print(&result, |_| format!("committed at height {height}, as version {version}"))
+    context
+        .output
+        .print_value(&result, |_| format!("committed at height {height}, as version {version}"))
 }
 
 pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> Result {
@@ -135,7 +137,7 @@ pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> R
     let options = ReadOptions { consistency, ..ReadOptions::default() };
     let records = context.client.read_with_options(KeyList::new(arguments.keys)?, options).await?;
     let response = RecordsResponse { height: records.height, records: to_json_records(&records) };
-    context.output.print(&response, |response| {
+    context.output.print_value(&response, |response| {
         format!("{}\n(at height {})", format_records(&response.records), response.height)
     })
 }
@@ -153,7 +155,7 @@ pub(super) async fn list_records(context: &Context, arguments: ListArguments) ->
         after = page.next_after;
     }
     let listing = Listing { first_height: first_height.unwrap_or_default(), page: listing };
-    context.output.print(&listing, |Listing { first_height, page }| {
+    context.output.print_value(&listing, |Listing { first_height, page }| {
         let heights = match page.height {
             height if height == *first_height => format!("at height {height}"),
             height => format!("in pages, at heights {first_height} to {height}"),

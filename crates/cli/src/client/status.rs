@@ -68,7 +68,7 @@ pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -
                 }
                 tokio::time::sleep(BLOCK_TIME).await;
             }
-            _ => return context.output.print(&status, format_status),
+            _ => return context.output.print_value(&status, format_status),
         }
     }
 }

@@ -83,7 +83,7 @@ pub(super) async fn apply_transaction(context: &Context, arguments: ApplyArgumen
     let state = if height.is_some() { "committed" } else { "applied" };
     let result =
         json!({ "delegation": number, "sequence": sequence, "state": state, "height": height });
-    context.output.print(&result, |_| {
+    context.output.print_value(&result, |_| {
         let suffix = height.map(|height| format!(", at height {height}")).unwrap_or_default();
         format!("{state} as sequence {sequence} of delegation {number}{suffix}")
     })

@@ -45,7 +45,7 @@ impl Fixture {
     }
 }
 
-pub fn increment(key: &str) -> Transaction {
+pub fn create_increment(key: &str) -> Transaction {
     Transaction::new().add(key, 1)
 }
 

@@ -8,8 +8,8 @@ use leasehold_client::{Client, Error, Event, TokenOptions, Transaction, Transact
 use leasehold_cluster::NodeId;
 
 use crate::fixture::{
-    Fixture, LONG_INTERVAL, assert_error_code, commit_transaction, increment, wait_for_event,
-    with_timeout,
+    Fixture, LONG_INTERVAL, assert_error_code, commit_transaction, create_increment,
+    wait_for_event, with_timeout,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -22,9 +22,9 @@ async fn plays_a_match_from_entry_fee_to_outcome() -> Result<()> {
     let number = delegate().detached().await?.assignment.number;
     let game = delegate().await?;
     assert_eq!((game.get_number(), game.get_snapshot().get_integer("pool")), (number, Some(10)));
-    assert_error_code(client.write(increment("ann")).await, "delegated");
+    assert_error_code(client.write(create_increment("ann")).await, "delegated");
     assert_error_code(client.delegate("other").keys(["ann"]).await, "delegated");
-    assert_error_code(game.apply(increment("unknown")).await, "invalid");
+    assert_error_code(game.apply(create_increment("unknown")).await, "invalid");
     assert_error_code(client.delegate("slot").keys(["free"]).slot(64).await, "too_large");
     assert_error_code(client.get_delegation_by_name("slot").await, "not_found");
 
@@ -45,9 +45,9 @@ async fn plays_a_match_from_entry_fee_to_outcome() -> Result<()> {
     let waiter = client.clone();
     let writable = tokio::spawn(async move { waiter.wait_until_writable(["bob"]).await });
     game.finish_with_result(Transaction::new().transfer("pool", "bob", 10), b"bob").await?;
-    client.write(increment("ann")).await?;
+    client.write(create_increment("ann")).await?;
     assert_eq!(writable.await??.get_integer("bob"), Some(21));
-    assert_error_code(game.apply(increment("ann")).await, "stale_delegation");
+    assert_error_code(game.apply(create_increment("ann")).await, "stale_delegation");
     assert_error_code(delegate().await, "stale_delegation");
     let entry = with_timeout(client.follow_outcomes(None, 0).next_outcome()).await?;
     assert_eq!(
@@ -64,7 +64,7 @@ async fn reports_no_refusal_when_the_fee_is_paid_but_the_executor_is_silent() ->
         client
             .delegate("match")
             .keys(["pool"])
-            .transaction(increment("pool"))
+            .transaction(create_increment("pool"))
             .executor("executor-1")
             .auto_revoke(false)
     };
@@ -97,13 +97,13 @@ async fn admits_token_holders_within_their_scope_until_their_slot_closes() -> Re
     let observer_token = game.issue_observer_token(Duration::from_secs(600))?;
     let observer = guest.join(observer_token).subscribe().events(&stream, 0).await?;
 
-    player.apply(increment("own")).await?;
-    game.apply(increment("other")).await?;
-    assert_error_code(player.apply(increment("other")).await, "unauthorized");
+    player.apply(create_increment("own")).await?;
+    game.apply(create_increment("other")).await?;
+    assert_error_code(player.apply(create_increment("other")).await, "unauthorized");
     assert_error_code(player.apply(Transaction::new().delete("own")).await, "unauthorized");
     assert_error_code(player.finish(Transaction::new()).await, "unauthorized");
-    assert_error_code(observer.apply(increment("own")).await, "unauthorized");
-    let last = player.apply(increment("own")).await?;
+    assert_error_code(observer.apply(create_increment("own")).await, "unauthorized");
+    let last = player.apply(create_increment("own")).await?;
 
     let mut mirror = observer.get_snapshot().clone();
     wait_for_event(&stream, |_, event| {
@@ -129,7 +129,7 @@ async fn lets_a_restarted_server_list_attach_and_fence_its_old_process() -> Resu
     let writer = tokio::spawn(async move {
         let mut outcomes = Vec::new();
         loop {
-            let pipeline: Vec<_> = (0..8).map(|_| old.apply(increment("count"))).collect();
+            let pipeline: Vec<_> = (0..8).map(|_| old.apply(create_increment("count"))).collect();
             let mut is_displaced = false;
             for result in pipeline {
                 match result.await {
@@ -158,7 +158,7 @@ async fn lets_a_restarted_server_list_attach_and_fence_its_old_process() -> Resu
         with_timeout(outcome).await?;
     }
     assert_eq!(new.get_snapshot().get_integer("count"), Some(applied_count));
-    new.finish(increment("count")).await?;
+    new.finish(create_increment("count")).await?;
     assert_eq!(fixture.read_integer("count").await?, applied_count + 1);
     Ok(())
 }
@@ -180,17 +180,17 @@ async fn extends_revokes_resumes_closes_and_times_out() -> Result<()> {
         client.get_delegation(game.get_number()).await?.terms.end_height > first.terms.end_height
     );
 
-    let applied = game.apply(increment("count")).await?;
+    let applied = game.apply(create_increment("count")).await?;
     game.revoke().await?;
     applied.committed().await?;
     assert_eq!(client.read(["count"]).await?.get_record("count").unwrap().delegation, None);
-    assert_error_code(game.apply(increment("count")).await, "stale_delegation");
+    assert_error_code(game.apply(create_increment("count")).await, "stale_delegation");
     assert_error_code(client.attach("match").await, "stale_delegation");
 
     assert_eq!(game.resume().await?.get_integer("count"), Some(1));
     assert_ne!(game.get_number(), first.assignment.number);
     assert_error_code(client.attach_by_number(first.assignment.number).await, "stale_delegation");
-    game.apply(increment("count")).await?;
+    game.apply(create_increment("count")).await?;
     game.close().await?;
     assert!(matches!(with_timeout(game.wait_until_closed()).await, Error::Ended(_)));
     assert!(matches!(with_timeout(short.wait_until_closed()).await, Error::Ended(_)));
@@ -257,7 +257,7 @@ async fn attaches_more_often_than_a_delegation_has_slot_epochs() -> Result<()> {
         let builder = client.attach_by_number(delegation.assignment.number);
         let builder = if sequence % 2 == 0 { builder.dedicated_connection() } else { builder };
         let game = builder.await?;
-        assert_eq!(game.apply(increment("count")).await?.sequence, sequence);
+        assert_eq!(game.apply(create_increment("count")).await?.sequence, sequence);
     }
     // An open may overtake the previous client's release, which then uses an epoch.
     fixture.client.attach("match").await?.finish(Transaction::new()).await?;

@@ -8,7 +8,7 @@ use leasehold_client::protocol::{
 };
 use leasehold_client::{Client, Error, Transaction};
 
-use crate::fixture::{Fixture, TIMEOUT, assert_error_code, increment, with_timeout};
+use crate::fixture::{Fixture, TIMEOUT, assert_error_code, create_increment, with_timeout};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writes_with_guards_lists_and_enforces_permissions() -> Result<()> {
@@ -34,7 +34,7 @@ async fn writes_with_guards_lists_and_enforces_permissions() -> Result<()> {
 
     let key = SigningKey::from_seed([7; 32]);
     let studio = client.with_key(key.clone());
-    assert_error_code(studio.write(increment("studio/count")).await, "unauthorized");
+    assert_error_code(studio.write(create_increment("studio/count")).await, "unauthorized");
     let changes = vec![
         PrincipalChange::AddKey(key.get_public_key()),
         PrincipalChange::Grant(Permission::Write("studio/".to_owned())),
@@ -42,9 +42,12 @@ async fn writes_with_guards_lists_and_enforces_permissions() -> Result<()> {
     Client::new(&fixture.cluster.get_principal_profile("admin")?)?
         .administer("studio", changes)
         .await?;
-    studio.write(increment("studio/count")).await?;
-    assert_error_code(studio.write(increment("b")).await, "unauthorized");
-    assert_error_code(fixture.create_keyless_client()?.write(increment("b")).await, "unauthorized");
+    studio.write(create_increment("studio/count")).await?;
+    assert_error_code(studio.write(create_increment("b")).await, "unauthorized");
+    assert_error_code(
+        fixture.create_keyless_client()?.write(create_increment("b")).await,
+        "unauthorized",
+    );
     Ok(())
 }
 
@@ -57,7 +60,7 @@ async fn applies_each_write_once_and_watches_without_gaps_across_leader_failures
     let mut writes = Vec::new();
     for index in 0..WRITE_COUNT {
         let client = client.clone();
-        writes.push(tokio::spawn(async move { client.write(increment("count")).await }));
+        writes.push(tokio::spawn(async move { client.write(create_increment("count")).await }));
         match index {
             20 => cluster.kill_node(cluster.find_leader(TIMEOUT)?)?,
             90 => cluster.pause_node(cluster.find_leader(TIMEOUT)?)?,
@@ -87,10 +90,10 @@ async fn applies_each_write_once_and_watches_without_gaps_across_leader_failures
 async fn reports_a_timed_out_write_as_unknown_and_resolves_it_later() -> Result<()> {
     let fixture = Fixture::start(|options| options.executor_count = 0)?;
     let (client, cluster) = (&fixture.client, &fixture.cluster);
-    client.write(increment("count")).await?;
+    client.write(create_increment("count")).await?;
     client.get_height().await?;
     cluster.list_ledgers().try_for_each(|node| cluster.pause_node(node))?;
-    let result = client.with_timeout(Duration::from_secs(1)).write(increment("count")).await;
+    let result = client.with_timeout(Duration::from_secs(1)).write(create_increment("count")).await;
     cluster.list_ledgers().try_for_each(|node| cluster.resume_node(node))?;
 
     let Err(Error::OutcomeUnknown { transaction, valid_until_height }) = result else {

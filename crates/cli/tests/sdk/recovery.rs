@@ -9,7 +9,7 @@ use leasehold_cluster::{Endpoint, NodeId};
 use tokio::task::JoinSet;
 
 use crate::fixture::{
-    Fixture, LONG_INTERVAL, TIMEOUT, assert_error_code, commit_transaction, increment,
+    Fixture, LONG_INTERVAL, TIMEOUT, assert_error_code, commit_transaction, create_increment,
     wait_for_event, with_timeout,
 };
 
@@ -24,13 +24,16 @@ async fn rolls_back_to_the_checkpoint_and_continues_or_reports_a_conflict() -> R
     let traded = delegate("traded", ["item", "gold"]).await?;
     let token = game.issue_token(1, &TokenOptions::default())?;
     let player = fixture.create_keyless_client()?.join(token.clone()).await?;
-    commit_transaction(&game, increment("count")).await?;
-    let lost = [game.apply(increment("count")).await?, player.apply(increment("score")).await?];
-    let lost_trade = traded.apply(increment("gold")).await?;
+    commit_transaction(&game, create_increment("count")).await?;
+    let lost = [
+        game.apply(create_increment("count")).await?,
+        player.apply(create_increment("score")).await?,
+    ];
+    let lost_trade = traded.apply(create_increment("gold")).await?;
     let first_number = game.get_number();
 
     fixture.cluster.kill_node(NodeId::Executor(0))?;
-    let unacknowledged = game.apply(increment("count"));
+    let unacknowledged = game.apply(create_increment("count"));
     assert_error_code(with_timeout(unacknowledged).await, "rolled_back");
     for applied in lost {
         let Err(Error::RolledBack(rollback)) = with_timeout(applied.committed()).await else {
@@ -43,9 +46,12 @@ async fn rolls_back_to_the_checkpoint_and_continues_or_reports_a_conflict() -> R
 
     // Both writers continue on the successor, but only after they have taken the kept state.
     for (handle, key) in [(&game, "count"), (&player, "score")] {
-        assert_error_code(handle.apply(increment(key)).await, "rolled_back");
+        assert_error_code(handle.apply(create_increment(key)).await, "rolled_back");
         assert!(handle.acknowledge_rollback().is_some());
-        assert_ne!(with_timeout(handle.apply(increment(key))).await?.delegation, first_number);
+        assert_ne!(
+            with_timeout(handle.apply(create_increment(key))).await?.delegation,
+            first_number
+        );
     }
     let rejoined = fixture.create_keyless_client()?.join(token).await?;
     let state = rejoined.get_snapshot();
@@ -69,7 +75,7 @@ async fn replays_guarded_transactions_across_two_executor_failures() -> Result<(
     let builder = client.delegate("match").keys(["count"]).checkpoint_interval(LONG_INTERVAL);
     let game = builder.replay(true).events(&stream, 0).await?;
     assert_error_code(game.issue_token(1, &TokenOptions::default()), "invalid");
-    commit_transaction(&game, increment("count")).await?;
+    commit_transaction(&game, create_increment("count")).await?;
 
     let mut outcomes = Vec::new();
     for expected_last in [4, 8] {
@@ -79,7 +85,7 @@ async fn replays_guarded_transactions_across_two_executor_failures() -> Result<(
             outcomes.push(game.apply(guarded).await?);
         }
         fixture.cluster.kill_node(fixture.find_executor(&game))?;
-        outcomes.push(with_timeout(game.apply(increment("count"))).await?);
+        outcomes.push(with_timeout(game.apply(create_increment("count"))).await?);
         let replayed = wait_for_event(&stream, |_, event| match event {
             Event::Replayed { first, last, .. } => Some((first, last)),
             Event::RolledBack { .. } | Event::Rejected { .. } => panic!("received {event:?}"),
@@ -109,11 +115,11 @@ async fn bounds_the_replay_buffer_and_rolls_back_when_a_replay_is_impossible() -
         delegate("expired").auto_resume(false).replay_timeout(Duration::from_secs(1)).await?;
     let shared = delegate("shared").await?;
     let second_writer = client.attach("shared").slot(1).await?;
-    second_writer.apply(increment("shared")).await?;
+    second_writer.apply(create_increment("shared")).await?;
     let lost = [
-        changed.apply(increment("changed")).await?,
-        expired.apply(increment("expired")).await?,
-        shared.apply(increment("shared")).await?,
+        changed.apply(create_increment("changed")).await?,
+        expired.apply(create_increment("expired")).await?,
+        shared.apply(create_increment("shared")).await?,
     ];
 
     fixture.cluster.kill_node(NodeId::Executor(0))?;
@@ -158,7 +164,8 @@ async fn revokes_and_resumes_elsewhere_when_an_executor_is_cut_off_from_its_clie
         );
     }
     let games = openings.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let count_once = |game: &leasehold_client::Delegation| increment(game.get_keys().get_key(0));
+    let count_once =
+        |game: &leasehold_client::Delegation| create_increment(game.get_keys().get_key(0));
 
     // The executor applies these, but its acknowledgements are lost.
     let executor = [Endpoint::Node(NodeId::Executor(0))];
@@ -192,7 +199,7 @@ async fn continues_on_the_same_delegation_after_a_ledger_outage() -> Result<()> 
     let mut outcomes = Vec::new();
     let deadline = std::time::Instant::now() + TIMEOUT;
     let held = loop {
-        let mut result = Box::pin(game.apply(increment("count")));
+        let mut result = Box::pin(game.apply(create_increment("count")));
         match tokio::time::timeout(Duration::from_secs(2), &mut result).await {
             Ok(applied) => outcomes.push(applied?),
             Err(_) => break result,

@@ -82,14 +82,16 @@ fn frees_a_dead_executors_records_when_the_saturated_leader_dies_before_the_expi
         options.parameters.budget = create_strict_budget(100);
     };
     run_system(configure, async |system| {
-        let place = |prefix, executor| MatchOptions {
+        let create_options = |prefix, executor| MatchOptions {
             prefix,
             count: 50,
             executor: Some(executor),
             ..Default::default()
         };
-        let victims = Matches::start(&system.client, place("victim", EXECUTORS[0])).await?;
-        let bystanders = Matches::start(&system.client, place("bystander", EXECUTORS[1])).await?;
+        let victims =
+            Matches::start(&system.client, create_options("victim", EXECUTORS[0])).await?;
+        let bystanders =
+            Matches::start(&system.client, create_options("bystander", EXECUTORS[1])).await?;
         system.kill_node(EXECUTORS[0])?;
         let kill_time = Instant::now();
         let probe = async || {

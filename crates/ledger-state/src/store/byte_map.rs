@@ -204,7 +204,9 @@ mod tests {
     fn releases_pages_as_entries_are_removed() {
         let mut map = ByteMap::default();
         (0..10_000).for_each(|number| map.insert_tuple(&[number]));
-        (0..10_000).filter(|number| number % 100 != 0).for_each(|n| map.remove_tuple(&[n]));
+        (0..10_000)
+            .filter(|number| number % 100 != 0)
+            .for_each(|number| map.remove_tuple(&[number]));
         assert_eq!(map.iterate_tuples::<1>(&[]).count(), 100);
         let page_count = map.iterate_pages().count();
         assert!(page_count < 20, "{page_count} pages remain");

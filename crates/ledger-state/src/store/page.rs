@@ -22,7 +22,7 @@ pub struct Page {
     ends: SmallVec<[u32; MAX_ENTRIES + 1]>,
 }
 
-/// A page is cloned in order to be changed, so the clone has room for that change.
+/// A page is cloned in order to be changed, so the clone has capacity for that change.
 impl Clone for Page {
     fn clone(&self) -> Self {
         let mut data = Vec::with_capacity((self.data.len() + 64).next_multiple_of(GROWTH_BYTES));

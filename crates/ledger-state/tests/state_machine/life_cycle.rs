@@ -44,7 +44,8 @@ fn delegate_runs_its_operations_and_locks_all_keys_or_none() {
     assert_eq!(ledger.read_record("c"), (None, None));
     let second = ledger.submit_delegate(create_entry(4)).unwrap();
     assert_eq!(second.number, DelegationNumber(2));
-    let expected: RecordSet = [6_u64, 4].map(|n| Some(n.to_le_bytes())).into_iter().collect();
+    let expected: RecordSet =
+        [6_u64, 4].map(|balance| Some(balance.to_le_bytes())).into_iter().collect();
     assert_matches!(
         &ledger.get_events(first.lease)[..],
         [LeaseEvent::OwnerKeys { owner: OWNER_ID, keys }, LeaseEvent::Granted(grant)]

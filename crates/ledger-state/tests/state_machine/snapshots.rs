@@ -28,9 +28,11 @@ fn import_records(records: &[(String, Vec<u8>)]) -> io::Result<State> {
 /// The 40 MB take the parallel paths of the import and of the snapshot reader.
 #[test]
 fn import_in_any_order_gives_one_state_that_survives_a_snapshot() {
-    let create_value =
-        |n: usize| vec![n as u8; if n.is_multiple_of(100) { MAX_RECORD_BYTES } else { n % 90 }];
-    let mut records: Vec<_> = (0..60_000).map(|n| (format!("key/{n}"), create_value(n))).collect();
+    let create_value = |index: usize| {
+        vec![index as u8; if index.is_multiple_of(100) { MAX_RECORD_BYTES } else { index % 90 }]
+    };
+    let mut records: Vec<_> =
+        (0..60_000).map(|index| (format!("key/{index}"), create_value(index))).collect();
     let unordered = import_records(&records).unwrap();
     records.sort();
     let ordered = import_records(&records).unwrap();

@@ -47,7 +47,7 @@ fn list_checkpoint_gaps_ms(block: &BlockRecord) -> Vec<u64> {
 }
 
 impl Activity {
-    pub fn summarize(&self) -> RecentActivity {
+    pub fn summarize_blocks(&self) -> RecentActivity {
         RecentActivity { blocks: self.blocks.clone().into(), reverts: self.reverts.clone().into() }
     }
 

@@ -51,7 +51,7 @@ pub(super) async fn get_block(State(server): Shared, Path(height): Path<Height>)
 #[utoipa::path(get, path = "/v1/blocks", tag = "chain",
     responses((status = OK, description = "What this node has seen", body = RecentActivity)))]
 pub(super) async fn list_blocks(State(server): Shared) -> ApiResult {
-    let activity = server.activity.lock().expect("no holder of the lock panics").summarize();
+    let activity = server.activity.lock().expect("no holder of the lock panics").summarize_blocks();
     server.respond_with(&activity)
 }
 
