@@ -15,7 +15,7 @@ and a quorum stores it sooner. Every read in between waits, since its read index
 
 Each figure is from one run. The first row is from a shared machine at a fifth of the budget, the others from a dedicated 32-core machine.
 In three later alternating runs the baseline had 12.6 to 17.6 ms and the result 10.9 to 11.3 ms, so the single run at 14.3 ms is within the
-baseline's range, and only the five changes together are a measured gain.
+baseline's range. [commit-lag.md](commit-lag.md#each-change-by-itself) undoes each change by itself.
 
 ## Wrong guesses
 
@@ -37,7 +37,7 @@ the host withholds the virtual CPUs.
 | `6d87dc3`, the whole file | 128 s | 8.42 s | 18.8 ms | 7.3 ms | 3.0 ms, invalid |
 | `6d87dc3`, `headroom-restarts`, 40 s | 47 s | 8.42 s | 14.3 ms | 4.6 ms | 1.8 ms |
 
-A trial with two execution threads and four client threads fell on a machine that withheld 753 s, and says nothing.
+[busy-cores.md](busy-cores.md) found that the guest's scheduler mattered more than the host. A trial with two execution threads and four client threads fell on a machine that withheld 753 s, and says nothing.
 
 In the last two runs a node used at most 4.4 GiB of memory and 4.9 GiB of disk. A killed follower served again 11.8 s after its restart,
 from genesis and the whole log, and a wiped one after 12.9 s. The p99 block interval was 402 ms meanwhile.
