@@ -60,6 +60,7 @@ A separate reading of the checks and the code. No seed was run again.
 | `local-read-on-deposed-leader` | 2 | P3 |
 | `no-delay-after-election` | 1 | Budget: blocks 205 ms apart |
 | `no-delegation-number-check` | 15 | P1: a transfer commits after its rollback |
+| `no-forwarding` | 0 | P5 |
 | `no-leader-change` | 0 | P5 |
 | `no-self-fence` | 9 | P2 |
 | `no-transaction-number-check` | 0 | P1: a transfer takes effect twice |
@@ -80,6 +81,18 @@ on its scripted test.
 
 After that review the allowance became 3 s. The ledger now also keeps the checkpoint of a successor that finishes or times out, so
 the rollback comparison requires the checkpoint instead of skipping without it.
+
+## Stricter checks of P4 and P5
+
+P4's clock now runs during slow-disk and datagram faults. A drain's exit exempts only its own lease, and there only delegations for which no client
+received `applied`. With these, and with executors cut from the leader, 5 of 7,500 runs failed.
+
+| Failures | Cause | Fix |
+|---|---|---|
+| P5, 3 runs | The receipt of a registration was cut off with the leader. | Followers supply it: see `renewal-and-progress.md`. |
+| P4, 2 runs (15.01 s where 15 s were allowed, and 21.08 s against 21 s) | With 20% loss and only three voters connected, an election took 8 to 10 s. raft-rs sends each vote request once, and all eight messages of an attempt had to arrive. | A candidate repeats unanswered requests every 50 ms, and a pre-candidate four times. |
+
+The second fix changes every run, so those two seeds no longer reach that state. A scripted test that drops each first request shows it instead.
 
 ## A rollback to an older checkpoint
 
