@@ -1,34 +1,41 @@
 //! Prefetches the delegations that the next requests of a turn will change.
 //!
 //! With thousands of delegations, none is in the cache when its next transaction arrives. Reaching
-//! a record takes two dependent misses: the delegation, then its buffers. Each is started one
-//! delegation ahead of the next step, so that it overlaps with the work on earlier transactions.
+//! a record takes three dependent misses: the channel, the delegation, then its buffers. The first
+//! two are taken for a batch of delegations at once, so that they overlap with each other. The
+//! buffers are loaded one delegation ahead, so that they overlap with the work on that one.
 
 use leasehold_protocol::prefetch_memory;
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
+use smallvec::SmallVec;
 
 use super::delegation::DelegationIndex;
 use super::{ConnectionId, Engine};
 
+/// About as many misses as a core can have outstanding.
+const BATCH_LENGTH: usize = 16;
+
 /// A stretch of consecutive transactions on one channel.
-#[derive(Clone, Copy)]
 struct Burst {
-    delegation: DelegationIndex,
+    channel: ChannelId,
+    delegation: Option<DelegationIndex>,
+    /// The bytes from its start to the end of the turn's requests.
+    remaining_bytes: usize,
     request_bytes: usize,
 }
 
 pub(super) struct Lookahead<'a> {
-    /// The requests after `next`.
+    /// The requests after `batch`.
     unscanned: &'a [u8],
-    /// Its delegation is being prefetched, and its buffers are not yet.
-    next: Option<Burst>,
+    /// The bursts whose buffers have not been prefetched, the next one last.
+    batch: SmallVec<[Burst; BATCH_LENGTH]>,
     /// The next step is due when no more than this many bytes of requests remain.
     step_bytes: usize,
 }
 
 impl<'a> Lookahead<'a> {
     pub fn new(requests: &'a [u8]) -> Self {
-        Self { unscanned: requests, next: None, step_bytes: usize::MAX }
+        Self { unscanned: requests, batch: SmallVec::new(), step_bytes: usize::MAX }
     }
 
     /// Called before each request. It acts at the start of each burst.
@@ -40,35 +47,44 @@ impl<'a> Lookahead<'a> {
     }
 
     fn take_step(&mut self, engine: &Engine, id: ConnectionId) {
-        let unscanned_bytes = self.unscanned.len();
-        let after_next = self.scan_burst(engine, id);
-        if let Some(delegation) = after_next.and_then(|b| engine.delegations.get(b.delegation)) {
-            prefetch_memory(delegation);
+        if self.batch.is_empty() {
+            self.scan_batch(engine, id);
         }
-        match std::mem::replace(&mut self.next, after_next) {
-            Some(burst) => {
-                if let Some(delegation) = engine.delegations.get(burst.delegation) {
-                    delegation.prefetch_buffers(burst.request_bytes);
-                }
-                self.step_bytes = unscanned_bytes + burst.request_bytes;
-            }
-            None if after_next.is_none() => self.step_bytes = 0,
-            None => {}
+        let Some(burst) = self.batch.pop() else { return self.step_bytes = 0 };
+        if let Some(delegation) = burst.delegation.and_then(|index| engine.delegations.get(index)) {
+            delegation.prefetch_buffers(burst.request_bytes);
         }
+        self.step_bytes = burst.remaining_bytes;
+    }
+
+    /// Each loop is short and has independent loads, which lets the core overlap their misses.
+    fn scan_batch(&mut self, engine: &Engine, id: ConnectionId) {
+        while self.batch.len() < BATCH_LENGTH
+            && let Some(burst) = self.scan_burst()
+        {
+            self.batch.push(burst);
+        }
+        let connection = &engine.connections[id];
+        for burst in &mut self.batch {
+            burst.delegation = connection.get_channel(burst.channel).map(|open| open.delegation);
+        }
+        (self.batch.iter().filter_map(|burst| engine.delegations.get(burst.delegation?)))
+            .for_each(prefetch_memory);
+        self.batch.reverse();
     }
 
     /// Returns `None` at the end, and at the first request that is not a transaction.
-    fn scan_burst(&mut self, engine: &Engine, id: ConnectionId) -> Option<Burst> {
-        let start_bytes = self.unscanned.len();
+    fn scan_burst(&mut self) -> Option<Burst> {
+        let remaining_bytes = self.unscanned.len();
         let (channel, mut rest) = skip_transaction(self.unscanned)?;
         while let Some((next_channel, next_rest)) = skip_transaction(rest)
             && next_channel == channel
         {
             rest = next_rest;
         }
-        let delegation = engine.connections[id].get_channel(channel)?.delegation;
         self.unscanned = rest;
-        Some(Burst { delegation, request_bytes: start_bytes - rest.len() })
+        let request_bytes = remaining_bytes - rest.len();
+        Some(Burst { channel, delegation: None, remaining_bytes, request_bytes })
     }
 }
 
