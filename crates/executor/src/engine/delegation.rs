@@ -25,6 +25,8 @@ const PREFETCH_RATIO: usize = 8;
 /// The last slot epochs of a delegation, of which a token's slot gets `MIN_EPOCHS_PER_SLOT` at most.
 const RESERVED_EPOCHS: usize = 256;
 const MIN_EPOCHS_PER_SLOT: usize = 2;
+/// The hardware's prefetcher keeps up with a scan of a larger buffer.
+const MAX_PREFETCH_BYTES: usize = 16 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ChannelAddress {
@@ -323,6 +325,8 @@ impl Delegation {
         buffer: &mut Vec<u8>,
     ) -> (Checkpoint, PendingState) {
         buffer.clear();
+        self.committed_records.prefetch_records(MAX_PREFETCH_BYTES);
+        self.records.prefetch_records(MAX_PREFETCH_BYTES);
         encoder.encode_delta(&self.committed_records, &self.records, buffer);
         let mut slots: Vec<_> = self.slots.iter().filter_map(Slot::get_update).collect();
         slots.sort_unstable_by_key(|update| update.slot);
@@ -342,6 +346,7 @@ impl Delegation {
     }
 
     pub fn commit_state(&mut self, state: PendingState, height: Height) {
+        self.committed_records.prefetch_records(state.delta.len() * PREFETCH_RATIO);
         apply_delta_in_place(&mut self.committed_records, &state.delta)
             .expect("the ledger applied this delta to the same records");
         self.committed_sequence = state.sequence;
