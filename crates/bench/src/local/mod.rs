@@ -48,6 +48,7 @@ pub fn run_on_local_cluster(
         machine_count == 1,
         "machine_count is {machine_count}: start the machines, and run each shard with --profile"
     );
+    reserve_cores(&local.executor_cores).context("cannot reserve the executors' cores")?;
     let core_count = thread::available_parallelism()?.get() as u32;
     // Each shard adds packets for every node, and the cluster needs most of a large machine.
     let max_count = core_count.div_ceil(3).max(core_count.div_ceil(2).min(4));
@@ -83,6 +84,25 @@ pub fn run_on_local_cluster(
         partial.add_failure(format!("{node} exited by itself ({status}): {log}"));
     }
     Ok(Report::new(&run.plan.scenario, partial, &lock(&run.faults)))
+}
+
+/// Keeps the generator and the ledger nodes, which inherit this thread's affinity, off `cores`.
+/// Does nothing if no other core is available.
+#[cfg(target_os = "linux")]
+pub fn reserve_cores(cores: &[usize]) -> std::io::Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let mut remaining = sched_getaffinity(None)?;
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| remaining.unset(core));
+    if remaining.count() > 0 {
+        sched_setaffinity(None, &remaining)?;
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn reserve_cores(_cores: &[usize]) -> std::io::Result<()> {
+    Ok(())
 }
 
 fn execute_run(run: &Run, cluster: &Cluster, options: &RunOptions) -> Result<()> {
