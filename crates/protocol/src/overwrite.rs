@@ -7,6 +7,10 @@ use crate::limits::MAX_OPERATION_BYTES;
 use crate::varint::Reader;
 use crate::{Operation, OperationKind, RecordIndex, RecordSet, Scope};
 
+/// The size of a patch's kind, record, offset and length, if each takes one byte.
+const SHORT_HEADER_BYTES: usize = 4;
+
+#[derive(Clone, Copy)]
 struct Overwrite<'a> {
     kind: OperationKind,
     record: RecordIndex,
@@ -21,46 +25,96 @@ pub fn apply_overwrites(
     records: &mut RecordSet,
     operations: &[u8],
     scope: Option<&Scope>,
-    mut report_write: impl FnMut(RecordIndex),
+    report_write: impl FnMut(RecordIndex),
 ) -> Option<usize> {
     if operations.len() > MAX_OPERATION_BYTES {
         return None;
     }
-    let (mut remaining, mut operation_count) = (operations, 0);
-    while !remaining.is_empty() {
-        let Overwrite { kind, record, offset, bytes } = decode_overwrite(&mut remaining)?;
-        let (length, end) = (records.find_value(record)?.len(), offset + bytes.len());
+    let mut remaining = operations;
+    let first = decode_overwrite(&mut remaining)?;
+    if remaining.is_empty() {
+        return apply_decoded(records, std::iter::once(Some(first)), scope, report_write);
+    }
+    apply_many(records, operations, first.bytes.len(), scope, report_write)
+}
+
+/// Is not inlined, so that its loops have all registers.
+#[inline(never)]
+fn apply_many(
+    records: &mut RecordSet,
+    mut operations: &[u8],
+    first_length: usize,
+    scope: Option<&Scope>,
+    mut report_write: impl FnMut(RecordIndex),
+) -> Option<usize> {
+    // A tick often changes the same fields of many records. If all patches have one length, the
+    // position of each is known without decoding the previous one.
+    let patches = operations.chunks_exact(SHORT_HEADER_BYTES + first_length);
+    if patches.remainder().is_empty() {
+        let overwrites = patches.map(|patch| {
+            let (&header, bytes) = patch.split_first_chunk()?;
+            (is_short_patch(header) && usize::from(header[3]) == first_length)
+                .then(|| Overwrite::from_short_patch(header, bytes))
+        });
+        if let Some(count) = apply_decoded(records, overwrites, scope, &mut report_write) {
+            return Some(count);
+        }
+    }
+    let decode_next = move || (!operations.is_empty()).then(|| decode_overwrite(&mut operations));
+    apply_decoded(records, std::iter::from_fn(decode_next), scope, report_write)
+}
+
+/// Validates all of `overwrites`, and then writes them. An item of `None` is invalid.
+#[inline(always)]
+fn apply_decoded<'a>(
+    records: &mut RecordSet,
+    overwrites: impl Iterator<Item = Option<Overwrite<'a>>> + Clone,
+    scope: Option<&Scope>,
+    mut report_write: impl FnMut(RecordIndex),
+) -> Option<usize> {
+    let (spans, data) = records.get_buffers();
+    let mut operation_count = 0;
+    for overwrite in overwrites.clone() {
+        let Overwrite { kind, record, offset, bytes } = overwrite?;
+        let length = data.get(spans.get(usize::from(record))?.to_range())?.len();
+        let end = offset + bytes.len();
         let is_in_range = end == length || (end < length && kind == OperationKind::Patch);
         if !is_in_range || scope.is_some_and(|scope| !scope.allows_operation(kind, record)) {
             return None;
         }
         operation_count += 1;
     }
-    remaining = operations;
-    while !remaining.is_empty()
-        && let Some(Overwrite { record, offset, bytes, .. }) = decode_overwrite(&mut remaining)
-    {
-        let value = records.get_value_mut(record).expect("the first pass found the record");
-        copy_bytes(&mut value[offset..offset + bytes.len()], bytes);
+    for overwrite in overwrites {
+        let Overwrite { record, offset, bytes, .. } = overwrite.expect("the first pass decoded it");
+        let start = spans[usize::from(record)].to_range().start + offset;
+        copy_bytes(&mut data[start..start + bytes.len()], bytes);
         report_write(record);
     }
     Some(operation_count)
 }
 
 #[inline(always)]
-fn decode_overwrite<'a>(input: &mut &'a [u8]) -> Option<Overwrite<'a>> {
-    // A patch whose three varints have one byte each.
-    if let Some((&header, rest)) = input.split_first_chunk::<4>()
-        && u32::from_le_bytes(header) & 0x8080_80ff == OperationKind::Patch as u32
-    {
-        let [_, record, offset, length] = header;
-        let (bytes, rest) = rest.split_at_checked(length.into())?;
-        *input = rest;
-        let kind = OperationKind::Patch;
-        return Some(Overwrite { kind, record: record.into(), offset: offset.into(), bytes });
+fn is_short_patch(header: [u8; SHORT_HEADER_BYTES]) -> bool {
+    u32::from_le_bytes(header) & 0x8080_80ff == OperationKind::Patch as u32
+}
+
+impl<'a> Overwrite<'a> {
+    #[inline(always)]
+    fn from_short_patch([_, record, offset, _]: [u8; SHORT_HEADER_BYTES], bytes: &'a [u8]) -> Self {
+        Self { kind: OperationKind::Patch, record: record.into(), offset: offset.into(), bytes }
     }
-    let (overwrite, rest) = decode_any_overwrite(input)?;
-    *input = rest;
+}
+
+#[inline(always)]
+fn decode_overwrite<'a>(input: &mut &'a [u8]) -> Option<Overwrite<'a>> {
+    let overwrite;
+    (overwrite, *input) = match input.split_first_chunk() {
+        Some((&header, rest)) if is_short_patch(header) => {
+            let (bytes, rest) = rest.split_at_checked(header[3].into())?;
+            (Overwrite::from_short_patch(header, bytes), rest)
+        }
+        _ => decode_any_overwrite(input)?,
+    };
     Some(overwrite)
 }
 

@@ -35,7 +35,7 @@ impl Span {
     const ABSENT: Self = Self { offset: 0, length: u32::MAX };
 
     #[inline]
-    fn to_range(self) -> Range<usize> {
+    pub fn to_range(self) -> Range<usize> {
         self.offset as usize..self.offset as usize + self.length as usize
     }
 }
@@ -77,15 +77,15 @@ impl RecordSet {
         self.data.get(self.spans[usize::from(index)].to_range())
     }
 
-    /// Like `get_value`, but an index that is out of range counts as absent.
-    #[inline]
-    pub fn find_value(&self, index: RecordIndex) -> Option<&[u8]> {
-        self.data.get(self.spans.get(usize::from(index))?.to_range())
-    }
-
     #[inline]
     pub fn get_value_mut(&mut self, index: RecordIndex) -> Option<&mut [u8]> {
         self.data.get_mut(self.spans[usize::from(index)].to_range())
+    }
+
+    /// Returns each record's span, and the buffer that the spans refer to.
+    #[inline]
+    pub(crate) fn get_buffers(&mut self) -> (&[Span], &mut [u8]) {
+        (&self.spans, &mut self.data)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> + Clone {

@@ -173,7 +173,7 @@ impl Delegation {
     ) -> Result<usize, Error> {
         let (sequence, versions) = (self.sequence + 1, &mut *self.versions);
         let report_write =
-            |record| versions[usize::from(record)] = CompactVersion::from_sequence(sequence);
+            move |record| versions[usize::from(record)] = CompactVersion::from_sequence(sequence);
         let update_count =
             match apply_overwrites(&mut self.records, operations, scope, report_write) {
                 Some(update_count) => update_count,
