@@ -30,8 +30,8 @@ const READ_BYTES: usize = 64 * 1024;
 const ACCEPTS_PER_ROUND: usize = 16;
 /// The connections with only notices that are written to at a time.
 const NOTICES_PER_STEP: usize = 8;
-/// The engine's tasks run when no client has input, and otherwise after this time. So a block's
-/// checkpoints use idle time instead of queueing clients, and still get a sixth of a busy core.
+/// The engine's tasks run after each round that exhausted the clients' input, and otherwise after
+/// this time. So checkpoints get all the time that clients can spare, and a sixth of a full core.
 const TASK_PERIOD: Duration = Duration::from_millis(1);
 const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 /// For the buffers of all clients together. Above it, the largest user is disconnected.
@@ -144,15 +144,15 @@ impl EventLoop {
         if self.is_listener_readable {
             self.accept_clients();
         }
-        if self.read_queue.is_empty() {
-            self.run_tasks();
-        }
         for _ in 0..self.read_queue.len() {
             if self.context.now >= self.tasks_at {
                 self.run_tasks();
             }
             let Some(index) = self.read_queue.pop_front() else { break };
             self.run_turn(index);
+        }
+        if self.read_queue.is_empty() {
+            self.run_tasks();
         }
         Ok(())
     }
