@@ -5,22 +5,23 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Starts loading the memory of `value` into the cache, and does not wait for it.
 #[inline(always)]
 pub fn prefetch_memory<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
+    let start = std::ptr::from_ref(value).cast::<u8>();
     let misalignment = start.addr() % CACHE_LINE_BYTES;
     for line in 0..(misalignment + size_of_val(value)).div_ceil(CACHE_LINE_BYTES) {
-        prefetch_line(start.wrapping_add(line * CACHE_LINE_BYTES));
+        prefetch_address(start.wrapping_add(line * CACHE_LINE_BYTES));
     }
 }
 
+/// Starts loading the cache line of `address`, which need not be valid.
 #[cfg(all(target_arch = "x86_64", target_feature = "sse"))]
 #[expect(unsafe_code, reason = "journal/apply-path.md compares it with loads in safe code")]
 #[inline(always)]
-fn prefetch_line(address: *const i8) {
+pub fn prefetch_address(address: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 
     // SAFETY: the target has SSE, and a prefetch neither faults nor changes memory at any address.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
 }
 
 #[cfg(not(all(target_arch = "x86_64", target_feature = "sse")))]
-fn prefetch_line(_: *const i8) {}
+pub fn prefetch_address(_: *const u8) {}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::HEARTBEAT_INTERVAL;
 use leasehold_protocol::wire::{ChannelId, ExecutorResponse, append_value};
-use leasehold_protocol::{Time, Token};
+use leasehold_protocol::{Time, Token, prefetch_address, prefetch_memory};
 use slab::Slab;
 
 use super::delegation::DelegationIndex;
@@ -72,6 +72,12 @@ impl Connection {
     #[inline]
     pub fn get_output_bytes(&self) -> usize {
         self.output.len()
+    }
+
+    /// Prefetches the first channel, and the position of the next output.
+    pub fn prefetch_buffers(&self) {
+        self.channels.first().inspect(|channel| prefetch_memory(*channel));
+        prefetch_address(self.output.as_ptr().wrapping_add(self.output.len()));
     }
 
     pub fn get_buffered_bytes(&self) -> usize {

@@ -88,6 +88,23 @@ impl<'a> Lookahead<'a> {
     }
 }
 
+/// A player's connection brings one request per read, so there is no earlier request to overlap
+/// with. These hints let its misses overlap with the driver's system calls instead.
+impl Engine {
+    /// To be called when a connection has become readable.
+    pub fn prefetch_connection(&self, id: ConnectionId) {
+        self.connections[id].prefetch_buffers();
+    }
+
+    /// To be called after `prefetch_connection`, just before the read.
+    pub fn prefetch_delegation(&self, id: ConnectionId) {
+        if let [Some(channel)] = &self.connections[id].channels[..] {
+            prefetch_memory(&channel.token.access);
+            prefetch_memory(&self.delegations[channel.delegation]);
+        }
+    }
+}
+
 #[inline(always)]
 fn skip_transaction(requests: &[u8]) -> Option<(ChannelId, &[u8])> {
     match ExecutorRequest::decode_apply(requests)? {

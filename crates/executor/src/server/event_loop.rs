@@ -203,6 +203,7 @@ impl EventLoop {
         let client = &mut self.clients[index];
         if !client.is_queued && client.can_read(&self.context.engine) {
             client.is_queued = true;
+            client.get_connection().inspect(|&id| self.context.engine.prefetch_connection(id));
             self.read_queue.push_back(index);
         }
     }
