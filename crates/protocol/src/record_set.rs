@@ -135,7 +135,7 @@ impl RecordSet {
         if self.is_fragmented {
             return self.to_compact().compute_checksum();
         }
-        let lengths: smallvec::SmallVec<[[u8; 4]; 64]> =
+        let lengths: SmallVec<[[u8; 4]; 64]> =
             self.spans.iter().map(|span| span.length.to_le_bytes()).collect();
         xxh3_64_with_seed(&self.data, xxh3_64(lengths.as_flattened()))
     }
@@ -173,10 +173,11 @@ impl RecordSet {
 
 impl<V: AsRef<[u8]>> FromIterator<Option<V>> for RecordSet {
     fn from_iter<I: IntoIterator<Item = Option<V>>>(values: I) -> Self {
-        let mut records = Self::default();
-        values.into_iter().for_each(|value| records.push_value(value.as_ref().map(V::as_ref)));
-        records.data.shrink_to_fit();
-        records.spans.shrink_to_fit();
+        // The sizes are counted first, because an allocator may keep the slack of a grown buffer.
+        let values: SmallVec<[Option<V>; 64]> = values.into_iter().collect();
+        let value_bytes = values.iter().flatten().map(|value| value.as_ref().len()).sum();
+        let mut records = Self::with_capacity(values.len(), value_bytes);
+        values.iter().for_each(|value| records.push_value(value.as_ref().map(V::as_ref)));
         records
     }
 }
