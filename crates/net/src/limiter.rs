@@ -100,10 +100,11 @@ impl ConnectionLimiter {
     /// If the listener is full, evicts the newest connection of the host that has the most, unless
     /// that would leave it fewer than `address` then has. So the hosts that fill a listener cannot
     /// keep out an executor or a ledger node, which need few connections.
-    pub(crate) fn make_room(&self, address: IpAddr) {
+    /// Returns the ID of the evicted permit.
+    pub fn make_room(&self, address: IpAddr) -> Option<u64> {
         let mut table = lock_table(&self.table);
         if table.connection_count < self.limits.max_connections {
-            return;
+            return None;
         }
         let own_count = table.count_connections(identify_host(address));
         let largest = table.hosts.iter().max_by_key(|(_, connections)| connections.len());
@@ -113,7 +114,9 @@ impl ConnectionLimiter {
         {
             eviction.cancel();
             table.remove_connection(host, id);
+            return Some(id);
         }
+        None
     }
 }
 
@@ -132,6 +135,10 @@ impl ConnectionTable {
 }
 
 impl ConnectionPermit {
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
     pub(crate) fn wait_for_eviction(&self) -> WaitForCancellationFutureOwned {
         self.eviction.clone().cancelled_owned()
     }

@@ -56,7 +56,7 @@ pub(super) struct Client {
     congestion: CongestionMeter,
     /// The share of this client in the event loop's total.
     pub accounted_bytes: usize,
-    _permit: ConnectionPermit,
+    pub permit: ConnectionPermit,
 }
 
 impl Client {
@@ -73,7 +73,7 @@ impl Client {
             deadline: now + HANDSHAKE_TIMEOUT,
             congestion: CongestionMeter::default(),
             accounted_bytes: 0,
-            _permit: permit,
+            permit,
         }
     }
 

@@ -11,6 +11,7 @@ use leasehold_net::{ConnectionLimiter, bind_socket, configure_socket};
 use leasehold_protocol::Time;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::mpsc;
 
@@ -49,6 +50,8 @@ pub(super) struct EventLoop {
     tls: Option<Arc<ServerConfig>>,
     limiter: ConnectionLimiter,
     clients: Slab<Client>,
+    /// Keyed by the ID of the client's permit.
+    permit_clients: FxHashMap<u64, ClientIndex>,
     /// Indexed by the engine's connection ID.
     connection_clients: Vec<ClientIndex>,
     /// Clients that wait for a turn. An entry counts only while the client's `is_queued` is set.
@@ -90,6 +93,7 @@ impl EventLoop {
             tls,
             limiter: ConnectionLimiter::new(config.limits.fit_open_file_limit(1)),
             clients: Slab::new(),
+            permit_clients: FxHashMap::default(),
             connection_clients: Vec::new(),
             read_queue: VecDeque::new(),
             buffered_bytes: 0,
@@ -181,6 +185,9 @@ impl EventLoop {
                     return;
                 }
             };
+            if let Some(permit_id) = self.limiter.make_room(address.ip()) {
+                self.remove_client(self.permit_clients[&permit_id]);
+            }
             let Some(permit) = self.limiter.acquire_permit(address.ip()) else {
                 tracing::debug!(%address, "refused a connection above the listener's limits");
                 continue;
@@ -193,7 +200,10 @@ impl EventLoop {
                 })
                 .and_then(|()| Codec::new(self.tls.as_ref()));
             match codec {
-                Ok(codec) => _ = entry.insert(Client::new(socket, codec, permit, self.context.now)),
+                Ok(codec) => {
+self.permit_clients.insert(permit.get_id(), entry.key());
+entry.insert(Client::new(socket, codec, permit, self.context.now));
+}
                 Err(error) => tracing::debug!(%address, %error, "cannot set up a connection"),
             }
         }
@@ -243,6 +253,7 @@ impl EventLoop {
 
     fn remove_client(&mut self, index: ClientIndex) {
         let client = self.clients.remove(index);
+        self.permit_clients.remove(&client.permit.get_id());
         self.buffered_bytes -= client.accounted_bytes;
         if let Some(id) = client.get_connection() {
             self.context.engine.close_connection(id);
