@@ -2,6 +2,7 @@
 //! Valkey, and for a bare TCP server. `scripts/compare-capacity` builds and runs it.
 
 mod bare;
+mod isolation;
 mod load;
 mod operations;
 mod probe;
@@ -50,6 +51,8 @@ struct Arguments {
 enum Command {
     /// Time every operation through the SDK, the command line and HTTP instead.
     Operations,
+    /// Time a quiet match beside a hot one, and beside a client that stops reading, instead.
+    Isolation,
     /// Run the bare server.
     BareServer { address: SocketAddr, match_count: usize },
 }
@@ -121,6 +124,13 @@ fn main() -> Result<()> {
         }
         Some(Command::Operations) => {
             operations::time_operations(&arguments.probe.leasehold.canonicalize()?)
+        }
+        Some(Command::Isolation) => {
+            arguments.probe.leave_server_core()?;
+            isolation::measure_isolation(
+                &arguments.probe.leasehold.canonicalize()?,
+                arguments.probe.core,
+            )
         }
         None => compare_capacities(&arguments),
     }

@@ -27,7 +27,7 @@ pub struct ProbeOptions {
     valkey: PathBuf,
     /// The core to which each server is pinned.
     #[arg(long, default_value_t = 1)]
-    core: usize,
+    pub core: usize,
     /// The load threads for the bare server and Valkey.
     #[arg(long, default_value_t = 4)]
     threads: usize,
@@ -132,6 +132,12 @@ impl ProbeOptions {
         let is_served =
             get_figure("tick_fraction") >= 0.999 && get_figure("healthy_reverts") == 0.0;
         ensure!(get_figure("violations") == 0.0, "violations: {}", report["details"]["violations"]);
+        eprintln!(
+            "  executor: {:.2} cores, p99 commit lag {:.2} s; generator: p99 delay {:.2} ms",
+            get_figure("executor_cpu_cores"),
+            get_figure("commit_lag_p99_s"),
+            get_figure("scheduling_delay_p99_ms"),
+        );
         Ok(if is_served { get_figure("applied_p99_ms") } else { f64::INFINITY })
     }
 }

@@ -201,9 +201,9 @@ impl EventLoop {
                 .and_then(|()| Codec::new(self.tls.as_ref()));
             match codec {
                 Ok(codec) => {
-self.permit_clients.insert(permit.get_id(), entry.key());
-entry.insert(Client::new(socket, codec, permit, self.context.now));
-}
+                    self.permit_clients.insert(permit.get_id(), entry.key());
+                    entry.insert(Client::new(socket, codec, permit, self.context.now));
+                }
                 Err(error) => tracing::debug!(%address, %error, "cannot set up a connection"),
             }
         }
