@@ -121,6 +121,22 @@ proptest! {
     }
 
     #[test]
+    fn applies_all_patches_of_similar_length_or_none(
+        length in 0..=17usize,
+        patches in vec((0..=RECORD_COUNT, 0..4u32, prop_oneof![4 => Just(1), 1 => 0..3usize], any::<[u8; 18]>()), 1..5),
+    ) {
+        let model: Values = vec![Some(vec![0; 20]), Some(vec![1; 20]), Some(vec![2; 12]), None];
+        let operations: Vec<_> = (patches.iter())
+            .map(|&(record, offset, extra, ref bytes)| Operation::Patch { record, offset, bytes: &bytes[..(length + extra).saturating_sub(1)] })
+            .collect();
+        let mut records: RecordSet = model.iter().cloned().collect();
+        let count = apply_overwrites(&mut records, &encode_operations(&operations), None, |_| {});
+        let expected = apply_to_model(model.clone(), &operations);
+        prop_assert_eq!(count, expected.as_ref().map(|_| operations.len()));
+        prop_assert_eq!(records, expected.unwrap_or(model).into_iter().collect());
+    }
+
+    #[test]
     fn decodes_what_it_encodes(operations in vec(generate_operation(), 0..8)) {
         let encoding = encode_operations(&operations);
         prop_assert_eq!(decode_operations(&encoding).collect::<Result<Vec<_>, _>>(), Ok(operations));
