@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::RecordIndex;
+use crate::{PrefetchCursor, RecordIndex, prefetch_memory};
 
 /// The values of a fixed number of records, each present or absent.
 ///
@@ -92,14 +92,18 @@ impl RecordSet {
         self.spans.iter().map(|span| self.data.get(span.to_range()))
     }
 
-    /// Starts loading the set into the cache, without its values if they exceed `max_value_bytes`.
+    /// Starts loading the set's index into the cache, and returns a cursor for its values.
+    /// Omits either if it exceeds `max_bytes`.
     #[inline]
-    pub fn prefetch_records(&self, max_value_bytes: usize) {
-        if size_of_val(self.spans.as_slice()) <= max_value_bytes {
-            crate::prefetch_memory(self.spans.as_slice());
+    #[must_use]
+    pub fn start_prefetch(&self, max_bytes: usize) -> PrefetchCursor {
+        if size_of_val(self.spans.as_slice()) <= max_bytes {
+            prefetch_memory(self.spans.as_slice());
         }
-        if self.data.len() <= max_value_bytes {
-            crate::prefetch_memory(self.data.as_slice());
+        if self.data.len() <= max_bytes {
+            PrefetchCursor::new(&self.data)
+        } else {
+            PrefetchCursor::default()
         }
     }
 

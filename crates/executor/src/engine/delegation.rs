@@ -7,9 +7,9 @@ use leasehold_protocol::limits::{MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::wire::{ChannelId, SlotClaim, SlotGrant, Snapshot, Watermark};
 use leasehold_protocol::{
     Assignment, Checkpoint, Constraints, DeltaEncoder, Ending, Error, Grant, Height, HolderRank,
-    KeyList, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex, SlotUpdate, Terms,
-    Transition, apply_delta_in_place, apply_overwrites, check_limit, prefetch_memory,
-    truncate_checksum,
+    KeyList, PrefetchCursor, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex,
+    SlotUpdate, Terms, Transition, apply_delta_in_place, apply_overwrites, check_limit,
+    prefetch_memory, truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -153,27 +153,32 @@ impl Delegation {
     }
 
     /// Prefetches each buffer that `request_bytes` of transactions are likely to touch much of.
-    pub fn prefetch_buffers(&self, request_bytes: usize) {
+    /// The values are left to the returned cursor.
+    pub fn prefetch_buffers(&self, request_bytes: usize) -> PrefetchCursor {
         let max_bytes = request_bytes * PREFETCH_RATIO;
-        self.records.prefetch_records(max_bytes);
         if size_of_val(&*self.versions) <= max_bytes {
             prefetch_memory(&*self.versions);
         }
+        self.records.start_prefetch(max_bytes)
     }
 
     /// Applies the slot's next transaction, and returns the number of its record updates.
+    /// Each update advances `cursor`.
     #[inline(always)]
     pub fn apply_transaction(
         &mut self,
         transition: &mut Transition,
+        cursor: &mut PrefetchCursor,
         slot_index: u8,
         operations: &[u8],
         scope: Option<&Scope>,
         max_value_bytes: usize,
     ) -> Result<usize, Error> {
         let (sequence, versions) = (self.sequence + 1, &mut *self.versions);
-        let report_write =
-            move |record| versions[usize::from(record)] = CompactVersion::from_sequence(sequence);
+        let report_write = move |record| {
+            versions[usize::from(record)] = CompactVersion::from_sequence(sequence);
+            cursor.prefetch_line();
+        };
         let update_count =
             match apply_overwrites(&mut self.records, operations, scope, report_write) {
                 Some(update_count) => update_count,
@@ -325,8 +330,8 @@ impl Delegation {
         buffer: &mut Vec<u8>,
     ) -> (Checkpoint, PendingState) {
         buffer.clear();
-        self.committed_records.prefetch_records(MAX_PREFETCH_BYTES);
-        self.records.prefetch_records(MAX_PREFETCH_BYTES);
+        self.committed_records.start_prefetch(MAX_PREFETCH_BYTES).prefetch_rest();
+        self.records.start_prefetch(MAX_PREFETCH_BYTES).prefetch_rest();
         encoder.encode_delta(&self.committed_records, &self.records, buffer);
         let mut slots: Vec<_> = self.slots.iter().filter_map(Slot::get_update).collect();
         slots.sort_unstable_by_key(|update| update.slot);
@@ -346,7 +351,7 @@ impl Delegation {
     }
 
     pub fn commit_state(&mut self, state: PendingState, height: Height) {
-        self.committed_records.prefetch_records(state.delta.len() * PREFETCH_RATIO);
+        self.committed_records.start_prefetch(state.delta.len() * PREFETCH_RATIO).prefetch_rest();
         apply_delta_in_place(&mut self.committed_records, &state.delta)
             .expect("the ledger applied this delta to the same records");
         self.committed_sequence = state.sequence;

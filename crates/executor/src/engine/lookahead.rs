@@ -3,10 +3,11 @@
 //! With thousands of delegations, none is in the cache when its next transaction arrives. Reaching
 //! a record takes three dependent misses: the channel, the delegation, then its buffers. The first
 //! two are taken for a batch of delegations at once, so that they overlap with each other. The
-//! buffers are loaded one delegation ahead, so that they overlap with the work on that one.
+//! buffers are loaded one delegation ahead, the values a line per update, so that they overlap with
+//! the work on that one.
 
-use leasehold_protocol::prefetch_memory;
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
+use leasehold_protocol::{PrefetchCursor, prefetch_memory};
 use smallvec::SmallVec;
 
 use super::delegation::DelegationIndex;
@@ -40,21 +41,30 @@ impl<'a> Lookahead<'a> {
 
     /// Called before each request. It acts at the start of each burst.
     #[inline(always)]
-    pub fn prefetch_ahead(&mut self, engine: &Engine, id: ConnectionId, remaining_bytes: usize) {
+    pub fn prefetch_ahead(
+        &mut self,
+        engine: &Engine,
+        id: ConnectionId,
+        remaining_bytes: usize,
+        cursor: &mut PrefetchCursor,
+    ) {
         while remaining_bytes <= self.step_bytes {
-            self.take_step(engine, id);
+            cursor.prefetch_rest();
+            *cursor = self.take_step(engine, id);
         }
     }
 
-    fn take_step(&mut self, engine: &Engine, id: ConnectionId) {
+    /// Returns the cursor for the values of the next burst.
+    fn take_step(&mut self, engine: &Engine, id: ConnectionId) -> PrefetchCursor {
         if self.batch.is_empty() {
             self.scan_batch(engine, id);
         }
-        let Some(burst) = self.batch.pop() else { return self.step_bytes = 0 };
-        if let Some(delegation) = burst.delegation.and_then(|index| engine.delegations.get(index)) {
-            delegation.prefetch_buffers(burst.request_bytes);
-        }
-        self.step_bytes = burst.remaining_bytes;
+        let burst = self.batch.pop();
+        self.step_bytes = burst.as_ref().map_or(0, |burst| burst.remaining_bytes);
+        let prefetch_buffers = |burst: Burst| {
+            Some(engine.delegations.get(burst.delegation?)?.prefetch_buffers(burst.request_bytes))
+        };
+        burst.and_then(prefetch_buffers).unwrap_or_default()
     }
 
     /// Each loop is short and has independent loads, which lets the core overlap their misses.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorRequest, ExecutorResponse};
-use leasehold_protocol::{Access, Ending, Error, Sequence, Time, check_limit};
+use leasehold_protocol::{Access, Ending, Error, PrefetchCursor, Sequence, Time, check_limit};
 
 use super::connection::PAUSE_OUTPUT_BYTES;
 use super::delegation::{ChannelAddress, DelegationIndex};
@@ -29,6 +29,8 @@ struct Turn {
     max_value_bytes: usize,
     /// Consecutive acknowledgements that have not been written yet.
     run: Option<Run>,
+    /// The values of the delegation after the current one.
+    cursor: PrefetchCursor,
 }
 
 struct Run {
@@ -97,6 +99,7 @@ impl Engine {
             refusal: self.find_refusal(queue_delay, now),
             max_value_bytes: self.parameters.budget.get_max_delegation_bytes(),
             run: None,
+            cursor: PrefetchCursor::default(),
         };
         let mut work_bytes = 0;
         // A refusal touches no record, and must be cheaper than the work that it sheds.
@@ -106,7 +109,7 @@ impl Engine {
             if connection.is_disconnecting || connection.get_output_bytes() >= PAUSE_OUTPUT_BYTES {
                 break;
             }
-            lookahead.prefetch_ahead(self, id, requests.len());
+            lookahead.prefetch_ahead(self, id, requests.len(), &mut turn.cursor);
             match ExecutorRequest::decode(requests) {
                 Ok((request, rest)) => {
                     work_bytes += requests.len() - rest.len();
@@ -205,6 +208,7 @@ impl Engine {
         }
         let update_count = delegation.apply_transaction(
             &mut self.transition,
+            &mut turn.cursor,
             slot_index,
             operations,
             scope,
