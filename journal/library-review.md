@@ -36,7 +36,6 @@ no mismatch with them. It did find that a voter could campaign while its applica
 
 ## Open
 
-- The executor's client listener refuses connections when it is full. It does not evict the largest host, as `Listener` does.
 
 ## Two changes of the simulator after failing seeds
 

@@ -15,7 +15,8 @@ reconnected.
 
 The second looked sufficient, because a test in which 100 hosts connected in rotation passed. That order is the kindest: one after the other,
 each host halves what is left. Eviction was built instead. It costs one check of a cancellation token per read. An executor's own listener
-has fixed limits only, because its lease does not depend on it.
+first had fixed limits only, because its lease does not depend on it. But its matches do: 16 hosts without a token could keep a match
+server from reconnecting. It now evicts by the same rule.
 
 ## Memory
 

@@ -160,3 +160,41 @@ async fn serves_websocket_and_frames_over_tls_and_refuses_plaintext() -> Result<
     assert_eq!(response.first(), Some(&0x15), "expected only a TLS alert: {response:?}");
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn evicts_from_the_host_that_fills_the_listener() -> Result<()> {
+    let fixture = Fixture::start(false).await?;
+    let executor = fixture.cluster.list_executors().next().unwrap();
+    let path = &fixture.cluster.get_node(executor).config;
+    let config = std::fs::read_to_string(path)?;
+    let (other_settings, _) = config.split_once("[limits]").unwrap();
+    std::fs::write(path, format!("{other_settings}[limits]\nmax_connections = 4\n"))?;
+    fixture.handle.finish(Transaction::new()).await?;
+    let (address, hello) = (fixture.address.parse()?, encode_frames(&[&fixture.encode_hello()]));
+    fixture.cluster.kill_node(executor)?;
+    fixture.cluster.restart_node(executor)?;
+    // Returns the connection if the executor answers its handshake.
+    let connect = async |host: &str| -> Result<TcpStream> {
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.bind(format!("{host}:0").parse()?)?;
+        let mut socket = socket.connect(address).await?.into_std()?;
+        socket.set_nonblocking(false)?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        socket.write_all(&hello)?;
+        socket.read_exact(&mut [0; 1])?;
+        Ok(socket)
+    };
+    let (start_time, mut sockets) = (std::time::Instant::now(), Vec::new());
+    while sockets.len() < 4 {
+        assert!(start_time.elapsed() < TIMEOUT, "{} connections", sockets.len());
+        sockets.extend(connect("127.0.0.2").await);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(connect("127.0.0.2").await.is_err());
+
+    let _admitted = connect("127.0.0.3").await?;
+    let evicted = sockets.pop().unwrap().take(1024).read_to_end(&mut Vec::new())?;
+    assert!(evicted < 1024, "the newest connection still receives heartbeats");
+    Ok(())
+}
