@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand, ValueEnum};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use leasehold_cluster::{raise_open_file_limit, reserve_cores};
 
 use crate::probe::ProbeOptions;
 use crate::workload::{Server, Shape};
@@ -116,8 +116,7 @@ fn find_capacity(arguments: &Arguments, server: Server, shape: Shape) -> Result<
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    raise_open_file_limit();
     match arguments.command {
         Some(Command::BareServer { address, match_count }) => {
             Ok(bare::run_bare_server(address, match_count)?)
@@ -126,7 +125,7 @@ fn main() -> Result<()> {
             operations::time_operations(&arguments.probe.leasehold.canonicalize()?)
         }
         Some(Command::Isolation) => {
-            arguments.probe.leave_server_core()?;
+            reserve_cores(&[arguments.probe.core])?;
             isolation::measure_isolation(
                 &arguments.probe.leasehold.canonicalize()?,
                 arguments.probe.core,
@@ -137,7 +136,7 @@ fn main() -> Result<()> {
 }
 
 fn compare_capacities(arguments: &Arguments) -> Result<()> {
-    arguments.probe.leave_server_core()?;
+    reserve_cores(&[arguments.probe.core])?;
     let mut rows = Vec::new();
     for &shape in &arguments.shapes {
         let mut capacities = [None; 4];

@@ -50,22 +50,6 @@ impl Drop for ServerProcess {
 }
 
 impl ProbeOptions {
-    /// Keeps the load and the ledger nodes, which inherit the affinity, off the server's core.
-    pub fn leave_server_core(&self) -> Result<()> {
-        #[cfg(target_os = "linux")]
-        {
-            let mut cores = rustix::thread::sched_getaffinity(None)?;
-            ensure!(
-                self.core < rustix::thread::CpuSet::MAX_CPU,
-                "--core {} is too high",
-                self.core
-            );
-            cores.unset(self.core);
-            rustix::thread::sched_setaffinity(None, &cores)?;
-        }
-        Ok(())
-    }
-
     /// Returns the p99 acknowledgement latency in milliseconds.
     pub fn measure_latency(&self, server: Server, shape: Shape, match_count: usize) -> Result<f64> {
         if server == Server::Leasehold {

@@ -17,5 +17,7 @@ pub use certificates::*;
 pub use cluster::*;
 pub use connection::*;
 pub use options::*;
-pub use process::{ResourceUsage, create_node_command, exit_with_parent, raise_open_file_limit};
+pub use process::{
+    ResourceUsage, create_node_command, exit_with_parent, raise_open_file_limit, reserve_cores,
+};
 pub use proxy::{Endpoint, Partition};

@@ -157,3 +157,22 @@ pub fn raise_open_file_limit() {
     // macOS refuses an unlimited value. The old limit then stays.
     let _ = rustix::process::setrlimit(Resource::Nofile, limit);
 }
+
+/// Keeps this thread, and the threads and unpinned processes that it starts later, off `cores`.
+/// Does nothing if no other core is available.
+#[cfg(target_os = "linux")]
+pub fn reserve_cores(cores: &[usize]) -> std::io::Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let mut remaining = sched_getaffinity(None)?;
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| remaining.unset(core));
+    if remaining.count() > 0 {
+        sched_setaffinity(None, &remaining)?;
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn reserve_cores(_cores: &[usize]) -> std::io::Result<()> {
+    Ok(())
+}

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use leasehold_cluster::{Cluster, ClusterOptions, Proxies};
+use leasehold_cluster::{Cluster, ClusterOptions, Proxies, reserve_cores};
 use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Permission, SigningKey};
 
@@ -84,25 +84,6 @@ pub fn run_on_local_cluster(
         partial.add_failure(format!("{node} exited by itself ({status}): {log}"));
     }
     Ok(Report::new(&run.plan.scenario, partial, &lock(&run.faults)))
-}
-
-/// Keeps the generator and the ledger nodes, which inherit this thread's affinity, off `cores`.
-/// Does nothing if no other core is available.
-#[cfg(target_os = "linux")]
-pub fn reserve_cores(cores: &[usize]) -> std::io::Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-    let mut remaining = sched_getaffinity(None)?;
-    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| remaining.unset(core));
-    if remaining.count() > 0 {
-        sched_setaffinity(None, &remaining)?;
-    }
-    Ok(())
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn reserve_cores(_cores: &[usize]) -> std::io::Result<()> {
-    Ok(())
 }
 
 fn execute_run(run: &Run, cluster: &Cluster, options: &RunOptions) -> Result<()> {

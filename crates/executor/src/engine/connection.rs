@@ -124,11 +124,8 @@ impl Connections {
 
     #[inline]
     pub fn send_response(&mut self, id: ConnectionId, message: &ExecutorResponse<'_>) {
-        let connection = &mut self.table[id];
-        connection.append_message(message);
-        if !std::mem::replace(&mut connection.is_in_response_queue, true) {
-            self.response_queue.push_back(id);
-        }
+        self.table[id].append_message(message);
+        self.queue_response(id);
     }
 
     pub fn send_notice(&mut self, id: ConnectionId, message: &ExecutorResponse<'_>) {
@@ -166,6 +163,7 @@ impl Connections {
     }
 
     /// Also serves to tell the driver that the connection accepts input again.
+    #[inline]
     pub fn queue_response(&mut self, id: ConnectionId) {
         if !std::mem::replace(&mut self.table[id].is_in_response_queue, true) {
             self.response_queue.push_back(id);

@@ -40,7 +40,7 @@ pub(super) struct Context {
 }
 
 pub(super) struct Client {
-    pub socket: TcpStream,
+    socket: TcpStream,
     codec: Codec,
     phase: Phase,
     /// Output that the socket did not accept, from `unsent_offset` on.
@@ -165,7 +165,7 @@ impl Client {
     }
 
     /// Ends the output with `Disconnect`, and starts closing.
-    pub fn refuse_client(&mut self, context: &mut Context, error: Error) {
+    fn refuse_client(&mut self, context: &mut Context, error: Error) {
         match self.phase {
             Phase::Open(id) => context.engine.disconnect_client(id, error),
             Phase::Handshake => {
