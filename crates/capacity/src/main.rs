@@ -60,7 +60,7 @@ enum Command {
 /// Returns where the search starts, or `None` if the server has no such form.
 fn get_first_load(server: Server, shape: Shape) -> Option<usize> {
     Some(match (server, shape) {
-        (Server::Leasehold, Shape::MatchServer) => 40_000,
+        (Server::Leasehold, Shape::MatchServer) => 50_000,
         (Server::Leasehold, Shape::SingleUpdate) => 20_000,
         (Server::Bare, Shape::MatchServer) => 80_000,
         (Server::Bare, Shape::SingleUpdate) => 40_000,

@@ -19,8 +19,8 @@ use super::upload::UploadMonitor;
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
 const VALIDITY_BLOCKS: u64 = 3;
-/// The record bytes that one call encodes, which take about 0.2 ms.
-const SLICE_BYTES: usize = 96 * 1024;
+/// The record bytes that one call encodes, which take about 0.1 ms.
+const SLICE_BYTES: usize = 48 * 1024;
 /// What a checkpoint counts toward a slice, besides its record bytes.
 const CHECKPOINT_BYTES: usize = 512;
 /// A plan ends after this many encoded checkpoints did not fit.

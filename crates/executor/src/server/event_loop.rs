@@ -33,7 +33,7 @@ const ACCEPTS_PER_ROUND: usize = 16;
 const NOTICES_PER_STEP: usize = 8;
 /// The engine's tasks run after each round that exhausted the clients' input, and otherwise after
 /// this time. So checkpoints get all the time that clients can spare, and a sixth of a full core.
-const TASK_PERIOD: Duration = Duration::from_millis(1);
+const TASK_PERIOD: Duration = Duration::from_micros(500);
 const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 /// For the buffers of all clients together. Above it, the largest user is disconnected.
 const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
