@@ -79,3 +79,22 @@ Four complete runs of `faults/random.toml`, each on its own 8-core machine, had 
 
 `writable_s` is wall time, and faults on the ledger overlap those on executors. The checker's P4 rule leaves out the time without three
 voters, and found no late revert. Three small fixes followed these runs: `448e9ad`, `2f7029e` and `c6e5739`.
+
+## Review of the test changes since `7770fcd`
+
+A model that wrote none of these changes compared each changed test with its earlier form. Added tests and renames are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `system/disks.rs` | A node with a damaged file must recover. It could also exit before. | Stricter |
+| `sim/src/checker/leases.rs` | After a drain's exit during an outage, only that lease may revert, and only delegations without `applied`. Any of the executor's could before. | Stricter |
+| `sim/src/run.rs` | Time with a degraded ledger counts toward P4. The stall check is unchanged. | Stricter |
+| `sim/src/ledger_node.rs` | A view at the default position is not checked while its node is recovering, which a released state needs. | As strict for every view that serves a client |
+| `sim/src/faults` | Split into two files. Adds a cut from the leader, which excuses no revert. A third of the lost disks are marked as damaged. | Stricter |
+| `faults/outage.toml` | `min_tick_fraction` from 0.97 to 0.972 | Stricter |
+| `consensus/tests/scripted` | The campaign test keeps its case and adds three. | Stricter |
+| `net/tests/frames.rs` | The budget is charged for received bytes, so two nearly complete frames fill it. The assertions stay. | As strict |
+| `state_machine/placement.rs` | Drops the assertion on `free_capacity` with that field. | As strict |
+| `tests/operations/systemctl` | Waits a fixed 120 s, which the unit file used to give. | As strict |
+| `clients/typescript/test/faults.test.js` | A guarded transaction must now be replayed. | Right, but **loses coverage**: it was the only TypeScript test of a replay that the successor rejects. The Rust SDK has one. |
+| `tests/http/schemathesis.toml` | The two read endpoints get ASCII input only. | **Weaker**: other keys are no longer fuzzed there, for server errors either. |

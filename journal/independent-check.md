@@ -6,6 +6,7 @@ the TypeScript SDK, the HTTP API and the command line.
 ```sh
 npm ci && npm run independent-check -- --duration 300 --seed 1           # 5,000 background matches
 npm run independent-check -- --matches 40000 --executors 8 --dir peak    # Peak load; keeps the history
+npm run independent-check -- --upgrade-from OLD_BINARY                   # A rolling upgrade, then faults
 npm run independent-check -- --check peak/history.jsonl                  # Checks a history again
 ```
 
@@ -17,17 +18,21 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | P1 durability | Nothing that a read or a notice showed disappears. | P1 |
 | P1 rollbacks | A rollback's state is the last checkpoint. Only `reverted` loses transactions. | P1, life cycle |
 | P1 replay | A replay is announced, and loses nothing if the match continues. | P1, SDK |
+| version guards | A guard passes only directly after the transaction that created its version, also in a replay. | Transactions, SDK |
 | P2 single writer | Delegations and direct writes never overlap. A free record is not refused. | P2 |
 | P2 acknowledgement after end | No `applied` for a transaction sent after any client saw the ending block. | P2 |
 | P3 whole checkpoints | A read has one lock, and exactly the first `sequence` transactions. | P3 |
 | P3 freshness | Ledger reads are linearizable on every node. An executor's read has what it acknowledged. | P3, SDK |
-| P4 recovery time | A failed executor's delegations end within 15 s. Only time without three voters is excluded. | P4 |
-| P5 healthy reverts | Every revert has an executor fault or an explicit revoke. A drain or a pause under 3 s is no cause. | P5, operations |
+| P4 recovery time | A failed executor's delegations end within 15 s. Only time without three voters is excluded. So do those of an executor that only their owner cannot reach. | P4 |
+| P5 healthy reverts | Every revert has an executor fault or an explicit revoke. A drain, an upgrade, a pause under 3 s or a cut from the leader is no cause. A cut from the clients allows only their revoke. | P5, operations |
+| forwarding | An executor that is cut from the leader still commits. | Guarantees |
 | budget | Each charge follows the formula, a block has at most 800 writes, and seals are 400 ms apart. | Write budget |
 | conservation | Wallets and the item match the transactions in the same read. None applies twice or in part. | Transactions |
 | name outcomes | One outcome per name, with the result of `finish`, in a feed without gaps. | Life cycle |
 | idempotent delegates | One fee and one origin per name, for concurrent and late repetitions. A refused request locked nothing. | Life cycle, SDK errors |
 | fencing | A displaced holder writes nothing. | Writer slots |
+| slot holders | The transaction of a handle that closes at once, or of a concurrent `leasehold apply`, applies once and as reported. Such holders do not use up the slot epochs. | Writer slots, command line |
+| damaged files | A voter sets a damaged log or snapshot aside, recovers, and ends its quarantine. | Operations |
 | watches | Every block in order or an explicit `gap`, with the same values as reads. | Event streams |
 | agreement | Equal state hashes at every polled height, and equal final reads on all five nodes. | Status |
 | liveness | No node exits by itself, each recovers within 120 s, and every request ends. | Operations |
@@ -39,16 +44,18 @@ Every recorded transaction adds 1 to its own byte of a `marks` record, transfers
 under a guard. Any read therefore names the transactions that it contains, so the checker needs no model of the order of
 concurrent writers. One process records all events, so there is one clock.
 
-Matches are manual, auto-resumed, replayed, shared with a token holder, or taken over by a second client. They finish, are revoked and
+Matches are manual, auto-resumed, replayed with or without version guards, shared with a token holder, or taken over by a second client. They finish, are revoked and
 resumed, are abandoned, or time out. Direct writes race with them, some with a 2 s timeout. `leasehold bench --profile` supplies load
 only, but P4 and P5 are checked on its delegations too.
 
 Ledger faults and executor faults run concurrently: kills of one to five voters, two empty or old disks (also while all five are
-down), pauses, drains, silent partitions through loopback proxies, and dropped client connections.
-`test/checks.test.js` alters a valid history in 45 ways, and each check must report its own.
+down), one inverted bit in the log or the snapshot of two voters (likewise), pauses, drains, silent partitions through loopback proxies,
+an executor that is cut from the last two leaders or from the recorded clients, and dropped client connections.
+`test/checks.test.js` alters a valid history in 60 ways, and each check must report its own.
 
-Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way partitions, an executor that is cut from
-its clients only, replicas, TLS, and the Rust SDK's outcomes. `items` and `delegations` of a charge are the node's own figures, because
+Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way partitions, loss of large packets only, three
+damaged voters, a rollback that is learned 10 minutes late, replicas, TLS, permissions and token scopes, backups, the scheduler's shares, and
+the Rust SDK's outcomes other than through `leasehold apply`. `items` and `delegations` of a charge are the node's own figures, because
 the encoding is not public; `bytes` is measured. Seal times are the leader's. A run has only 1 to 22 replays among the recorded matches.
 
 ## Runs
@@ -82,7 +89,25 @@ cores with a debug binary.
 - A paused node got SIGHUP when the shell that had started the run in the background exited. Use `setsid` for background runs.
 - Racing direct writes abandoned most reverted matches before they could replay. They now aim at a third of the tables.
 
-## On the last code
+## On the first release
 
-Seed 7 ran for 90 s at 40,000 matches on `c6e5739`, the last change to the servers and the SDKs, with 11 faults that included
+Seed 7 ran for 90 s at 40,000 matches on `c6e5739`, the last change to the servers and the SDKs before `7770fcd`, with 11 faults that included
 all five voters with an empty and an old disk. All 19 checks passed, and the longest lock was 8.1 s.
+
+## After the first release
+
+The checks `version guards`, `forwarding`, `slot holders` and `damaged files`, their faults and the upgrade are new. The small runs had idle
+priority at a load average of 50 to 90. In an upgrade run the nodes start on `7770fcd`, and the background load stays on it.
+
+| Seed | Run | Seconds | Median matches | Faults | Committed on executors | Short-lived holders | Replayed guards | Longest lock (P4) | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 11 | Faults | 150 | 310 | 13 | 5,207 | 94 | 0 | 7.9 s | Too few blocks audited |
+| 12 | Upgrade | 120 | 326 | 19 | 7,476 | 128 | 30 | 10.0 s | Too few blocks audited |
+| 13 | Faults | 240 | 86 | 35 | 17,078 | 1,978 | 112 | 9.0 s | Passed |
+| 14 | Upgrade, with the SDK and commands of `7770fcd` | 150 | 75 | 29 | 14,068 | 1,172 | 0 | 7.4 s | Guards were not replayed |
+
+- Seeds 11 and 12 failed only `coverage`, with a third of the blocks audited. The recorder had too little CPU and fetched one block at a time,
+  so it fell behind the blocks that nodes serve and never caught up. It now fetches up to eight at once. The limit is unchanged.
+- Seed 14 found what the changelog says: the SDK of `7770fcd` rolls a guarded transaction back instead of replaying it. So `P1 replay`
+  detects that defect in a real run. `P1 rollbacks` reported the same event, because it does not allow the documented state of a replay that
+  fails on a successor. No workload of this check should reach that state with the current SDK.

@@ -71,8 +71,21 @@ function* checkReplay(history) {
     if (isCommitted(t) && !isAnnounced) yield ["committed after a revert without `replayed`", t];
     const isFinished = history.outcomesByName.get(t.name)[0]?.outcome === "finished";
     const isTimedOut = t.result?.at - t.at > 60000;
-    if (t.mode === "replay" && !isCommitted(t) && isFinished && !isTimedOut) {
+    if (t.mode.endsWith("replay") && !isCommitted(t) && isFinished && !isTimedOut) {
       yield ["not replayed although the match continued", t];
+    }
+  }
+}
+
+/** A guard on the version that transaction `guardIndex` created holds only directly after it. */
+function* checkVersionGuards(history) {
+  for (const transactions of history.transactionsByTable.values()) {
+    const committed = transactions.filter((t) => isOnExecutor(t) && history.getFinalCount(t) > 0);
+    for (const [position, t] of committed.entries()) {
+      const predecessor = committed[position - 1];
+      if (t.guardIndex !== undefined && t.guardIndex !== predecessor?.index) {
+        yield ["a guard passed on another version", t, predecessor];
+      }
     }
   }
 }
@@ -138,11 +151,18 @@ function* checkFreshness(history) {
 /** For each executor fault, the delegation that stayed locked longest while the fault lasted. */
 function listRecoveries(history) {
   return history.getEvents("fault").flatMap((fault) => {
-    if (fault.action === "drain") return [];
+    if (["drain", "cut_from_leader"].includes(fault.action)) return [];
+    // Only the recorded clients are cut, and only an open handle revokes.
+    const openNumbers = new Set(
+      history.transactions
+        .filter((t) => t.applied?.at < fault.start)
+        .map((t) => t.applied.delegation),
+    );
     const height = history.timeline.getHeight(fault.start);
     const getEnd = (delegation) => delegation.endedHeight ?? Infinity;
     const [delegation] = history.delegations
       .filter((d) => d.executor === fault.nodes[0] && isActiveAt(d, height))
+      .filter((d) => fault.action !== "cut_from_clients" || openNumbers.has(d.number))
       .sort((left, right) => getEnd(right) - getEnd(left));
     if (!delegation) return [];
     const faultEnd = fault.action === "kill" ? Infinity : fault.at;
@@ -162,7 +182,11 @@ function* checkHealthyReverts(history) {
   const revokes = groupBy(history.getEvents("revoke"), ({ name }) => name);
   for (const delegation of history.delegations.filter(({ state }) => state === "reverted")) {
     if (delegation.reason === "revoked" && revokes.get(delegation.name).length > 0) continue;
+    const isAutomaticRevoke =
+      delegation.reason === "revoked" && delegation.name.startsWith("audit/");
     const isCause = ({ action, start, at }) =>
+      action !== "cut_from_leader" &&
+      !(action === "cut_from_clients" && !isAutomaticRevoke) &&
       !(action === "pause" && at - start < 3000) &&
       !(action === "drain" && history.getQuorumTime(start, at) === at - start) &&
       start < timeline.getTime(delegation.endedHeight) &&
@@ -170,6 +194,21 @@ function* checkHealthyReverts(history) {
     if (!history.faultsByNode.get(delegation.executor).some(isCause)) {
       const at = timeline.getTime(delegation.endedHeight);
       yield ["reverted on a healthy executor", { ...delegation, at }];
+    }
+  }
+}
+
+/** An executor that is cut from the leader and has work for 12 s must commit some of it. */
+function* checkForwarding(history) {
+  for (const fault of history.getEvents("fault").filter((f) => f.action === "cut_from_leader")) {
+    const transactions = history.transactions.filter(
+      (t) => history.delegationsByNumber.get(t.applied?.delegation)?.executor === fault.nodes[0],
+    );
+    const isWaiting = (t) => t.at > fault.start && history.getQuorumTime(t.at, fault.at) > 12000;
+    const isForwarded = (t) =>
+      isCommitted(t) && t.result.at > fault.start + 2000 && t.result.at < fault.at;
+    if (transactions.some(isWaiting) && !transactions.some(isForwarded)) {
+      yield ["no commit through a follower", fault];
     }
   }
 }
@@ -255,6 +294,35 @@ function* checkFencing(history) {
   }
 }
 
+/** Each short-lived holder's transaction applies once, as its result says, and uses no slot epoch. */
+function* checkSlotHolders(history) {
+  const holdersByName = groupBy(history.getEvents("holder"), ({ name }) => name);
+  for (const { name, counts } of history.getEvents("holder_counts")) {
+    const delegations = history.delegationsByName.get(name);
+    const total = counts.reduce((sum, count) => sum + count, 0);
+    if (counts.some((count) => count > 1) || total !== delegations.at(-1).sequence) {
+      yield [`expected a sequence of ${total} distinct transactions`, delegations.at(-1)];
+    }
+    for (const holder of holdersByName.get(name)) {
+      const { code, index, source } = holder;
+      const delegation = history.delegationsByNumber.get(holder.delegation);
+      const isKept = delegation?.state === "returned" || holder.sequence <= delegation?.sequence;
+      const expectedCount = Number(code === "committed" || (code === "applied" && isKept));
+      const isUnknown = source === "cli" && code === "outcome_unknown";
+      if (!isUnknown && counts[index] !== expectedCount) {
+        yield ["the result disagrees with the ledger", holder, counts[index]];
+      }
+      if (code === "too_large") yield ["closed handles used up the slot epochs", holder];
+    }
+  }
+}
+
+function* checkDamagedFiles(history) {
+  for (const damage of history.getEvents("damage")) {
+    if (damage.setAsideFiles.length === 0) yield ["the damage was not set aside", damage];
+  }
+}
+
 function* checkWatches(history) {
   for (const blocks of groupBy(history.getEvents("watch"), ({ stream }) => stream).values()) {
     for (const [earlier, later] of listPairs(blocks)) {
@@ -309,6 +377,15 @@ function summarizeHistory(history) {
   return {
     faults: countBy(history.getEvents("fault"), (f) => `${f.nodes[0].split("-")[0]} ${f.action}`),
     results: countBy(history.transactions, (t) => `${t.kind} ${t.result?.code ?? "sent"}`),
+    holders: countBy(history.getEvents("holder"), ({ source, code }) => `${source} ${code}`),
+    mostHoldersOfOneName: Math.max(
+      0,
+      ...Object.values(countBy(history.getEvents("holder"), ({ name }) => name)),
+    ),
+    replayedGuardCount: history.transactions.filter(
+      (t) => t.guardIndex !== undefined && isCommitted(t) && isInCheckpoint(history, t) === false,
+    ).length,
+    damagedFiles: countBy(history.getEvents("damage"), ({ file }) => file.split(".").at(-1)),
     delegates: countBy(history.getEvents("delegate"), ({ code }) => code),
     delegations: countBy(history.delegations, ({ state, reason }) => `${state} ${reason}`),
     counts: Object.fromEntries(
@@ -331,6 +408,7 @@ function* checkCoverage(history) {
   const minimums = {
     "committed transactions": [summary.results["apply committed"], 1],
     "direct writes": [summary.results["direct committed"], 1],
+    "commits of short-lived holders": [summary.holders["sdk committed"], 1],
     "watched blocks": [summary.counts.watch, 1],
     "locked time after an executor fault": [summary.longestLockMs, 1],
     "audited block fraction": [summary.auditedBlockFraction, 0.9],
@@ -347,17 +425,21 @@ export const CHECKS = {
   "P1 durability": checkDurability,
   "P1 rollbacks": checkRollbacks,
   "P1 replay": checkReplay,
+  "version guards": checkVersionGuards,
   "P2 single writer": checkSingleWriter,
   "P2 acknowledgement after end": checkAcknowledgementAfterEnd,
   "P3 whole checkpoints": checkWholeCheckpoints,
   "P3 freshness": checkFreshness,
   "P4 recovery time": checkRecoveryTime,
   "P5 healthy reverts": checkHealthyReverts,
+  forwarding: checkForwarding,
   budget: checkBudget,
   conservation: checkConservation,
   "name outcomes": checkNameOutcomes,
   "idempotent delegates": checkIdempotentDelegates,
   fencing: checkFencing,
+  "slot holders": checkSlotHolders,
+  "damaged files": checkDamagedFiles,
   watches: checkWatches,
   agreement: checkAgreement,
   liveness: checkLiveness,

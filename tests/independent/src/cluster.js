@@ -3,11 +3,13 @@ import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { closeSync, openSync, readFileSync, writeFileSync } from "node:fs";
-import { cp, rm } from "node:fs/promises";
+import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
 import { parse, stringify } from "smol-toml";
 import { fetchJson, waitUntil } from "./support.js";
+
+const SET_ASIDE_NAMES = ["damaged", "cut-tail"];
 
 export class Cluster {
   #children = new Set();
@@ -33,23 +35,29 @@ export class Cluster {
     return this.#startDevCommand(executorCount);
   }
 
-  async start(executorCount) {
+  async start(executorCount, snapshotIntervalBytes) {
     const dev = await this.#startDevCommand(executorCount);
     this.nodes = JSON.parse(readFileSync(`${this.directory}/nodes.json`, "utf8"));
     this.voters = this.nodes.filter((node) => node.role === "ledger");
     this.executors = this.nodes.filter((node) => node.role === "executor");
     dev.kill("SIGTERM");
     await dev.exited;
-    await this.#insertProxies();
+    await this.#configureNodes(snapshotIntervalBytes);
     await Promise.all(this.voters.map((node) => this.saveDisk(node)));
     this.nodes.forEach((node) => this.startNode(node));
     await this.waitUntilReady(this.nodes);
   }
 
-  async #insertProxies() {
+  async #configureNodes(snapshotIntervalBytes) {
     const configs = this.nodes.map((node) => parse(readFileSync(node.config, "utf8")));
     const assigners = [];
     for (const [nodeIndex, source] of this.nodes.entries()) {
+      if (source.role === "ledger") {
+        configs[nodeIndex].snapshot_interval_bytes = snapshotIntervalBytes;
+      } else {
+        this.#links.push({ target: source.name, address: source.address });
+        assigners.push((proxyAddress) => (source.proxyAddress = proxyAddress));
+      }
       for (const addresses of [configs[nodeIndex].peers ?? [], configs[nodeIndex].voters]) {
         for (const [index, address] of addresses.entries()) {
           if (this.voters[index] === source) continue;
@@ -62,6 +70,12 @@ export class Cluster {
     const [proxyAddresses] = await once(this.#proxy, "message");
     proxyAddresses.forEach((address, index) => assigners[index](address));
     this.nodes.forEach((node, index) => writeFileSync(node.config, stringify(configs[index])));
+  }
+
+  /** Routes a recorded client's connection through the executor's proxy. The load bypasses it. */
+  getProxyUrl(url) {
+    const executor = this.executors.find(({ address }) => address === new URL(url).host);
+    return executor ? url.replace(executor.address, executor.proxyAddress) : url;
   }
 
   spawnProcess([program, ...args], logPath) {
@@ -102,13 +116,51 @@ export class Cluster {
     if (disk === "old") await cp(`${node.data_dir}.old`, node.data_dir, { recursive: true });
   }
 
+  /** Inverts one bit of the newest file that ends with `suffix`, or of the log if there is no such file. */
+  async damageFile(node, suffix, random) {
+    const names = (await readdir(node.data_dir)).sort();
+    const findNewest = (suffix) => names.findLast((name) => name.endsWith(suffix));
+    const file = findNewest(suffix) ?? findNewest("log");
+    const bytes = await readFile(`${node.data_dir}/${file}`);
+    const offset = random.drawInteger(bytes.length);
+    bytes[offset] ^= 1 << random.drawInteger(8);
+    await writeFile(`${node.data_dir}/${file}`, bytes);
+    for (const name of SET_ASIDE_NAMES) await rm(`${node.data_dir}/${name}`, { force: true });
+    return { file, offset, fileBytes: bytes.length };
+  }
+
+  /** Waits for the removal of `quarantine/`, and returns the names of the files that were set aside. */
+  async listSetAsideFiles(node) {
+    const hasRecovered = async () => !(await readdir(node.data_dir)).includes("quarantine");
+    await waitUntil(`the end of the quarantine of ${node.name}`, 60000, hasRecovered);
+    return (await readdir(node.data_dir)).filter((name) => SET_ASIDE_NAMES.includes(name));
+  }
+
   /** Cuts `nodes` from the voters, or heals them. Executors and clients still reach a cut voter. */
   setIsolated(nodes, isIsolated) {
     nodes.forEach((node) => (node.isIsolated = isIsolated));
+    this.#updateProxy();
+  }
+
+  /** Cuts `executor` from the voters with the names `voterNames`, and heals its other links. */
+  setCutVoters(executor, voterNames) {
+    executor.cutVoterNames = voterNames;
+    this.#updateProxy();
+  }
+
+  setCutFromClients(executor, isCut) {
+    executor.isCutFromClients = isCut;
+    this.#updateProxy();
+  }
+
+  #updateProxy() {
     const getNode = (name) => this.nodes.find((node) => node.name === name);
-    const isCut = ({ source, target }) =>
-      getNode(source).isIsolated ||
-      (getNode(source).role === "ledger" && getNode(target).isIsolated);
+    const isCut = (link) => {
+      const [source, target] = [getNode(link.source), getNode(link.target)];
+      if (!source) return target.isCutFromClients;
+      if (source.role === "ledger") return source.isIsolated || target.isIsolated;
+      return source.isIsolated || source.cutVoterNames?.includes(target.name);
+    };
     this.#proxy.postMessage(this.#links.flatMap((link, index) => (isCut(link) ? [index] : [])));
   }
 
@@ -122,11 +174,10 @@ export class Cluster {
     }
   }
 
-  findLeader() {
-    return waitUntil("a leader", 60000, async () => {
-      const statuses = await Promise.all(this.voters.map((v) => fetchJson(`${v.http}/v1/status`)));
-      return this.voters[statuses.findIndex((status) => status?.role === "leader")];
-    });
+  async findLeader(timeoutMs) {
+    const getStatus = ({ http }) => fetchJson(`${http}/v1/status`, timeoutMs);
+    const statuses = await Promise.all(this.voters.map(getStatus));
+    return this.voters[statuses.findIndex((status) => status?.role === "leader")];
   }
 
   async stop() {

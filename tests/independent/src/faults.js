@@ -1,7 +1,7 @@
 /** Injects one sequence of faults into the ledger and, concurrently, one into the executors. */
-import { createRandom, sleep } from "./support.js";
+import { createRandom, sleep, waitUntil } from "./support.js";
 
-/** `count` voters are hit, the leader first unless `sparesLeader`. `disk` applies to two of them. */
+/** `count` voters are hit, the leader first unless `sparesLeader`. `disk` and `damage` apply to two. */
 const LEDGER_FAULTS = [
   { action: "kill", count: 1 },
   { action: "kill", count: 2, sparesLeader: true },
@@ -11,6 +11,10 @@ const LEDGER_FAULTS = [
   { action: "kill", count: 2, disk: "old" },
   { action: "kill", count: 5, disk: "empty" },
   { action: "kill", count: 5, disk: "old" },
+  { action: "kill", count: 2, damage: "log" },
+  { action: "kill", count: 2, damage: "snapshot" },
+  { action: "kill", count: 5, damage: "log" },
+  { action: "kill", count: 5, damage: "snapshot" },
   { action: "drain", count: 1 },
   { action: "pause", count: 1 },
   { action: "pause", count: 3, sparesLeader: true },
@@ -28,12 +32,36 @@ const EXECUTOR_FAULTS = [
   { action: "pause", durationMs: 18000 },
   { action: "partition", durationMs: 6000 },
   { action: "partition", durationMs: 18000 },
+  { action: "cut_from_leader", durationMs: 18000 },
+  { action: "cut_from_clients", durationMs: 18000 },
 ];
 
-async function injectFault({ cluster, recordEvent }, nodes, { action, disk, durationMs }) {
+/** Cuts at most the last two leaders, so that the executor reaches a member of every quorum. */
+async function cutFromLeader(cluster, executor, durationMs) {
+  const deadline = performance.now() + durationMs;
+  let voterNames = [];
+  while (performance.now() < deadline) {
+    const leader = await cluster.findLeader(500);
+    if (leader && !voterNames.includes(leader.name)) {
+      voterNames = [...voterNames.slice(-1), leader.name];
+      cluster.setCutVoters(executor, voterNames);
+    }
+    await sleep(200);
+  }
+  cluster.setCutVoters(executor, []);
+}
+
+async function injectFault(context, nodes, { action, disk, damage, durationMs }, random) {
+  const { cluster, recordEvent } = context;
+  const damagedFiles = new Map();
+  const changeDisk = async (node) => {
+    if (damage) damagedFiles.set(node, await cluster.damageFile(node, damage, random));
+    else await (disk ? cluster.replaceDisk(node, disk) : cluster.saveDisk(node));
+  };
   const names = nodes.map((node) => node.name);
-  const start = recordEvent("fault_start", { action, disk, nodes: names, durationMs }).at;
-  console.error(`${(start / 1000).toFixed(1)} s: ${action} ${names} ${durationMs} ms`, disk ?? "");
+  const start = recordEvent("fault_start", { action, disk, damage, nodes: names, durationMs }).at;
+  const description = `${action} ${names} ${durationMs} ms ${disk ?? damage ?? ""}`;
+  console.error(`${(start / 1000).toFixed(1)} s: ${description}`);
   if (action === "pause") {
     nodes.forEach((node) => node.child.kill("SIGSTOP"));
     await sleep(durationMs);
@@ -42,18 +70,40 @@ async function injectFault({ cluster, recordEvent }, nodes, { action, disk, dura
     cluster.setIsolated(nodes, true);
     await sleep(durationMs);
     cluster.setIsolated(nodes, false);
+  } else if (action === "cut_from_leader") {
+    await cutFromLeader(cluster, nodes[0], durationMs);
+  } else if (action === "cut_from_clients") {
+    cluster.setCutFromClients(nodes[0], true);
+    await sleep(durationMs);
+    cluster.setCutFromClients(nodes[0], false);
   } else {
     const signal = action === "drain" ? "SIGTERM" : "SIGKILL";
     await Promise.all(nodes.map((node) => cluster.stopNode(node, signal)));
     const diskChanges = nodes
       .filter((node) => node.data_dir)
       .slice(0, 2)
-      .map((node) => (disk ? cluster.replaceDisk(node, disk) : cluster.saveDisk(node)));
+      .map(changeDisk);
     await Promise.all([sleep(durationMs), ...diskChanges]);
     nodes.forEach((node) => cluster.startNode(node));
   }
   recordEvent("fault", { action, disk, nodes: names, start });
   await cluster.waitUntilReady(nodes);
+  for (const [node, fields] of damagedFiles) {
+    const setAsideFiles = await cluster.listSetAsideFiles(node);
+    recordEvent("damage", { node: node.name, ...fields, setAsideFiles });
+  }
+}
+
+/** Restarts each node on `binary` as `manage restart` does: by name, each once that is safe. */
+export async function upgradeNodes(context, binary) {
+  const { cluster, profile } = context;
+  cluster.binary = binary;
+  for (const node of [...cluster.executors, ...cluster.voters]) {
+    await cluster.runCommand("status", "--wait-until-safe", node.name, "--profile", profile);
+    node.command[0] = binary;
+    await injectFault(context, [node], { action: "drain", durationMs: 0 });
+    await sleep(2000);
+  }
 }
 
 /** Uses every fault before it repeats one. It begins with `faults[0]`, so short runs have a kill. */
@@ -66,7 +116,7 @@ async function runSequence(context, name, faults, deadline, resolveFault) {
     if (queue.length === 0) queue.push(...random.shuffle(faults));
     const { nodes, ...fault } = await resolveFault(queue.shift(), random);
     fault.durationMs = Math.ceil(Math.min(fault.durationMs, deadline - performance.now()));
-    if (fault.durationMs > 0) await injectFault(context, nodes, fault);
+    if (fault.durationMs > 0) await injectFault(context, nodes, fault, random);
   }
 }
 
@@ -75,7 +125,7 @@ export async function runFaults(context, durationMs) {
   const deadline = performance.now() + durationMs;
   await Promise.all([
     runSequence(context, "ledger", LEDGER_FAULTS, deadline, async (fault, random) => {
-      const leader = await cluster.findLeader();
+      const leader = await waitUntil("a leader", 60000, () => cluster.findLeader());
       const followers = random.shuffle(cluster.voters.filter((node) => node !== leader));
       const nodes = (fault.sparesLeader ? followers : [leader, ...followers]).slice(0, fault.count);
       return { ...fault, nodes, durationMs: random.pick([300, 2000, 5000, 8000, 14000]) };

@@ -9,10 +9,11 @@ import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { Client } from "@leasehold/client";
 import { loadProfile } from "@leasehold/client/node";
-import { stringify } from "smol-toml";
+import { parse, stringify } from "smol-toml";
 import { checkHistory } from "./checks.js";
 import { Cluster } from "./cluster.js";
-import { runFaults } from "./faults.js";
+import { runFaults, upgradeNodes } from "./faults.js";
+import { runSlotHolders } from "./holders.js";
 import { recordFinalState, startObservers } from "./observers.js";
 import { createRandom, sleep, waitUntil } from "./support.js";
 import { KEY_PREFIX } from "./table.js";
@@ -25,12 +26,19 @@ const USAGE = `Usage: npm run independent-check -- [OPTIONS]
   --executors COUNT   Executor processes (4)
   --tables COUNT      Concurrent recorded matches (48)
   --dir DIRECTORY     A new directory for the history and the logs. A temporary one is kept on failure.
+  --upgrade-from FILE An older binary. The nodes start on it, and are upgraded under load before the
+                      faults. The background load stays on it.
   --check FILE        Only check this recorded history
 LEASEHOLD_BINARY names the binary (target/release/leasehold).`;
 const DEFAULTS = { duration: 300, seed: 1, matches: 5000, executors: 4, tables: 48 };
 
+function getBinaryPath() {
+  const defaultUrl = new URL("../../../target/release/leasehold", import.meta.url);
+  return resolve(process.env.LEASEHOLD_BINARY ?? fileURLToPath(defaultUrl));
+}
+
 function parseOptions() {
-  const names = [...Object.keys(DEFAULTS), "dir", "check"];
+  const names = [...Object.keys(DEFAULTS), "dir", "check", "upgrade-from"];
   const options = Object.fromEntries(names.map((name) => [name, { type: "string" }]));
   try {
     const { values } = parseArgs({ options });
@@ -69,13 +77,17 @@ async function startBackgroundLoad({ cluster, client }, { matches, seed, duratio
 }
 
 /** Creates clients of a separate principal, so that the background load has other queues. */
-async function createClients({ directory }, runCommand, sockets) {
+async function createClients(cluster, sockets) {
+  const { directory } = cluster;
+  const runCommand = cluster.runCommand.bind(cluster);
   const publicKey = await runCommand("key", "generate", `${directory}/audit.key`);
   const options = ["--key", publicKey, "--profile", `${directory}/admin.toml`];
   await runCommand("principal", "grant", "audit", `write:${KEY_PREFIX}`, ...options);
   const profile = await loadProfile(`${directory}/client.toml`);
+  const settings = parse(await readFile(`${directory}/client.toml`, "utf8"));
+  await writeFile(`${directory}/audit.toml`, stringify({ ...settings, key: "audit.key" }));
   const createSocket = (url) => {
-    const socket = profile.createSocket(url);
+    const socket = profile.createSocket(cluster.getProxyUrl(url));
     sockets.add(socket);
     socket.addEventListener("close", () => sockets.delete(socket));
     return socket;
@@ -86,6 +98,7 @@ async function createClients({ directory }, runCommand, sockets) {
     client: createClient(key),
     otherClient: createClient(key),
     playerClient: createClient(),
+    holderClient: createClient(key),
     shortTimeoutClient: createClient(key, 2000),
   };
 }
@@ -99,10 +112,14 @@ async function dropConnections(context, sockets) {
 }
 
 async function runCluster(cluster, recordEvent, options, context) {
-  await cluster.start(options.executors);
+  // At any load, the snapshots are about as frequent as the default makes them at the peak.
+  await cluster.start(
+    options.executors,
+    Math.max(1 << 20, Math.ceil((options.matches * 2 ** 28) / 40000)),
+  );
   const sockets = new Set();
-  Object.assign(context, await createClients(cluster, cluster.runCommand.bind(cluster), sockets), {
-    ...{ cluster, recordEvent, seed: options.seed, profile: `${cluster.directory}/client.toml` },
+  Object.assign(context, await createClients(cluster, sockets), {
+    ...{ cluster, recordEvent, seed: options.seed, profile: `${cluster.directory}/audit.toml` },
     ...{ tableCount: options.tables, tables: [], currentTables: [], outcomeCursor: 0 },
   });
   const recordFailure = (error) =>
@@ -110,8 +127,10 @@ async function runCluster(cluster, recordEvent, options, context) {
   const load = await startBackgroundLoad(context, options);
   startObservers(context).forEach((task) => task.catch(recordFailure));
   const writers = [...startWorkload(context), dropConnections(context, sockets)];
-  const workload = Promise.all(writers.map((task) => task.catch(recordFailure)));
+  const tasks = writers.map((task) => task.catch(recordFailure));
   await sleep(2000);
+  if (options["upgrade-from"]) await upgradeNodes(context, getBinaryPath());
+  const workload = Promise.all([...tasks, runSlotHolders(context).catch(recordFailure)]);
   await runFaults(context, options.duration * 1000);
   context.isStopping = true;
   recordEvent("faults_ended", { matches: options.matches });
@@ -124,9 +143,6 @@ async function runCluster(cluster, recordEvent, options, context) {
 }
 
 async function recordHistory(options, directory) {
-  const defaultBinary = fileURLToPath(
-    new URL("../../../target/release/leasehold", import.meta.url),
-  );
   const output = createWriteStream(`${directory}/history.jsonl`);
   const context = {};
   const recordEvent = (type, fields) => {
@@ -135,7 +151,7 @@ async function recordHistory(options, directory) {
     return event;
   };
   recordEvent("run", { version: 1, ...options, unixMs: performance.timeOrigin });
-  const binary = resolve(process.env.LEASEHOLD_BINARY ?? defaultBinary);
+  const binary = resolve(options["upgrade-from"] ?? getBinaryPath());
   const cluster = new Cluster(binary, `${directory}/cluster`, recordEvent);
   await mkdir(cluster.directory);
   await runCluster(cluster, recordEvent, options, context).catch((error) =>

@@ -49,26 +49,36 @@ async function pollStatus({ recordEvent }, node) {
   recordEvent("status", { node: node.name, height, role, hash });
 }
 
+/** Asks the most advanced voter first, because one that is paused costs a timeout. */
+async function fetchBlock(voters, height) {
+  const sources = voters.filter((node) => node.lastHeight >= height);
+  for (const { http } of sources.sort((left, right) => right.lastHeight - left.lastHeight)) {
+    const block = await fetchJson(`${http}/v1/blocks/${height}`, 2000);
+    if (block) return block;
+  }
+}
+
+/** Fetches several blocks at once when it is behind, because only recent blocks are served. */
 async function auditBlocks(context) {
   const { voters } = context.cluster;
   let height = await context.client.getHeight();
-  let sourceIndex = 0;
   await repeatAction(context, 20, async () => {
-    const sources = voters.filter((node) => node.lastHeight >= height);
-    if (sources.length === 0) return;
-    const { http } = sources[sourceIndex % sources.length];
-    const block = await fetchJson(`${http}/v1/blocks/${height}`, 2000);
-    if (!block) {
-      // Only recent blocks are served. The coverage check counts the skipped ones.
-      if (++sourceIndex % 5 === 0 && sources.some((node) => node.lastHeight > height + 5)) height++;
-      return;
+    const lastHeight = Math.max(...voters.map((node) => node.lastHeight ?? 0));
+    const length = Math.min(8, lastHeight - height + 1);
+    const requests = Array.from({ length }, (_, offset) => fetchBlock(voters, height + offset));
+    for (const block of await Promise.all(requests)) {
+      if (block) {
+        const charges = block.transactions.map((t) => {
+          const rawBytes = Buffer.byteLength(t.raw, "base64");
+          return [t.write_count, rawBytes, t.items, t.delegations];
+        });
+        const { write_count: writeCount, sealed_unix_ms: sealedMs } = block;
+        context.recordEvent("block", { height, writeCount, sealedMs, charges });
+      } else if (lastHeight <= height + 5) {
+        return;
+      }
+      height++; // The coverage check counts the skipped blocks.
     }
-    const charges = block.transactions.map((t) => {
-      const rawBytes = Buffer.byteLength(t.raw, "base64");
-      return [t.write_count, rawBytes, t.items, t.delegations];
-    });
-    const { write_count: writeCount, sealed_unix_ms: sealedMs } = block;
-    context.recordEvent("block", { height: height++, writeCount, sealedMs, charges });
   });
 }
 

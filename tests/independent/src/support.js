@@ -3,6 +3,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 export { sleep };
 
+export function ignoreRefusal(error) {
+  if (typeof error.code !== "string") throw error;
+}
+
 /** A random source that depends only on `seed`. */
 export function createRandom(seed) {
   let counter = 0;

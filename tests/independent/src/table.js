@@ -25,12 +25,14 @@ export function buildSetup({ marksKey, walletKeys, itemKeys }) {
 }
 
 /** Returns the table's next transaction, and the `fields` that describe it in the history. */
-export function buildTransfer(table, random, movesItem) {
+export function buildTransfer(table, random, movesItem, expectedVersion) {
   const index = table.nextIndex++;
   const source = random.pick(POSITIONS);
   const target = (source + 1 + random.drawInteger(2)) % 3;
   const amount = 1 + random.drawInteger(900);
-  const transaction = new Transaction()
+  const transaction = new Transaction();
+  if (expectedVersion) transaction.expectVersion(table.marksKey, expectedVersion);
+  transaction
     .add(table.marksKey, 1n << BigInt(8 * (index % 8)), index - (index % 8))
     .transfer(table.walletKeys[source], table.walletKeys[target], amount);
   if (movesItem) {

@@ -1,14 +1,18 @@
 /** The recorded writers: matches in every recovery mode, and direct writes that race with them. */
 import { buildSetup, buildTransfer, createTable, decodeTable, MARK_COUNT } from "./table.js";
-import { createRandom, sleep, waitUntil } from "./support.js";
+import { createRandom, ignoreRefusal, sleep, waitUntil } from "./support.js";
 
-const MODES = ["manual", "auto_resume", "replay", "replay", "two_writers", "takeover"];
+const MODES = [
+  "manual",
+  "auto_resume",
+  "replay",
+  "guarded_replay",
+  "guarded_replay",
+  "two_writers",
+  "takeover",
+];
 const ENDINGS = ["finish", "finish", "finish", "revoke_then_finish", "abandon", "time_out"];
 const TICK_MS = 100;
-
-function ignoreRefusal(error) {
-  if (typeof error.code !== "string") throw error;
-}
 
 function recordState({ recordEvent }, table, source, name, state, start) {
   const values = table.keys.map((key) => state.getValue(key));
@@ -45,12 +49,14 @@ async function writeDirectly({ client, recordEvent }, table, random) {
 class Match {
   #pending = [];
   #writers = [];
+  /** The version of `marks` that each acknowledged transaction created, and that one's index. */
+  #versions = [];
 
   constructor(context, table, name, random) {
     Object.assign(this, { context, table, name, random, recordEvent: context.recordEvent });
     this.mode = random.pick(MODES);
     this.ending = random.pick(ENDINGS);
-    this.options = { replay: this.mode === "replay", autoResume: this.mode !== "manual" };
+    this.options = { replay: this.mode.endsWith("replay"), autoResume: this.mode !== "manual" };
   }
 
   async run() {
@@ -149,13 +155,27 @@ class Match {
     recordState(this.context, this.table, "executor", this.name, await handle.read(), start);
   }
 
+  /** Half of the transactions expect the latest version, and an eighth an outdated one. */
+  #drawGuard() {
+    if (this.mode !== "guarded_replay") return;
+    const age = this.random.pick([1, 1, 1, 1, 2, 0, 0, 0]);
+    return this.#versions[this.#versions.length - age];
+  }
+
   async #submit({ handle, id: writer }, kind) {
     if (handle.acknowledgeRollback() && this.mode === "manual") {
       this.#pending.push(handle.resume().catch(ignoreRefusal));
     }
     const movesItem = kind === "apply" && this.random.drawInteger(8) === 0;
-    const { transaction, fields } = buildTransfer(this.table, this.random, movesItem);
+    const guard = kind === "apply" ? this.#drawGuard() : undefined;
+    const { transaction, fields } = buildTransfer(
+      this.table,
+      this.random,
+      movesItem,
+      guard?.version,
+    );
     const id = { table: this.table.id, index: fields.index };
+    fields.guardIndex = guard?.index;
     this.recordEvent("submit", { kind, name: this.name, writer, mode: this.mode, ...fields });
     try {
       let committed;
@@ -164,6 +184,12 @@ class Match {
       } else {
         const { committed: outcome, ...applied } = await handle.apply(transaction);
         this.recordEvent("applied", { ...id, ...applied });
+        if (applied.isSequenceExact) {
+          this.#versions.push({
+            index: id.index,
+            version: `d${applied.delegation}.${applied.sequence}`,
+          });
+        }
         committed = await outcome;
       }
       this.recordEvent("result", { ...id, code: "committed", ...committed });

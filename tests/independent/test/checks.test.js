@@ -6,6 +6,26 @@ import { checkHistory, CHECKS } from "../src/checks.js";
 const NAME = "audit/t/0";
 const VOTERS = [1, 2, 3, 4, 5].map((number) => `ledger-${number}`);
 
+/** One holder commits, one is displaced, one is only applied, and one has an unknown outcome. */
+function addSlotHolders(add) {
+  const name = "audit/holders/0";
+  const results = [
+    { source: "sdk", code: "committed" },
+    { source: "sdk", code: "displaced" },
+    { source: "cli", code: "applied", delegation: 3, sequence: 2 },
+    { source: "cli", code: "outcome_unknown" },
+  ];
+  results.forEach((result, index) =>
+    add(`holder${index}`, "holder", 8500, { name, index, ...result }),
+  );
+  add("counts", "holder_counts", 9000, { name, counts: [1, 0, 1, 0] });
+  add("holderOutcome", "outcome", 8750, { cursor: 1, name, number: 3, outcome: "abandoned" });
+  add("third", "delegation", 11002, {
+    ...{ number: 3, origin: 3, name, executor: "executor-3", startHeight: 4, endedHeight: 6 },
+    ...{ state: "returned", reason: "revoked", sequence: 2 },
+  });
+}
+
 /**
  * Transaction 0 is the fee, 1 commits, 2 is replayed after the executor dies, 3 is refused as
  * delegated, 4 is fenced, 5 finishes and 6 is a direct write. Returns the events by label.
@@ -39,6 +59,7 @@ function createHistory() {
   add("executorRead", "state", 520, { source: "executor", start: 510, ...state });
   addRead("checkpoint", 900, 2, "11", "1.1");
   addTransaction(2, "apply", 950, { at: 8000, height: 5 }, { ...applied, sequence: 2 });
+  events.submit2.guardIndex = 1;
   add("fault", "fault", 9000, { action: "kill", nodes: ["executor-1"], start: 1000 });
   addTransaction(3, "direct", 1100, { at: 1500, code: "delegated", lock: 1 });
   addRead("reverted", 7000, 3, "11", "null.null");
@@ -48,7 +69,7 @@ function createHistory() {
   addTransaction(4, "apply", 8200, { at: 8201, code: "displaced" });
   events.submit4.writer = "old";
   addTransaction(5, "finish", 8300, { at: 8700, height: 6 });
-  add("outcome", "outcome", 8800, { cursor: 1, name: NAME, number: 2, outcome: "finished" });
+  add("outcome", "outcome", 8800, { cursor: 2, name: NAME, number: 2, outcome: "finished" });
   events.outcome.result = "5";
   addTransaction(6, "direct", 9100, { at: 9500, height: 7 });
   addRead("final", 9600, 7, "1110011", "null.null");
@@ -65,6 +86,8 @@ function createHistory() {
   Object.assign(events.first, { state: "reverted", reason: "lease_expired", sequence: 1 });
   add("second", "delegation", 11001, { ...delegation, number: 2, startHeight: 4, endedHeight: 6 });
   Object.assign(events.second, { state: "returned", reason: "finished", sequence: 3 });
+  addSlotHolders(add);
+  add("damage", "damage", 9000, { file: "0.log", setAsideFiles: ["cut-tail"] });
   return events;
 }
 
@@ -86,6 +109,13 @@ const ALTERATIONS = [
   ["P1 rollbacks", "hand-back", (e) => (e.first.state = "returned")],
   ["P1 replay", "without `replayed`", (e) => delete e.replayed],
   ["P1 replay", "not replayed", (e) => (e.result2.code = "rolled_back")],
+  [
+    "P1 replay",
+    "not replayed",
+    (e) => ([e.submit2.mode, e.result2.code] = ["guarded_replay", "rolled_back"]),
+  ],
+  ["version guards", "another version", (e) => (e.submit5.guardIndex = 1)],
+  ["version guards", "another version", (e) => (e.otherFinal.marks = "1010011")],
   ["P2 single writer", "overlapping", (e) => (e.second.startHeight = 2)],
   ["P2 single writer", "delegated record", (e) => (e.result6.height = 5)],
   ["P2 single writer", "free record", (e) => (e.submit3.at = 7001)],
@@ -96,23 +126,49 @@ const ALTERATIONS = [
   ["P3 freshness", "lacks", (e) => (e.executorRead.marks = "1")],
   ["P4 recovery time", "15 s", (e) => ([e.fault.start, e.first.startHeight] = [-8001, 0])],
   ["P4 recovery time", "15 s", (e) => (e.first.endedHeight = null)],
+  [
+    "P4 recovery time",
+    "15 s",
+    (e) => {
+      Object.assign(e.fault, { action: "cut_from_clients", at: 17000 });
+      e.first.endedHeight = null;
+    },
+  ],
+  ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "cut_from_leader")],
+  ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "cut_from_clients")],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.nodes = ["executor-2"])],
   ["P5 healthy reverts", "healthy", (e) => Object.assign(e.fault, { action: "pause", at: 3000 })],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "drain")],
+  [
+    "forwarding",
+    "no commit",
+    (e) => {
+      Object.assign(e.fault, { action: "cut_from_leader", start: 900, at: 14000 });
+      e.result2.at = 14001;
+    },
+  ],
   ["budget", "wrong charge", (e) => (e.block2.charges = [[2, 4096, 129, 1]])],
   ["budget", "wrong total", (e) => (e.block2.writeCount = e.block2.charges[0][0] = 801)],
   ["budget", "too early", (e) => e.block2.sealedMs--],
   ["conservation", "expected wallets", (e) => e.checkpoint.wallets[2]++],
   ["conservation", "expected wallets", (e) => e.rollback.items.push(1)],
   ["conservation", "twice", (e) => (e.final.marks = "1120011")],
-  ["name outcomes", "several", (e) => (e.duplicate = { ...e.outcome, cursor: 2 })],
-  ["name outcomes", "cursor", (e) => (e.outcome.cursor = 2)],
+  ["name outcomes", "several", (e) => (e.duplicate = { ...e.outcome, cursor: 3 })],
+  ["name outcomes", "cursor", (e) => (e.outcome.cursor = 3)],
   ["name outcomes", "missing or wrong", (e) => delete e.outcome],
   ["name outcomes", "missing or wrong", (e) => (e.outcome.result = "4")],
   ["idempotent delegates", "one origin", (e) => (e.second.origin = 2)],
   ["idempotent delegates", "one fee", (e) => (e.otherFinal.marks = "2110011")],
   ["idempotent delegates", "took effect", (e) => (e.delegate.code = "unavailable")],
   ["fencing", "fenced writer", (e) => (e.submit5.writer = "old")],
+  ["slot holders", "distinct", (e) => e.third.sequence++],
+  ["slot holders", "distinct", (e) => ([e.counts.counts[3], e.third.sequence] = [2, 4])],
+  ["slot holders", "disagrees", (e) => (e.counts.counts = [0, 0, 1, 1])],
+  ["slot holders", "disagrees", (e) => (e.counts.counts = [1, 0, 0, 1])],
+  ["slot holders", "disagrees", (e) => (e.holder0.code = "rolled_back")],
+  ["slot holders", "disagrees", (e) => (e.holder0.code = "outcome_unknown")],
+  ["slot holders", "slot epochs", (e) => (e.holder1.code = "too_large")],
+  ["damaged files", "not set aside", (e) => (e.damage.setAsideFiles = [])],
   ["watches", "silent gap", (e) => delete e.watch4],
   ["watches", "differs", (e) => (e.watch7.changes = {})],
   ["agreement", "hashes differ", (e) => (e["ledger-3"].hash = "b")],
