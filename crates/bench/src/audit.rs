@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use leasehold_checker::{AuditedTransaction, BlockAuditor, BudgetLimits, ViolationKind};
 use leasehold_cluster::limit_duration;
 use leasehold_net::Connector;
@@ -26,6 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A node whose height stands still for this long may be cut off.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_TIMEOUT: Duration = Duration::from_secs(60);
+/// Over a long round trip, the fetch of one full block takes longer than a block time.
+const MAX_CONCURRENT_FETCHES: usize = 4;
 const MAX_UNAUDITED_FRACTION: f64 = 0.1;
 
 #[derive(Deserialize)]
@@ -47,9 +50,14 @@ struct BlockTransaction {
     raw: String,
 }
 
+/// The HTTP API of the ledger nodes.
+struct Nodes<'a> {
+    urls: &'a [String],
+    connector: Connector,
+}
+
 struct Audit<'a> {
     run: &'a Run,
-    connector: Connector,
     limits: BudgetLimits,
     auditor: BlockAuditor,
     totals: LedgerAudit,
@@ -68,17 +76,17 @@ pub async fn audit_ledger(run: &Run) -> Result<()> {
         max_write_bytes: cluster.max_write_bytes.into(),
         max_delegations_per_write: cluster.max_delegations_per_write.into(),
     };
+    let nodes = Nodes { urls: &profile.http, connector: profile.create_connector()? };
     let mut audit = Audit {
         run,
-        connector: profile.create_connector()?,
         limits,
         auditor: BlockAuditor::new(limits),
         totals: LedgerAudit::default(),
         audited_count: 0,
         unaudited_count: 0,
     };
-    audit.follow_blocks().await;
-    if let Err(error) = audit.compare_state_hashes().await {
+    audit.follow_blocks(&nodes).await;
+    if let Err(error) = nodes.compare_state_hashes(run).await {
         audit.auditor.violations.add(ViolationKind::FinalState, error.to_string());
     }
     let Audit { audited_count, unaudited_count, .. } = audit;
@@ -95,40 +103,24 @@ pub async fn audit_ledger(run: &Run) -> Result<()> {
 }
 
 impl Audit<'_> {
-    /// The nodes end an HTTP/1.0 response by closing the connection, so no parser is needed.
-    async fn fetch_json<T: DeserializeOwned>(&self, node: usize, path: &str) -> Result<T> {
-        let url = &self.run.environment.profile.http[node];
-        let address = url.split('/').nth(2).with_context(|| format!("{url:?} is not a URL"))?;
-        limit_duration(REQUEST_TIMEOUT, async {
-            let mut stream = self.connector.connect(address).await?;
-            stream
-                .write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes())
-                .await?;
-            stream.flush().await?;
-            // TLS may end without a close notification. A truncated body fails as JSON.
-            let mut response = Vec::new();
-            drop(stream.read_to_end(&mut response).await);
-            let (head, body) =
-                str::from_utf8(&response)?.split_once("\r\n\r\n").context("no response")?;
-            ensure!(head.split(' ').nth(1) == Some("200"), "{url}{path} answered {body}");
-            Ok(serde_json::from_str(body)?)
-        })
-        .await
-    }
-
     /// Stays with one follower while it serves the next block, which keeps the load off the leader.
-    async fn follow_blocks(&mut self) {
-        let node_count = self.run.environment.profile.http.len();
+    async fn follow_blocks(&mut self, nodes: &Nodes<'_>) {
+        let node_count = nodes.urls.len();
         let (mut node, mut next_height, mut progressed_at) = (node_count - 1, None, Instant::now());
         while !self.run.is_over() {
             sleep(POLL_INTERVAL).await;
-            let status = self.fetch_json::<Status>(node, "/v1/status").await.ok();
+            let status = nodes.fetch_status(node).await.ok();
             let status = status.filter(|status| matches!(&*status.role, "follower" | "replica"));
             if let Some(status) = &status {
-                let height = next_height.get_or_insert(status.height + 1);
-                while *height <= status.height && !self.run.is_over() {
-                    self.audit_height(*height, &mut node).await;
-                    (*height, progressed_at) = (*height + 1, Instant::now());
+                let first_height = *next_height.get_or_insert(status.height + 1);
+                let mut blocks = stream::iter(first_height..=status.height)
+                    .map(|height| async move { (height, nodes.fetch_block(height, node).await) })
+                    .buffered(MAX_CONCURRENT_FETCHES);
+                while let Some((height, block)) = blocks.next().await
+                    && !self.run.is_over()
+                {
+                    self.audit_height(height, block);
+                    (next_height, progressed_at) = (Some(height + 1), Instant::now());
                 }
             }
             if status.is_none() || progressed_at.elapsed() > STALL_TIMEOUT {
@@ -137,21 +129,13 @@ impl Audit<'_> {
         }
     }
 
-    /// Tries each node once, starting with `node`, and leaves `node` at the one that answered.
-    async fn audit_height(&mut self, height: u64, node: &mut usize) {
-        let node_count = self.run.environment.profile.http.len();
-        for _ in 0..node_count {
-            if let Ok(block) = self.fetch_json(*node, &format!("/v1/blocks/{height}")).await {
-                self.audited_count += 1;
-                if let Err(error) = self.audit_block(height, &block) {
-                    let message = format!("block {height} cannot be decoded: {error:#}");
-                    self.auditor.violations.add(ViolationKind::BudgetOverrun, message);
-                }
-                return;
-            }
-            *node = (*node + 1) % node_count;
+    fn audit_height(&mut self, height: u64, block: Option<Block>) {
+        let Some(block) = block else { return self.unaudited_count += 1 };
+        self.audited_count += 1;
+        if let Err(error) = self.audit_block(height, &block) {
+            let message = format!("block {height} cannot be decoded: {error:#}");
+            self.auditor.violations.add(ViolationKind::BudgetOverrun, message);
         }
-        self.unaudited_count += 1;
     }
 
     fn audit_block(&mut self, height: u64, block: &Block) -> Result<()> {
@@ -195,15 +179,51 @@ impl Audit<'_> {
         self.totals.byte_count += audited.bytes;
         *self.totals.writes_by_class.entry(class.to_owned()).or_default() += write_count;
     }
+}
+
+impl Nodes<'_> {
+    /// The nodes end an HTTP/1.0 response by closing the connection, so no parser is needed.
+    async fn fetch_json<T: DeserializeOwned>(&self, node: usize, path: &str) -> Result<T> {
+        let url = &self.urls[node];
+        let address = url.split('/').nth(2).with_context(|| format!("{url:?} is not a URL"))?;
+        limit_duration(REQUEST_TIMEOUT, async {
+            let mut stream = self.connector.connect(address).await?;
+            stream
+                .write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes())
+                .await?;
+            stream.flush().await?;
+            // TLS may end without a close notification. A truncated body fails as JSON.
+            let mut response = Vec::new();
+            drop(stream.read_to_end(&mut response).await);
+            let (head, body) =
+                str::from_utf8(&response)?.split_once("\r\n\r\n").context("no response")?;
+            ensure!(head.split(' ').nth(1) == Some("200"), "{url}{path} answered {body}");
+            Ok(serde_json::from_str(body)?)
+        })
+        .await
+    }
+
+    async fn fetch_status(&self, node: usize) -> Result<Status> {
+        self.fetch_json(node, "/v1/status").await
+    }
+
+    /// Tries each node once, starting with `first_node`.
+    async fn fetch_block(&self, height: u64, first_node: usize) -> Option<Block> {
+        for node in (0..self.urls.len()).cycle().skip(first_node).take(self.urls.len()) {
+            if let Ok(block) = self.fetch_json(node, &format!("/v1/blocks/{height}")).await {
+                return Some(block);
+            }
+        }
+        None
+    }
 
     /// Blocks keep coming, so this polls until it has every node's hash at one height.
-    async fn compare_state_hashes(&self) -> Result<()> {
-        let node_count = self.run.environment.profile.http.len();
+    async fn compare_state_hashes(&self, run: &Run) -> Result<()> {
+        let node_count = self.urls.len();
         let mut hashes: BTreeMap<u64, BTreeMap<usize, String>> = BTreeMap::new();
         let deadline = Instant::now() + HASH_TIMEOUT;
-        while !self.run.is_aborted.load(std::sync::atomic::Ordering::SeqCst) {
-            let requests =
-                (0..node_count).map(|node| self.fetch_json::<Status>(node, "/v1/status"));
+        while !run.is_aborted.load(std::sync::atomic::Ordering::SeqCst) {
+            let requests = (0..node_count).map(|node| self.fetch_status(node));
             for (node, status) in join_all(requests).await.into_iter().enumerate() {
                 let Ok(Status { height, state_hash, .. }) = status else { continue };
                 let by_node = hashes.entry(height).or_default();

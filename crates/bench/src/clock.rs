@@ -5,6 +5,8 @@ use std::time::{Duration, Instant, SystemTime};
 use leasehold_checker::Nanos;
 
 pub const SECOND: Nanos = 1_000_000_000;
+/// Lets the generators create their initial matches before the warm-up begins.
+const START_DELAY: Duration = Duration::from_millis(200);
 
 /// Saturates, so an infinite time is `Nanos::MAX`.
 pub fn to_nanos(seconds: f64) -> Nanos {
@@ -33,9 +35,9 @@ impl Clock {
         Some(Self { start: Instant::now() + delay, start_unix_s })
     }
 
-    pub fn start_after(delay: Duration) -> Self {
-        let start_unix_s = read_unix_seconds() + delay.as_secs_f64();
-        Self { start: Instant::now() + delay, start_unix_s }
+    pub fn start_soon() -> Self {
+        let start_unix_s = read_unix_seconds() + START_DELAY.as_secs_f64();
+        Self { start: Instant::now() + START_DELAY, start_unix_s }
     }
 
     /// Returns 0 before the start.

@@ -19,11 +19,10 @@ use crate::clock::{Clock, read_unix_seconds};
 use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::{Partial, Report, load_faults};
-use crate::run::{Environment, Run, RunOptions, Signers, create_runtime, lock};
+use crate::run::{Environment, Run, RunOptions, Signers, create_runtime};
 use crate::scenario::Scenario;
 
 const PARTIAL_REPORT_VERSION: u32 = 1;
-const START_DELAY: Duration = Duration::from_millis(200);
 const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// One write of initial values holds about this much, and all processes have this many in flight.
 const SETUP_WRITE_BYTES: usize = 32 * 1024;
@@ -119,7 +118,7 @@ pub fn run_on_existing_cluster(
     create_runtime()?.block_on(prepare_cluster(&plan, &mut environment, count))?;
     prefault_memory(&plan, thread_count);
     let clock = match cluster.start_unix_s {
-        None => Clock::start_after(START_DELAY),
+        None => Clock::start_soon(),
         Some(time) => Clock::start_at(time).with_context(|| {
             format!(
                 "the records were written {:.1} s after the start time",
@@ -138,8 +137,7 @@ pub fn run_on_existing_cluster(
     let needs_whole_drain = count > 1 || !run.plan.scenario.list_fault_sequences().is_empty();
     let _pending_work = needs_whole_drain.then(|| run.add_pending_work());
     run.execute_shards(options)?;
-    let mut partial = std::mem::take(&mut *lock(&run.partial));
-    partial.add_count("shards", thread_count.into());
+    let partial = run.take_partial();
     let identity = RunIdentity {
         scenario: describe_scenario(&run.plan.scenario),
         start_unix_ms: (clock.start_unix_s * 1e3).round() as u64,

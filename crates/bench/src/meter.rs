@@ -265,7 +265,6 @@ impl<'a> Meter<'a> {
         };
         interruption.merge(&Interruption {
             reverted_ticks: 1,
-
             earliest_reverted_ack_at: applied_at,
             ..Interruption::default()
         });

@@ -133,6 +133,13 @@ impl Run {
         })
     }
 
+    /// Returns the results of this process's shards, once they have ended.
+    pub fn take_partial(&self) -> Partial {
+        let mut partial = std::mem::take(&mut *lock(&self.partial));
+        partial.add_count("shards", self.environment.shards.len() as u64);
+        partial
+    }
+
     pub fn add_pending_work(&self) -> PendingWork<'_> {
         self.pending_work_count.fetch_add(1, Ordering::SeqCst);
         PendingWork(&self.pending_work_count)

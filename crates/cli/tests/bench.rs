@@ -1,12 +1,14 @@
 //! `leasehold bench` on real clusters.
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use leasehold_bench::Scenario;
-use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId, Proxies};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
@@ -83,6 +85,26 @@ fn every_fault_keeps_the_promises_with_tls() {
     assert!(get_number(&read_report(temporary.path())["measured"]["reverts"]) > 0.0);
 }
 
+#[test]
+fn a_run_ends_when_a_node_exits_by_itself() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    let text = "name = 'exit'\nseed = 1\nwarmup_s = 1\nduration_s = 3600\ndrain_s = 1";
+    fs::write(&scenario, text).unwrap();
+    let mut bench = Command::new(BINARY);
+    bench.current_dir(directory).arg("bench").arg(&scenario).stderr(Stdio::piped());
+    let mut bench = bench.args(["--report", "report.json", "--dir", "cluster"]).spawn().unwrap();
+    let mut lines = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("the warm-up has ended")));
+    let nodes = fs::read(directory.join("cluster/nodes.json")).unwrap();
+    let node = &serde_json::from_slice::<Value>(&nodes).unwrap()[0];
+    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL)
+        .unwrap();
+    assert!(!bench.wait().unwrap().success());
+    let failures = read_report(directory)["failures"].to_string();
+    assert!(failures.contains("ledger-1 exited by itself"), "{failures}");
+}
+
 const SHARDED_SCENARIO: &str = r#"
 name = "sharded"
 seed = 2
@@ -92,16 +114,28 @@ drain_s = 12
 match_group = [{ count = 120, record_count = [5, 10], replay = true }]
 readers = { reads_per_s = 200, whole_match_fraction = 0.5 }
 writers = { writes_per_s = 10 }
-event = [{ at_s = 1, action = "kill", target = "executor_random" }]
+event = [{ at_s = 1, action = "ACTION", target = "executor_random" }]
 expect = { max_violations = 0, max_healthy_reverts = 0, max_lost_ticks = 0, min_reverts = 1 }
 "#;
 
 #[test]
 fn shards_merge_with_the_faults_that_are_named() {
+    run_shards_with_fault("kill", |cluster, node| cluster.kill_node(node).unwrap());
+}
+
+#[test]
+fn shards_probe_the_records_of_an_executor_that_is_cut_from_the_ledger() {
+    run_shards_with_fault("partition", |cluster, node| cluster.isolate_from_ledger(node).unwrap());
+}
+
+fn run_shards_with_fault<T>(action: &str, inject_fault: impl FnOnce(&Cluster, NodeId) -> T) {
     let temporary = tempfile::tempdir().unwrap();
     let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
-    fs::write(&scenario, SHARDED_SCENARIO).unwrap();
-    let cluster = Cluster::start(ClusterOptions::new(BINARY, directory.join("cluster"))).unwrap();
+    fs::write(&scenario, SHARDED_SCENARIO.replace("ACTION", action)).unwrap();
+    let proxies = Proxies { executor_to_ledger: true, ..Proxies::default() };
+    let options =
+        ClusterOptions { proxies, ..ClusterOptions::new(BINARY, directory.join("cluster")) };
+    let cluster = Cluster::start(options).unwrap();
     let read_unix_seconds = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
     let start = read_unix_seconds() + 5.0;
     let shards = [0, 1].map(|index| {
@@ -112,10 +146,10 @@ fn shards_merge_with_the_faults_that_are_named() {
     });
     thread::sleep(Duration::from_secs(9));
     let fault = format!(
-        "[[fault]]\naction = 'kill'\nexecutors = ['executor-1']\nstart_unix_s = {}\nduration_s = 60",
+        "[[fault]]\naction = '{action}'\nexecutors = ['executor-1']\nstart_unix_s = {}\nduration_s = 60",
         read_unix_seconds()
     );
-    cluster.kill_node(NodeId::Executor(0)).unwrap();
+    let _fault = inject_fault(&cluster, NodeId::Executor(0));
     fs::write(directory.join("faults.toml"), fault).unwrap();
     assert!(shards.into_iter().all(|mut shard| shard.wait().unwrap().success()));
 

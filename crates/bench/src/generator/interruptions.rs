@@ -15,6 +15,7 @@ use crate::clock::SECOND;
 use crate::meter::{Entry, InterruptionKey};
 use crate::report::Interruption;
 use crate::run::lock;
+use crate::scenario::Action;
 
 /// Per fault, over all shards.
 const SAMPLED_MATCH_COUNT: u32 = 50;
@@ -105,7 +106,7 @@ impl Generator<'_> {
     }
 
     /// Begins an interruption that no announced fault has covered.
-    pub(super) fn notice_interruption(&mut self, id: MatchId) {
+    pub(super) fn notice_interruption(&mut self, id: MatchId, may_sample: bool) {
         let Some(game) = self.matches.get(&id) else { return };
         let began_at =
             game.waiting_since.filter(|_| game.has_been_acknowledged).unwrap_or(self.now);
@@ -117,7 +118,8 @@ impl Generator<'_> {
                 (self.now + SAMPLING_PERIOD, self.run.plan.divide_count(count, self.shard));
         }
         let began_at = began_at - began_at % KEY_RESOLUTION;
-        let is_sampled = self.begin_interruption(id, began_at, None, self.faults.sampling.1 > 0);
+        let may_sample = may_sample && self.faults.sampling.1 > 0;
+        let is_sampled = self.begin_interruption(id, began_at, None, may_sample);
         self.faults.sampling.1 -= u32::from(is_sampled);
     }
 
@@ -165,9 +167,29 @@ impl Generator<'_> {
         is_sampled
     }
 
-    /// The latest delegation was reverted, revoked or moved.
+    /// An executor that is cut from the ledger acknowledges until its lease is about to expire, so
+    /// without an announcement the revert is the first sign of the fault. A shard that samples
+    /// therefore enables each resume only after it has seen the revert.
+    fn defers_resumes(&self) -> bool {
+        let (plan, environment) = (&self.run.plan, &self.run.environment);
+        let mut targets = plan.scenario.list_events(Action::Partition).filter_map(|e| e.target);
+        !environment.announces_faults
+            && plan.divide_count(SAMPLED_MATCH_COUNT, self.shard) > 0
+            && targets.any(|target| !target.is_ledger())
+    }
+
+    /// Does nothing unless this shard defers resumes.
+    pub(super) fn set_deferred_resume(&self, id: MatchId, is_enabled: bool) {
+        let game = self.matches.get(&id).filter(|game| self.defers_resumes() && !game.is_sampled());
+        if let Some(handle) = game.and_then(|game| game.session.as_ref()?.get_owner_handle()) {
+            handle.set_auto_resume(is_enabled);
+        }
+    }
+
+    /// The latest delegation was reverted, revoked or moved. Its session is still active.
     pub(super) fn handle_unplanned_end(&mut self, id: MatchId, is_reverted: bool) {
-        self.notice_interruption(id);
+        self.notice_interruption(id, is_reverted && self.defers_resumes());
+        self.set_deferred_resume(id, true);
         let Some(game) = self.matches.get(&id).filter(|_| is_reverted) else { return };
         let (Some(session), Some(interruption)) = (&game.session, &game.interruption) else {
             return;

@@ -152,6 +152,7 @@ impl Generator<'_> {
                     }
                 }
                 session.is_established = true;
+                let is_active = session.is_active;
                 if !game.has_been_acknowledged {
                     let (metric, scheduled_at) = (Metric::Delegate, game.arrived_at);
                     let entry =
@@ -162,6 +163,7 @@ impl Generator<'_> {
                     self.output.increment_counter("overlaps_granted");
                     self.withhold_record(owner, record);
                 }
+                self.set_deferred_resume(id, !is_active);
                 self.finish_if_ready(id);
                 self.release_if_closed(id);
             }
@@ -336,6 +338,7 @@ impl Generator<'_> {
         session.executor = started.executor.as_str().into();
         let lineage = session.lineage;
         self.record_session_event(id, Event::Resumed { lineage, delegation, height });
+        self.set_deferred_resume(id, false);
         self.interrupt_if_faulted(id);
     }
 
@@ -369,10 +372,12 @@ impl Generator<'_> {
         let session =
             self.get_session_mut(id).filter(|s| s.is_active && s.delegation == delegation);
         let (Some(session), Some(end)) = (session, &info.end) else { return };
-        (session.is_active, session.kept_sequence) = (false, Some(sequence));
         let lineage = session.lineage;
         if end.reason != EndReason::Finished {
             self.handle_unplanned_end(id, end.is_reverted);
+        }
+        if let Some(session) = self.get_session_mut(id) {
+            (session.is_active, session.kept_sequence) = (false, Some(sequence));
         }
         self.record_session_event(
             id,

@@ -144,7 +144,7 @@ impl Generator<'_> {
         let (lineage, mut transaction_counts) = (session.lineage, [0; PLAYER_COUNT]);
         let result = self.ticks.submit_tick(session, number, &mut transaction_counts);
         if is_stalled {
-            self.notice_interruption(id);
+            self.notice_interruption(id, true);
         }
         let is_submitted = transaction_counts != [0; PLAYER_COUNT];
         if is_submitted {

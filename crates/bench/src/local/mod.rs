@@ -8,14 +8,13 @@ use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::thread;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use leasehold_cluster::{Cluster, ClusterOptions, Proxies, reserve_cores};
 use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Permission, SigningKey};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, SECOND};
 use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::Report;
@@ -23,8 +22,6 @@ use crate::run::{Environment, Run, RunOptions, Signers, lock};
 use crate::scenario::{Action, Scenario};
 
 const KEY_PREFIX: &str = "bench/";
-/// Lets the generators create their initial matches before the warm-up begins.
-const START_DELAY: Duration = Duration::from_millis(200);
 const LOG_LINE_COUNT: usize = 5;
 
 #[derive(Clone, Debug)]
@@ -75,11 +72,16 @@ pub fn run_on_local_cluster(
         shards: 0..plan.shard_count,
         announces_faults: true,
     };
-    let run = Run::new(plan, environment, Clock::start_after(START_DELAY), options)?;
-    execute_run(&run, &cluster, options)?;
-    let mut partial = std::mem::take(&mut *lock(&run.partial));
-    partial.add_count("shards", run.plan.shard_count.into());
-    for (node, status) in cluster.list_unexpected_exits() {
+    let run = Run::new(plan, environment, Clock::start_soon(), options)?;
+    let result = execute_run(&run, &cluster, options);
+    let (mut partial, exits) = (run.take_partial(), cluster.list_unexpected_exits());
+    if let Err(error) = result {
+        if exits.is_empty() {
+            return Err(error);
+        }
+        partial.invalidate(format!("{error:#}"));
+    }
+    for (node, status) in exits {
         let log = cluster.read_log_tail(node, LOG_LINE_COUNT);
         partial.add_failure(format!("{node} exited by itself ({status}): {log}"));
     }
@@ -99,8 +101,20 @@ fn execute_run(run: &Run, cluster: &Cluster, options: &RunOptions) -> Result<()>
             usage::sample_usage(run, cluster);
             Ok(())
         });
-        run.execute_shards(options).and(run.join_threads(vec![injector, usage]))
+        let monitor = run.spawn_thread(scope, "exits".into(), || monitor_exits(run, cluster));
+        let result = run.execute_shards(options);
+        run.join_threads(vec![injector, usage, monitor]).and(result)
     })
+}
+
+/// Fails as soon as a node exits by itself, because the rest of the run would test another cluster.
+fn monitor_exits(run: &Run, cluster: &Cluster) -> Result<()> {
+    while run.sleep_until(run.clock.read() + SECOND) {
+        if let Some((node, _)) = cluster.list_unexpected_exits().first() {
+            bail!("the run ended early, because {node} exited");
+        }
+    }
+    Ok(())
 }
 
 fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<Cluster> {
