@@ -132,7 +132,7 @@ impl Leader {
                 Phase::Crediting(block, credits)
             }
             Phase::Crediting(block, credits) => {
-                self.seal_time = self.seal_time.max(now + MIN_CREDIT_DURATION);
+                self.seal_time = self.seal_time.max(self.delay_step(now, MIN_CREDIT_DURATION));
                 let height = state.get_height() + 1;
                 let deadline_in_us = (self.seal_time - CREDIT_MARGIN - now).as_micros() as u32;
                 outputs.extend(credits.into_iter().map(|(connection, write_count)| {
@@ -163,7 +163,8 @@ impl Leader {
             && block.height <= state.get_height()
         {
             let outcomes = mem::take(outcomes);
-            self.phase = Phase::Idle((self.seal_time - OPEN_DURATION).max(now + REPORT_DURATION));
+            let reported_at = self.delay_step(now, REPORT_DURATION);
+            self.phase = Phase::Idle((self.seal_time - OPEN_DURATION).max(reported_at));
             self.release_outcomes(outcomes, outputs);
         }
     }
@@ -179,6 +180,11 @@ impl Leader {
         for waiter in self.waiters.into_values().flatten() {
             outputs.push_back(refuse_request(waiter.requester, Error::NotLeader { leader }));
         }
+    }
+
+    /// Waiting for the executors only delays the block if their answers miss it anyway.
+    fn delay_step(&self, now: Time, delay: Duration) -> Time {
+        if self.builder.are_commits_late() { now } else { now + delay }
     }
 
     /// Returns whether the transaction is new. A duplicate shares the first copy's result.

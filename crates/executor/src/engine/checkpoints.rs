@@ -27,7 +27,7 @@ const CHECKPOINT_BYTES: usize = 512;
 const MAX_MISFITS: u32 = 8;
 /// Covers scheduling delays between the planned start and the leader's receipt.
 const START_MARGIN: Duration = Duration::from_millis(10);
-/// A missed deadline loses the executor's part of a block, and an early start only adds itself to
+/// A missed deadline can leave part of a block unused, and an early start only adds itself to
 /// the commit lag. So the margin grows by a step with each miss, and halves in about 90 blocks.
 const MARGIN_STEP: Duration = Duration::from_millis(20);
 const MARGIN_DECAY_BLOCKS: u32 = 128;
@@ -41,7 +41,6 @@ struct Plan {
     /// The writes that no sealed commit has used.
     write_count: u32,
     start_at: Time,
-    deadline: Time,
     /// Both are set when the first slice runs.
     candidates: Option<BinaryHeap<Candidate>>,
     started_at: Time,
@@ -51,13 +50,12 @@ struct Plan {
 }
 
 impl Plan {
-    fn new(target_height: Height, write_count: u32, start_at: Time, deadline: Time) -> Self {
+    fn new(target_height: Height, write_count: u32, start_at: Time) -> Self {
         Self {
             target_height,
             is_renewal: false,
             write_count,
             start_at,
-            deadline,
             candidates: None,
             started_at: start_at,
             spent_write_count: 0,
@@ -92,7 +90,7 @@ pub(super) struct Checkpointer {
     time_per_write: Option<Duration>,
     /// Is added to `START_MARGIN`.
     extra_margin: Duration,
-    /// Since the last credit, a plan was cut short or a commit missed its block.
+    /// Since the last credit, a commit missed its block.
     has_missed_deadline: bool,
     is_demand_stale: bool,
     next_demand_at: Time,
@@ -145,10 +143,8 @@ impl Engine {
             self.report_demand(now);
         }
         if let Some(mut plan) = self.checkpointer.plan.take_if(|plan| now >= plan.start_at) {
-            // A late plan stops, but not before it has sent something.
-            let is_late = now > plan.deadline && plan.spent_write_count > 0;
-            self.checkpointer.has_missed_deadline |= is_late;
-            if !is_late && self.run_slice(&mut plan, now) {
+            // A late plan continues until the next credit: its commits go into the next block.
+            if self.run_slice(&mut plan, now) {
                 self.checkpointer.plan = Some(plan);
             } else {
                 self.finish_plan(plan, now);
@@ -191,7 +187,7 @@ impl Engine {
             None => now,
         };
         if write_count > 0 {
-            let plan = Plan::new(credit.height, write_count, start_at, deadline);
+            let plan = Plan::new(credit.height, write_count, start_at);
             self.checkpointer.plan = Some(plan);
         }
     }
@@ -199,7 +195,7 @@ impl Engine {
     /// Sends the commit of one write that needs no credit, with the due checkpoints that fit.
     pub(super) fn send_renewal(&mut self, now: Time) {
         // It may be too late for the next block, so it counts as pending for one more.
-        let mut plan = Plan { is_renewal: true, ..Plan::new(self.feed.height + 2, 1, now, now) };
+        let mut plan = Plan { is_renewal: true, ..Plan::new(self.feed.height + 2, 1, now) };
         self.run_slice(&mut plan, now);
         if plan.packer.is_empty() && self.checkpointer.upload.is_stalled() {
             return tracing::warn!(
@@ -218,6 +214,9 @@ impl Engine {
             let sample = (now - plan.started_at) / plan.spent_write_count;
             let estimate = self.checkpointer.time_per_write.get_or_insert(sample);
             *estimate = sample.max((*estimate * 7 + sample) / 8);
+            // If commits are late, so is the report after the next block. The leader would then
+            // grant the work of this plan a second time, ahead of other executors' older work.
+            self.checkpointer.is_demand_stale |= self.checkpointer.extra_margin > MARGIN_STEP;
         }
     }
 

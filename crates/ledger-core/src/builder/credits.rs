@@ -23,6 +23,8 @@ struct Account {
     covered_milliwrites: u64,
     /// The writes granted for the open block.
     credit: u32,
+    /// The part of `credit` for which the open block has no room.
+    overcommitted: u32,
     /// Whether `credit` includes room for the executor's first checkpoint in line.
     covers_first_checkpoint: bool,
     /// The last block for which the executor had credit for its demand.
@@ -92,6 +94,7 @@ impl Credits {
             report_time: now,
             covered_milliwrites: 0,
             credit: 0,
+            overcommitted: 0,
             covers_first_checkpoint: false,
             credited_height: 0,
             has_unused_credit: false,
@@ -115,7 +118,8 @@ impl Credits {
     /// Withdraws the previous block's credits, and forgets silent executors and ended leases.
     pub fn begin_block(&mut self, now: Time, is_live: impl Fn(LeaseId) -> bool) {
         self.accounts.retain(|lease, account| {
-            (account.credit, account.covers_first_checkpoint) = (0, false);
+            (account.credit, account.overcommitted) = (0, 0);
+            account.covers_first_checkpoint = false;
             now - account.report_time < REPORT_TIMEOUT && is_live(*lease)
         });
         let costs = self.accounts.values().map(|account| account.demand.round_milliwrites);
@@ -163,6 +167,15 @@ impl Credits {
         granted
     }
 
+    /// Grants up to `write_count` writes beyond the block's room, to periodic work.
+    pub fn overcommit(&mut self, now: Time, write_count: u32) {
+        let reserved: Vec<_> = self.accounts.values().map(|account| account.credit).collect();
+        self.grant_demand(now, Purpose::Periodic, Allowance { write_count, may_skip: true });
+        for (account, reserved_writes) in self.accounts.values_mut().zip(reserved) {
+            account.overcommitted = account.credit - reserved_writes;
+        }
+    }
+
     pub fn has_demand(&self, now: Time, purpose: Purpose) -> bool {
         self.accounts.values().any(|account| account.get_priority(purpose, now).is_some())
     }
@@ -190,8 +203,9 @@ impl Credits {
         credits
     }
 
-    pub fn get_credit(&self, lease: LeaseId) -> u32 {
-        self.accounts.get(&lease).map_or(0, |account| account.credit)
+    /// Returns the part of the lease's credit for which the open block has room.
+    pub fn get_reserved_credit(&self, lease: LeaseId) -> u32 {
+        self.accounts.get(&lease).map_or(0, |account| account.credit - account.overcommitted)
     }
 
     pub fn get_round_writes(&self) -> u64 {

@@ -84,7 +84,7 @@ impl Builder {
         let commits = self.commits.take_commits(block.allow_free_writes(), |commit| {
             let balance = balances.entry(commit.lease).or_insert_with(|| {
                 let renewal_writes = u32::from(renewed_leases.contains(&commit.lease));
-                self.credits.get_credit(commit.lease).saturating_sub(renewal_writes)
+                self.credits.get_reserved_credit(commit.lease).saturating_sub(renewal_writes)
             });
             balance.checked_sub(commit.write_count).map(|rest| *balance = rest).is_some()
         });

@@ -33,6 +33,10 @@ pub(crate) const OPEN_DURATION: Duration = Duration::from_millis(160);
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The weight of the latest block in `Builder::average_writes`.
 const AVERAGE_GAIN: f64 = 0.125;
+/// The weight of the latest block in `Builder::average_late_writes`.
+const LATE_AVERAGE_GAIN: f64 = 0.25;
+/// Lateness comes in bursts, which its average underestimates.
+const OVERCOMMIT_FACTOR: f64 = 2.0;
 
 /// The result of a transaction that left its queue. A failed one is not in the block.
 pub(crate) type Outcome = (TransactionId, Result<Receipt, Error>);
@@ -88,6 +92,10 @@ pub(crate) struct Builder {
     deficits: PerClass<u32>,
     /// A moving average of the writes per block that each of `queues` supplied.
     average_writes: PerClass<f64>,
+    /// The writes of the commits that arrived in time for the last seal, and did not fit.
+    backlog_writes: u32,
+    /// A moving average of the writes per block of the commits that missed their seal.
+    average_late_writes: f64,
     sealed_block_count: u64,
 }
 
@@ -102,6 +110,8 @@ impl Builder {
             credits: Credits::default(),
             deficits: PerClass::default(),
             average_writes: PerClass::default(),
+            backlog_writes: 0,
+            average_late_writes: 0.0,
             sealed_block_count: 0,
         }
     }
@@ -111,6 +121,11 @@ impl Builder {
         self.queues.iter().for_each(|(class, queue)| writes[*class] = queue.get_write_count());
         writes[Class::Periodic] = self.commits.get_write_count();
         writes
+    }
+
+    /// Whether the commits that missed recent seals filled more than half of each block.
+    pub fn are_commits_late(&self) -> bool {
+        self.average_late_writes * 2.0 > f64::from(self.parameters.budget.get_block_writes())
     }
 
     /// Returns the transactions that are refused: perhaps this one, or others that it displaces.
@@ -188,11 +203,13 @@ impl Builder {
         self.credits.begin_block(now, |lease| state.find_lease(lease).is_some());
         let renewal_writes =
             self.apply_renewals(&mut block).len() as u32 + self.reserve_renewals(&mut block);
+        let late_writes = self.commits.get_write_count().saturating_sub(self.backlog_writes);
         self.add_guaranteed_shares(renewal_writes);
         self.serve_guaranteed_shares(now, &mut block);
         self.reserve_expected_arrivals(&mut block);
         self.serve_surplus(now, &mut block);
         self.trim_deficits(now);
+        self.overcommit_credits(now, &block, late_writes);
         // The other half of the spare writes is for a burst of transactions before the seal.
         let credits =
             self.credits.issue_credits(state.get_height() + 1, block.get_free_writes() / 2);
@@ -220,8 +237,26 @@ impl Builder {
             }
         }
         self.sealed_block_count += 1;
+        self.backlog_writes = self.commits.get_write_count();
+        let (unused_writes, backlog_writes) = (block.get_free_writes(), self.backlog_writes);
+        tracing::debug!(unused_writes, backlog_writes, "sealed a block");
         let (_, contents, effects): (_, Block, _) = block.pending.finish(sealed_unix_ms);
         (contents.encode(), BlockRecord::new(contents, effects), block.outcomes)
+    }
+
+    /// Late commits take the room of the next block's credits, and if those are late too, that room
+    /// stays empty: blocks would alternate between full and empty. So while commits are late, the
+    /// credits exceed the room, by at most what one block can take. See `journal/late-commits.md`.
+    fn overcommit_credits(&mut self, now: Time, block: &OpenBlock, late_writes: u32) {
+        let average = &mut self.average_late_writes;
+        *average += LATE_AVERAGE_GAIN * (f64::from(late_writes) - *average);
+        let other_writes: u32 = self.queues.keys().map(|class| block.queued_writes[*class]).sum();
+        let max_writes = self.parameters.budget.get_block_writes() - other_writes;
+        let write_count = ((OVERCOMMIT_FACTOR * *average) as u32)
+            .min(max_writes)
+            .saturating_sub(self.commits.get_write_count());
+        tracing::debug!(late_writes, overcommitted_writes = write_count, "opened a block");
+        self.credits.overcommit(now, write_count);
     }
 
     fn get_grace_blocks(&self) -> u64 {

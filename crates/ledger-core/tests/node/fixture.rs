@@ -177,11 +177,16 @@ impl Node {
     }
 
     pub fn send_renewal(&mut self, lease: LeaseId) {
+        self.send_commit(lease, true);
+    }
+
+    /// The commit costs one write.
+    pub fn send_commit(&mut self, lease: LeaseId, is_renewal: bool) {
         let reference_height = self.get_view().get_height();
         let commit =
             Commit { lease, reference_height, is_draining: false, checkpoints: Vec::new() };
         let transaction = self.sign_body(EXECUTOR, Body::Commit(commit));
-        let request = LedgerRequest::Commit { id: self.nonce, transaction, is_renewal: true };
+        let request = LedgerRequest::Commit { id: self.nonce, transaction, is_renewal };
         self.send_request(EXECUTOR, request);
     }
 

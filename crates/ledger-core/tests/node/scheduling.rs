@@ -72,6 +72,34 @@ fn credits_the_writes_that_failing_transactions_do_not_use() {
 }
 
 #[test]
+fn fills_blocks_while_commits_miss_their_seal_and_then_drains_the_queue() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    let mut run_block = |is_late: bool| {
+        report_demand(&mut node, 0, 1000);
+        node.open_block();
+        let credit = take_credit(&mut node);
+        let send_commits =
+            |node: &mut Node| (0..credit).for_each(|_| node.send_commit(lease, false));
+        if !is_late {
+            send_commits(&mut node);
+        }
+        let write_count = node.run_block().write_count;
+        let backlog_writes = node.sequencer.get_queued_writes()[Class::Periodic];
+        if is_late {
+            send_commits(&mut node);
+        }
+        (write_count, backlog_writes)
+    };
+    let late_blocks = [true; 20].map(&mut run_block);
+    assert_eq!(late_blocks[8..], [(BLOCK_WRITES, 0); 12]);
+    let timely_blocks = [false; 25].map(&mut run_block);
+    let is_full = |&(used, backlog): &(u32, u32)| used == BLOCK_WRITES && backlog <= BLOCK_WRITES;
+    assert!(timely_blocks.iter().all(is_full), "{timely_blocks:?}");
+    assert_eq!(timely_blocks[24].1, 0);
+}
+
+#[test]
 fn accumulates_a_deficit_for_a_write_larger_than_its_share() {
     let mut node = Node::start_leading();
     node.register_lease();
