@@ -15,9 +15,17 @@ use crate::{Action, Body, Consensus, LogPosition, ProcessId, ReadId, Term};
 /// The least time between two requests of a node, or two rounds of a leader. It bounds the message
 /// rate under load, and does not delay a read on an idle node.
 pub const READ_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Bounds `compute_batch_interval` when messages were lost.
+const MAX_BATCH_INTERVAL_FACTOR: u64 = 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The oldest round is dropped beyond this. Its requests are retried.
 const MAX_ROUNDS: usize = 4096;
+
+/// Each unanswered request or round lengthens the interval, which thus grows as the square root of
+/// the round trip. A congested leader gets fewer messages, and a read waits little longer.
+fn compute_batch_interval(unanswered_count: u64) -> Duration {
+    READ_BATCH_INTERVAL * (1 + unanswered_count).min(MAX_BATCH_INTERVAL_FACTOR) as u32
+}
 
 /// The requesting side. A request covers every read with the same or a lower ID.
 #[derive(Default)]
@@ -45,7 +53,7 @@ pub(crate) struct ReadServer {
     waiting_requests: Requests,
     rounds: VecDeque<Round>,
     last_round: u64,
-    next_round_time: Time,
+    last_round_time: Option<Time>,
     confirmed_rounds: [u64; VOTER_COUNT],
 }
 
@@ -68,7 +76,8 @@ impl Consensus {
         } else if leader != client.sent_to || (client.has_unsent_reads && self.is_leader()) {
             Time::ZERO
         } else if client.has_unsent_reads {
-            client.sent_time + READ_BATCH_INTERVAL
+            client.sent_time
+                + compute_batch_interval(client.sent_id.saturating_sub(client.answered_id))
         } else {
             client.sent_time + RETRY_INTERVAL
         }
@@ -79,7 +88,12 @@ impl Consensus {
         let can_start = !self.read_server.waiting_requests.is_empty()
             && self.is_leader()
             && self.raft.commit_to_current_term();
-        if can_start { self.read_server.next_round_time } else { Time::MAX }
+        let server = &self.read_server;
+        match server.last_round_time {
+            _ if !can_start => Time::MAX,
+            Some(time) => time + compute_batch_interval(server.rounds.len() as u64),
+            None => Time::ZERO,
+        }
     }
 
     pub(crate) fn get_read_deadline(&self) -> Time {
@@ -128,7 +142,7 @@ impl Consensus {
         let committed = self.get_commit_position();
         let server = &mut self.read_server;
         server.last_round += 1;
-        server.next_round_time = self.now + READ_BATCH_INTERVAL;
+        server.last_round_time = Some(self.now);
         let number = server.last_round;
         server.confirmed_rounds[usize::from(self.config.node)] = number;
         if server.rounds.len() == MAX_ROUNDS {
