@@ -7,6 +7,7 @@ use leasehold_protocol::wire::{ChannelId, ExecutorRequest, MAX_CHANNELS};
 use leasehold_protocol::{Height, LeaseId, LeaseInfo, Time};
 use slotmap::{Key, SecondaryMap};
 
+use super::coalescing::Coalescer;
 use super::network::{ConnectionId, Network, Peer};
 use super::{HandleId, TICK_INTERVAL};
 
@@ -73,6 +74,7 @@ pub(super) struct Link {
     /// The ticks since the oldest request after the last answer. Ticks need no clock reading.
     pub unanswered_ticks: Option<u32>,
     has_answered: bool,
+    pub coalescer: Coalescer,
     /// The last heartbeat was from a suspended executor.
     is_suspended: bool,
     /// The last heartbeat was from an executor that does not hold `lease`.
@@ -260,6 +262,7 @@ impl Executors {
                 used_at: now,
                 unanswered_ticks: None,
                 has_answered: false,
+                coalescer: Coalescer::default(),
                 is_suspended: false,
                 has_other_lease: false,
                 is_suspect: false,

@@ -116,6 +116,7 @@ impl Core {
             | ExecutorResponse::Snapshot { channel, .. }
             | ExecutorResponse::Closed { channel, .. } => {
                 link.observe_answer();
+                link.coalescer.record_answer(context.ledger.now, channel);
                 channel
             }
         };

@@ -6,6 +6,7 @@
 //! [`Core::poll_revoke_result`]. `now` never decreases. Equal seeds and inputs give equal outputs.
 
 mod batches;
+mod coalescing;
 mod executors;
 mod handle;
 mod input;
@@ -151,6 +152,16 @@ impl Core {
     /// Replaces the contents of `buffer` with the bytes to write to `connection`.
     pub fn take_output(&mut self, connection: ConnectionId, buffer: &mut Vec<u8>) {
         self.context.ledger.network.take_output(connection, buffer);
+    }
+
+    pub fn has_output(&self, connection: ConnectionId) -> bool {
+        self.context.ledger.network.has_output(connection)
+    }
+
+    /// Reports that the output of `connection` was taken at `now`. Returns how long the driver
+    /// should let further output accumulate.
+    pub fn record_write(&mut self, now: Time, connection: ConnectionId) -> Option<Duration> {
+        self.context.executors.links.get_mut(connection)?.coalescer.record_write(now)
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = (HandleId, Event)> {

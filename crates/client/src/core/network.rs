@@ -114,6 +114,10 @@ impl Network {
         *open_frame = (length < FRAME_TARGET_BYTES).then_some(frame_start);
     }
 
+    pub fn has_output(&self, id: ConnectionId) -> bool {
+        self.connections.get(id).is_some_and(|connection| !connection.output.is_empty())
+    }
+
     pub fn take_output(&mut self, id: ConnectionId, buffer: &mut Vec<u8>) {
         clear_buffer(buffer);
         if let Some(connection) = self.connections.get_mut(id) {

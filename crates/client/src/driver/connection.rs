@@ -8,7 +8,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
 use leasehold_net::{Connector, Stream};
+use leasehold_protocol::Time;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Driver;
 use crate::core::ConnectionId;
@@ -30,6 +32,10 @@ struct Connection {
     stream: Stream,
     output: Vec<u8>,
     written_bytes: usize,
+    /// Output accumulates until this time.
+    next_write_at: Option<Instant>,
+    /// Created when output first has to wait.
+    timer: Option<Pin<Box<Sleep>>>,
     final_output: FinalOutput,
 }
 
@@ -55,8 +61,15 @@ pub(super) async fn run_connection(
 ) {
     let error = match connector.connect(&address).await {
         Ok(stream) => {
-            let mut connection =
-                Connection { id, stream, output: Vec::new(), written_bytes: 0, final_output };
+            let mut connection = Connection {
+                id,
+                stream,
+                output: Vec::new(),
+                written_bytes: 0,
+                next_write_at: None,
+                timer: None,
+                final_output,
+            };
             poll_fn(|context| match driver.upgrade() {
                 Some(driver) => connection.poll_until_error(&driver, context),
                 // The driver is being dropped, and aborts this task once `final_output` is set.
@@ -111,6 +124,13 @@ impl Connection {
         loop {
             ready!(self.poll_write_output(context))?;
             let mut shared = driver.lock();
+            if self.next_write_at.is_some()
+                && shared.core.has_output(self.id)
+                && self.poll_write_time(context).is_pending()
+            {
+                drop(shared);
+                return Pin::new(&mut self.stream).poll_flush(context);
+            }
             shared.core.take_output(self.id, &mut self.output);
             self.written_bytes = 0;
             if self.output.is_empty() {
@@ -120,6 +140,20 @@ impl Connection {
                 drop(shared);
                 return Pin::new(&mut self.stream).poll_flush(context);
             }
+            let interval = shared.core.record_write(Time::read_clock(), self.id);
+            self.next_write_at = interval.map(|interval| Instant::now() + interval);
         }
+    }
+
+    fn poll_write_time(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        // The timer rounds up to a millisecond, so a wake-up for input often precedes it.
+        let Some(time) = self.next_write_at.filter(|&time| Instant::now() < time) else {
+            return Poll::Ready(());
+        };
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(time)));
+        if timer.deadline() != time {
+            timer.as_mut().reset(time);
+        }
+        timer.as_mut().poll(context)
     }
 }

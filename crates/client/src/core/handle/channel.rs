@@ -93,7 +93,9 @@ impl Handle {
                 Some(result) => ExecutorRequest::Finish { channel, number, operations, result },
             };
             network.send(connection, &request);
-            context.executors.links[connection].unanswered_ticks.get_or_insert(0);
+            let link = &mut context.executors.links[connection];
+            link.unanswered_ticks.get_or_insert(0);
+            link.coalescer.unwritten_channel = Some(channel);
         }
         if self.is_checkpoint_requested && !self.pipeline.has_unsent() {
             self.is_checkpoint_requested = false;
