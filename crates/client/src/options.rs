@@ -40,7 +40,7 @@ pub struct ReadOptions {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum NodeChoice {
-    /// The next responsive node in rotation, with failover.
+    /// The next responsive node in rotation, with failover. The leader is the last choice.
     #[default]
     Any,
     /// This node if it is responsive, with failover.

@@ -241,7 +241,10 @@ impl<'a> Generator<'a> {
         self.traffic.next_node = node;
         self.traffic.begin_request(scheduled_at);
         let (client, started_at) = (self.client.clone(), self.now);
-        let options = ReadOptions { node: NodeChoice::Preferred(node), ..ReadOptions::default() };
+        // On one machine the leader has no link to saturate, and its answers are checked too.
+        let is_local = self.run.plan.scenario.cluster.machine_count == 1;
+        let choice = if is_local { NodeChoice::Preferred(node) } else { NodeChoice::Any };
+        let options = ReadOptions { node: choice, ..ReadOptions::default() };
         let request = async move { client.read_with_options(keys, options).await };
         self.start_request(request, move |this, result| {
             this.traffic.end_request(scheduled_at);

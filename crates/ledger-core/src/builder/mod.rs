@@ -253,6 +253,7 @@ impl Builder {
         let other_writes: u32 = self.queues.keys().map(|class| block.queued_writes[*class]).sum();
         let max_writes = self.parameters.budget.get_block_writes() - other_writes;
         let write_count = ((OVERCOMMIT_FACTOR * *average) as u32)
+            .max(late_writes)
             .min(max_writes)
             .saturating_sub(self.commits.get_write_count());
         tracing::debug!(late_writes, overcommitted_writes = write_count, "opened a block");

@@ -27,6 +27,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Suspect nodes are probed until this long after the last request.
 const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const LEADER_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_PENDING_REQUESTS: usize = 1 << 18;
 
 /// A transaction that took effect.
@@ -74,6 +75,7 @@ pub(super) struct Ledger {
     leader: NodeIndex,
     term: u64,
     discover_at: Time,
+    refresh_leader_at: Time,
     last_request_time: Time,
     /// The latest reason that a connection failed, for error messages.
     last_failure: Option<String>,
@@ -100,6 +102,7 @@ impl Ledger {
             leader: 0,
             term: 0,
             discover_at: now,
+            refresh_leader_at: now + LEADER_REFRESH_INTERVAL,
             last_request_time: now,
             last_failure: None,
             last_id: PROBE_ID,
@@ -167,6 +170,11 @@ impl Ledger {
                 // A node without a quorum still answers this, so its connection is kept.
                 self.send_probe(index, &LedgerRequest::Status { id: PROBE_ID });
             }
+        }
+        // A client that only reads has no other occasion to learn which node leads.
+        if now >= self.refresh_leader_at && now - self.last_request_time < PROBE_INTERVAL {
+            self.refresh_leader_at = now + LEADER_REFRESH_INTERVAL;
+            self.discover_leader();
         }
         self.check_queries();
         self.check_submissions();
@@ -238,11 +246,14 @@ impl Ledger {
         node < self.get_voter_count()
     }
 
-    /// Returns the next healthy node in rotation, or else the next that may be connected to.
+    /// Returns the next healthy node in rotation, or else the next that may be connected to. The
+    /// leader comes last: it sends every block to every node, so its link saturates first.
     fn choose_node(&mut self) -> Option<NodeIndex> {
         let node_count = self.nodes.len();
+        let leader = (self.term > 0).then_some(usize::from(self.leader));
         let mut rotation = (0..node_count).map(|offset| (self.next_node + offset) % node_count);
-        let index = (rotation.clone().find(|&index| !self.nodes[index].is_suspect))
+        let healthy = rotation.clone().filter(|&index| !self.nodes[index].is_suspect);
+        let index = (healthy.min_by_key(|&index| Some(index) == leader))
             .or_else(|| rotation.find(|&index| self.now >= self.nodes[index].reconnect_at))?;
         self.next_node = index + 1;
         Some(index as NodeIndex)
