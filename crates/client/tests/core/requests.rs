@@ -68,6 +68,24 @@ fn backs_off_on_overload_unless_retries_are_off() {
 }
 
 #[test]
+fn reads_from_the_leader_only_when_no_other_node_responds() {
+    let mut fixture = Fixture::new();
+    let is_read_answered = |fixture: &mut Fixture, delay_ms| {
+        let (read, options) = (ReadOptions::default(), RequestOptions::default());
+        fixture.core.start_query(fixture.now, Query::Parameters, read, options);
+        fixture.exchange_messages();
+        fixture.advance_time(Duration::from_millis(delay_ms));
+        fixture.core.poll_reply().is_some_and(|(_, reply)| reply.is_ok())
+    };
+    // A client that only reads learns within 10 s that node 0 leads.
+    assert!((0..110).all(|_| is_read_answered(&mut fixture, 100)));
+    fixture.silent_nodes = [0].into();
+    assert!((0..10).all(|_| is_read_answered(&mut fixture, 0)));
+    fixture.silent_nodes = [1, 2, 3, 4].into();
+    assert!(is_read_answered(&mut fixture, 1200));
+}
+
+#[test]
 fn moves_a_read_off_a_silent_node_and_then_skips_that_node() {
     let mut fixture = Fixture::new();
     fixture.silent_nodes.insert(2);

@@ -172,7 +172,10 @@ impl Ledger {
             }
         }
         // A client that only reads has no other occasion to learn which node leads.
-        if now >= self.refresh_leader_at && now - self.last_request_time < PROBE_INTERVAL {
+        if now >= self.refresh_leader_at
+            && self.submissions.is_empty()
+            && now - self.last_request_time < PROBE_INTERVAL
+        {
             self.refresh_leader_at = now + LEADER_REFRESH_INTERVAL;
             self.discover_leader();
         }
@@ -250,7 +253,8 @@ impl Ledger {
     /// leader comes last: it sends every block to every node, so its link saturates first.
     fn choose_node(&mut self) -> Option<NodeIndex> {
         let node_count = self.nodes.len();
-        let leader = (self.term > 0).then_some(usize::from(self.leader));
+        let is_leader_known = self.term > 0 || !self.submissions.is_empty();
+        let leader = is_leader_known.then_some(usize::from(self.leader));
         let mut rotation = (0..node_count).map(|offset| (self.next_node + offset) % node_count);
         let healthy = rotation.clone().filter(|&index| !self.nodes[index].is_suspect);
         let index = (healthy.min_by_key(|&index| Some(index) == leader))
