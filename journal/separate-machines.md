@@ -1,10 +1,12 @@
 # The peak on 29 machines
 
 Five ledger machines of 8 cores, 8 executor machines of 2 cores and 16 generator machines of 4 cores, all virtual, with TLS.
-Their traffic passes through tunnels that use their own cores. The binary was that of `8074cb2`. Each row is one run;
-`docs/performance.md` has the figures.
+Their traffic passes through tunnels that use their own cores. `docs/performance.md` has the current figures.
 
-## What it showed
+## The first runs
+
+The binary was that of `8074cb2`. The p99 lag was 3.68 s without faults, 4.15 to 4.25 s with them, and 5.17 s over three sites. The p99 ack
+was 56 to 117 ms.
 
 - **The executors' network is the bottleneck.** Each takes about 41 MB/s of ticks. Measured from outside, their machines ran at 85 to
   100% of both cores even at 15,000 matches, while the same executors use 0.4 cores each on loopback. A bare echo at the same rate and
@@ -16,6 +18,36 @@ Their traffic passes through tunnels that use their own cores. The binary was th
   of 455 blocks were audited. The likely cause, not confirmed: the auditor fetches 3 MB blocks one at a time, over a 40 ms round trip.
   Every read and outcome was still checked.
 
+## The three sites had margin after all
+
+The fault log of the run with 7.49 s shows that the leader lost power 1.2 s after the executor's pause began, instead of 25 s after. The
+lease thus expired across an election, for which the limit is 15 s. The kill in the same run was writable in 6.12 s. With the faults at
+their planned times, the same binary's successor `7770fcd` took 5.96 and 6.20 s, which is the lease's 15 blocks and a direct write.
+
+The audit did fail because it fetched one block at a time: 76 of 441 blocks in that repeat, and all of them with four fetches in flight.
+
+## Packets, not bytes, saturated the executors
+
+The echo now runs from all 16 generators to all 8 executors at once, with 820-byte requests at each executor's share of 400,000/s, for 15 s.
+Its p99 over all requests was 31 to 38 ms in every run, so the earlier 13 and 385 ms came from single machines.
+
+Against that, the p99 ack was 213 ms, although the executor used 0.25 of 2 cores. A generator wrote to each connection every 0.5 ms, so a
+packet held about two ticks, and the tunnel, the kernel and the host took the rest of the machine.
+
+The SDK now measures each connection's round trip, and from 3 ms on it spaces the writes by a third of that, at most 3 ms. Two consecutive
+runs of 40 s on the same machines, which differ only in this change:
+
+| | TCP segments/s into the median executor machine, the tunnel's included | p50 ack | p99 ack | p99 echo | p99 lag | p99 hand-back |
+|---|---|---|---|---|---|---|
+| Each write at once | 54,500 | 10.0 ms | 213 ms | 38 ms | 3.67 s | 1.02 s |
+| Coalesced | 28,400 | 5.5 ms | 29 ms | 32 ms | 3.40 s | 0.66 s |
+
+Seven later runs had 29 to 36 ms. Waiting lowered even the median, because it removed the queue. The echo does not coalesce, which is
+why the ack can be below it. The bytes per tick did not change.
+
+Two options were not built. Nagle's algorithm allows one small packet per round trip, so it adds up to a whole round trip on a long link. A
+fixed delay would also slow down loopback, where the ack's limit is 5 ms. The TypeScript SDK does not coalesce in this way.
+
 ## Power loss
 
 15,000 matches that rewrite every byte, which saturates the ledger. In one run the leader lost power, then three voters, then all five,
@@ -26,5 +58,5 @@ violation and no revert in 2.5 million verified reads and 5 million compared fin
 
 The first 30-minute run of random faults on such a machine lost one executor after another to "address already in use". Local clusters
 chose ports up to 30,000, and these machines start their ephemeral ports at 16,384, so an outgoing connection took the port of a node
-that was down. Local clusters now stay below 16,384. The run went on for 15 minutes without executors: `bench` reports an unexpected
-exit only at the end.
+that was down. Local clusters now stay below 16,384. The run went on for 15 minutes without executors: `bench` reported an unexpected
+exit only at the end. It now ends the run at once.
