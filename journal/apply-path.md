@@ -42,6 +42,32 @@ Variants on one core, without huge pages unless stated:
   shape and gained 11% in the other, and needed a cursor in every signature. It was dropped.
 - A buffer is prefetched only if the request has at least one byte per 8 of it. A player's 10 patches do not load 3 KB.
 
+## A second round
+
+At 40,000 matches in a cluster, applying and prefetching still took half of the executor's CPU time. A standalone copy of the loop
+(Zen 5, median ns per update) showed what was possible:
+
+| Loop | In the cache | No prefetch | All lines at once | A line per update, two delegations ahead |
+|---|---|---|---|---|
+| Each position from the previous operation | 5.2 | 22.7 | 10.9 | 8.9 |
+| Patches of one length, at a fixed stride | 2.3 | | 9.5 | 7.8 |
+
+In the engine, with the variants on one core at the same time (Zen 3, two repetitions). The last pair of rows is from a quieter host.
+
+| Change, each added to the previous | Batched | Single | us per checkpoint |
+|---|---|---|---|
+| Before | 32.2, 32.6 | 65.0, 64.9 | 13.6, 13.8 |
+| The channels and delegations of 16 transactions are loaded together | 33.2, 33.4 | 65.3, 64.9 | 13.1, 13.2 |
+| A checkpoint prefetches both record sets | 33.0, 33.3 | 63.6, 63.4 | 12.6, 13.0 |
+| Separate loops for one operation and for patches of one length | 30.7, 31.2 | 59.5, 59.5 | 12.4, 12.5 |
+| The same | 15.9, 16.4 | 32.5, 32.9 | 6.7, 6.6 |
+| The next delegation's values are prefetched a line per update | 13.8, 14.7 | 30.6, 31.0 | 6.5, 6.8 |
+
+- **Wrong guess:** a profile put four fifths of the lookahead's time on two loads, so loading them in batches should have removed it.
+  That gained 8% on Zen 5 (24.3 to 22.3, one run) and lost 3% on Zen 3. The loads were probably waiting behind the prefetches.
+- Spreading the prefetches, which had lost before, gains 12% now that the loop is shorter.
+- Recording each validated write in a list, so that the second pass decodes nothing, lost 9% (18.3 to 20.0, one run) and was dropped.
+
 ## Memory per match
 
 | Change | Peak resident memory, 40,000 matches |

@@ -17,13 +17,27 @@ and had a median acknowledgement of 0.8 ms but a p99 of 33 ms. A block's 5,000 c
 While they were encoded, clients had half of the core and needed two thirds, so a queue grew in every block.
 **Wrong guess:** that short slices were enough. Their share of the core matters, not their length.
 
-Slices now run only when no client has input, and otherwise once per millisecond. An executor that is too busy to
+The next loop ran slices only when no client had input, and otherwise once per millisecond. An executor that is too busy to
 spend its credit sends fewer checkpoints, and its lease is unaffected.
 
 | Load (busy) | p50 / p99 ms before | After |
 |---|---|---|
 | 15,000 matches, single updates | 31.8 / 142 | 1.1 / 18.8 |
 | 900 matches, a connection per player | 2.1 / 10.6 | 0.9 / 6.8 |
+
+**The cost:** a full `one-core` run had a p99 acknowledgement of 4.64 ms, but a p99 commit lag of 4.56 s, against 3.3 s before.
+A loaded executor rarely sees a poll without input: it spends its spare time on smaller batches, with more system calls.
+So a slice now follows every round that read all input to its end. Batches grow meanwhile, and no queue outlasts a round.
+
+| Rule (`one-core`, 12 s window, idle machine, with the changes in `apply-path.md`) | p99 / p99.9 ms | p99 lag | Writes/s of 2,000 | Cores |
+|---|---|---|---|---|
+| After a poll without input, slices of 96 KiB | 2.6 / 5.5 | 3.33 s | 1,953 | 0.80 |
+| After every complete round, 96 KiB | 3.6 / 8.3 | 3.34 s | 1,998 | 0.77 |
+| **After every complete round, 48 KiB** | 2.7 / 6.0 | 3.31 s | 1,987 | 0.76 |
+
+So the rule by itself gained 2% of the budget. The old rule met the lag too once applying was cheaper. On a contended host, and
+before the prefetches were spread, the second row had 24 ms and 1,754 writes/s, and the first 7.4 ms and 1,687. After these runs the
+period of forced slices was halved too, to keep their share of a full core.
 
 ## Page faults
 
@@ -49,6 +63,29 @@ The second rule spends all of the core on refusals. The first is as good as the 
 it started refusing during the page faults of the ramp-up, and acknowledgements then stayed at 1 to 2 s. The third refuses
 nothing after such a stall. That comparison was not repeated under equal noise.
 
+`scenarios/executor-overload.toml` raises the offered load instead, to 22 million transactions/s on a core that applied 17 million
+(idle machine). The executor refused 8,000 as overload, its lease's margin stayed at 5.0 s or more, and nothing was reverted. The p99 rose
+to 3.3 s, because the SDK keeps and retries everything. It was back at 2 ms 6 s after the extra matches were told to end.
+Twice the capacity was not run in this form.
+
+`scripts/compare-capacity isolation` (idle machine) gave a quiet match a p99 of 0.23 ms alone. Beside a match with 55 million
+updates/s it was 0.36 ms, beside the largest transactions 0.47 ms, and with a subscriber of the hot match that never read 0.34 ms.
+
+## Memory
+
+5,000 matches with churn for 30 minutes, on an overloaded machine: the anonymous memory was 69.1 MB after 11 s, 83.6 MB after 71 s and
+84.0 MB at the end, besides 9.6 MB of the program's file. So it is flat, but at 18.7 KiB per match. The cause of the early rise was not found.
+
+| Attempt (5,000 matches, 38 s, idle machine) | Anonymous MB |
+|---|---|
+| None | 70.4 |
+| The committed records are copied to their exact size | 70.7 |
+| The allocator returns freed memory after 2 s | 69.7, with three times as many task steps above 1 ms |
+| Both | 69.3 |
+
+Neither was kept. Decoding a record set into an exact buffer was kept for its fewer reallocations. **Wrong guess:** that it would save
+0.6 KB per match. The peak at 40,000 matches was 453 MiB before and 449 to 459 MiB after.
+
 ## A connection per player
 
 85% of the executor's CPU is in the kernel, and `send` alone is 63%: on loopback it also runs the client's receive path
@@ -63,25 +100,40 @@ and wakes the client's thread (13%). Every exchange takes 3 segments, because th
 | Bare server that sleeps 0.4 ms between batches | 11.6 and 13.7 us |
 | Clients clear `TCP_QUICKACK`, so that a request might carry the ACK | 13.6 and 11.4 us, and still 3 segments in the complete sample |
 | Receive steering (RPS) to two other cores | 11.0 and 11.5 us, by moving work to those cores |
+| Prefetching a player's state during its read | 3.56 and 3.51 cores against 3.59 and 3.62, on a contended host. **Kept**, but within the noise. |
 
 None reaches half of Valkey's cost, even without checkpoints and tokens. What could: a gateway that multiplexes players onto
 few connections, which turns this shape into the first, or a datagram transport without the third segment. Neither was built.
 
+A transaction takes one `recv` and one `send`, and no read ends in `EAGAIN`. The tail is queueing in the executor: at 0.73 cores, a brief
+slowdown of the machine by a third fills the core. In the first row below, 285 rounds took over 2 ms, and only 34 task steps over 1 ms.
+
+| `per-player`, 12 s window, idle machine | p99 / p99.9 ms | Generator's p99 delay | Executor cores |
+|---|---|---|---|
+| Pinned, and other threads may use those cores | 5.3 / 13.5 | 0.7 ms | 2.95 |
+| **Pinned, and the bench keeps other threads off them** | 3.5 / 8.1 | 0.6 ms | 2.92 |
+| The same with 12 generator threads instead of 7 | 7.8 / 23.9 | 0.6 ms | 3.17 |
+| Not pinned | 4.0 / 8.6 | 0.6 ms | 2.95 |
+
+**Wrong guess:** that the generator needed more threads. The probable reason is that they sleep more often, and the executor pays for each wake-up.
+
 ## Capacity
 
-Matches per core at a p99 acknowledgement of 5 ms (quiet), from `scripts/compare-capacity --seconds 2`, with busy-polling
-clients. Leasehold's column has scenario runs with shortened windows, not a search. All predate the rule on idle time above.
+Matches per core at a p99 acknowledgement of 5 ms. The first three rows are from a quiet machine, with `--seconds 2` and busy-polling
+clients, and have no search for Leasehold. The others are from `scripts/compare-capacity --shapes SHAPE` on one contended host.
 
 | Shape | Bare server | Valkey, per record | Valkey, one value per match | Leasehold |
 |---|---|---|---|---|
-| Match server | 89,443 | 3,750 | 20,000 | 40,000 at a p99 of 32.7 ms |
-| Single update | 44,721 | 1,073 | | 15,000 at 4.8 ms |
-| Per player | 1,398 | 800 | | 900 at 5.9 ms; 800 at 7.9 and 3.8 ms |
+| Match server | 89,443 | 3,750 | 20,000 | |
+| Single update | 44,721 | 1,073 | | |
+| Per player | 1,398 | 800 | | |
+| Match server, contended | 51,200 | 3,000 | 14,311 | 20,480 |
+| Per player, contended | 716 | 410 | | 512 |
 
-With that rule, a full `one-core` run (busy, load average 50) had a p99 of 4.64 ms and a p99.9 of 7.1 ms at 0.79 cores.
-**The cost:** its p99 commit lag was 4.56 s, against 3.3 s before and a limit of 4.5 s. The probable cause is that the idle time
-between a credit and its deadline does not cover 5,000 checkpoints, so that part of the credit stays unspent. A cheaper checkpoint
-(10 us now), or a greater share of the core when a plan is behind, has not been tried.
+From 20,480 to 25,600 matches, Leasehold's p99 there stayed between 4.8 and 6.4 ms, at 0.68 to 0.78 cores, and the generator's own p99 delay was
+2.7 to 3.3 ms. So that search found the generator's limit as much as the executor's. 32,000 matches had 9.7 ms. The search for single updates
+was stopped after 20,000 (290 ms) and 16,000 (8.1 ms). 60,000 matches were not reached: 50,000 overloaded that host's core.
 
-At 40,000 matches the executor's profile was: applying 25%, waiting in prefetches 23%, and the rest in the kernel and in
-checkpoints. The bare server has no checkpoints and reaches a record without the two dependent misses.
+At 40,000 matches, before the prefetches were spread, the executor's profile was: applying 30%, prefetching 21%, waking clients 10%,
+copying requests 6%, and the named checkpoint and schedule functions 7%. The bare server has no checkpoints, reaches a record
+without the three dependent misses, and its clients never sleep in this shape, so it wakes nobody.
