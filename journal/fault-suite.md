@@ -21,7 +21,8 @@ Both verdicts come from reading the code, without a run.
 
 - **`outage` (6e8a152): the test was wrong, and the new limit is slightly looser.** 5,000 / 330 s = 15.2 arrivals a second wait 15 s on
   average and miss 68,000 of 3,750,000 ticks, so the maximum `tick_fraction` is 0.982. The limit 0.97 leaves a margin of 0.012 where
-  0.99 intended 0.010; 0.972 would be equal, and the measured 0.975 meets both. The limit is now 0.972. The 15 s run is no proof, because its arrivals explain
+  0.99 intended 0.010; 0.972 would be equal, and the measured 0.975 meets both. The limit is now 0.972. It has not been run on free cores since: on contended ones the generator fell 6 to 8 s
+  behind, and both the old and the new build missed both limits (0.938 and 0.960). The 15 s run is no proof, because its arrivals explain
   only 0.005 of a 75 s window. `max_reverts` and `max_reverted_ticks` were already 0, and the outage exclusion applies to neither.
 - **`wiped_member_of_a_quorum_elects_no_leader_that_lacks_its_entry` (69ef197): the test was wrong, and is as strict on safety.** It
   expected a commit within 10 ms, but the leader holds one for `MAX_COMMIT_DELAY` (80 ms) when an up-to-date follower is partitioned.

@@ -93,6 +93,7 @@ received `applied`. With these, and with executors cut from the leader, 5 of 7,5
 | P4, 2 runs (15.01 s where 15 s were allowed, and 21.08 s against 21 s) | With 20% loss and only three voters connected, an election took 8 to 10 s. raft-rs sends each vote request once, and all eight messages of an attempt had to arrive. | A candidate repeats unanswered requests every 50 ms, and a pre-candidate four times. |
 
 The second fix changes every run, so those two seeds no longer reach that state. A scripted test that drops each first request shows it instead.
+Seeds 40000 to 40999 then passed on `1998d56`.
 
 ## A rollback to an older checkpoint
 
