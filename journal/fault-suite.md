@@ -97,5 +97,7 @@ A model that wrote none of these changes compared each changed test with its ear
 | `net/tests/frames.rs` | The budget is charged for received bytes, so two nearly complete frames fill it. The assertions stay. | As strict |
 | `state_machine/placement.rs` | Drops the assertion on `free_capacity` with that field. | As strict |
 | `tests/operations/systemctl` | Waits a fixed 120 s, which the unit file used to give. | As strict |
+| `cli/tests/bench.rs` | The merge test keeps its kill, and adds a partition. | Stricter |
+| `distributed/fleet.toml` | 50,000 reads/s instead of 10,000, on 500 executors instead of 508. The limits are unchanged. | As strict |
 | `clients/typescript/test/faults.test.js` | A guarded transaction must now be replayed. | Right, but **loses coverage**: it was the only TypeScript test of a replay that the successor rejects. The Rust SDK has one. |
 | `tests/http/schemathesis.toml` | The two read endpoints get ASCII input only. | **Weaker**: other keys are no longer fuzzed there, for server errors either. |

@@ -56,7 +56,7 @@ an executor that is cut from the last two leaders or from the recorded clients, 
 Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way partitions, loss of large packets only, three
 damaged voters, a rollback that is learned 10 minutes late, replicas, TLS, permissions and token scopes, backups, the scheduler's shares, and
 the Rust SDK's outcomes other than through `leasehold apply`. `items` and `delegations` of a charge are the node's own figures, because
-the encoding is not public; `bytes` is measured. Seal times are the leader's. A run has only 1 to 22 replays among the recorded matches.
+the encoding is not public; `bytes` is measured. Seal times are the leader's. A run has only 1 to 45 replays among the recorded matches.
 
 ## Runs
 
@@ -97,7 +97,7 @@ all five voters with an empty and an old disk. All 19 checks passed, and the lon
 ## After the first release
 
 The checks `version guards`, `forwarding`, `slot holders` and `damaged files`, their faults and the upgrade are new. The small runs had idle
-priority at a load average of 50 to 90. In an upgrade run the nodes start on `7770fcd`, and the background load stays on it.
+priority at a load average of 35 to 90. In an upgrade run the nodes start on `7770fcd`, and the background load stays on it.
 
 | Seed | Run | Seconds | Median matches | Faults | Committed on executors | Short-lived holders | Replayed guards | Longest lock (P4) | Result |
 |---|---|---|---|---|---|---|---|---|---|
@@ -105,9 +105,15 @@ priority at a load average of 50 to 90. In an upgrade run the nodes start on `77
 | 12 | Upgrade | 120 | 326 | 19 | 7,476 | 128 | 30 | 10.0 s | Too few blocks audited |
 | 13 | Faults | 240 | 86 | 35 | 17,078 | 1,978 | 112 | 9.0 s | Passed |
 | 14 | Upgrade, with the SDK and commands of `7770fcd` | 150 | 75 | 29 | 14,068 | 1,172 | 0 | 7.4 s | Guards were not replayed |
+| 14 | The same, without version guards | 150 | 219 | 29 | 21,753 | 2,361 | 0 | 8.5 s | Slot epochs ran out |
+| 16 | Faults | 240 | 1,061 | 26 | 30,829 | 1,384 | 7 | 6.0 s | Passed |
+| 17 | Upgrade | 200 | 1,049 | 39 | 49,929 | 2,705 | 225 | 6.1 s | Passed |
+| 18 | Faults | 200 | 534 | 21 | 18,974 | 682 | 24 | 9.6 s | Passed |
 
 - Seeds 11 and 12 failed only `coverage`, with a third of the blocks audited. The recorder had too little CPU and fetched one block at a time,
   so it fell behind the blocks that nodes serve and never caught up. It now fetches up to eight at once. The limit is unchanged.
 - Seed 14 found what the changelog says: the SDK of `7770fcd` rolls a guarded transaction back instead of replaying it. So `P1 replay`
   detects that defect in a real run. `P1 rollbacks` reported the same event, because it does not allow the documented state of a replay that
   fails on a successor. No workload of this check should reach that state with the current SDK.
+- Without guards, the SDK of `7770fcd` failed only `slot holders`: it does not release a slot, so 334 opens got `too_large`, and none of them took
+  effect. The current SDK had 1,280 holders on one name without that, in seeds 16 and 17.
