@@ -117,3 +117,15 @@ priority at a load average of 35 to 90. In an upgrade run the nodes start on `77
   fails on a successor. No workload of this check should reach that state with the current SDK.
 - Without guards, the SDK of `7770fcd` failed only `slot holders`: it does not release a slot, so 334 opens got `too_large`, and none of them took
   effect. The current SDK had 1,280 holders on one name without that, in seeds 16 and 17.
+
+### At peak load
+
+Seed 21 ran once on `f966ca1`, with `--matches 40000 --executors 8 --duration 150` and the machine to itself. All 23 checks passed.
+
+| Median matches | Faults | Committed on executors | Reads | Short-lived holders | Replayed guards | Damaged files | Longest lock (P4) |
+|---|---|---|---|---|---|---|---|
+| 39,958 | 19 | 47,091 | 25,733 | 8,939 | 76 | 4 snapshots, 2 logs | 7.6 s |
+
+The median block had 800 writes, and every block was audited. The executor that was cut from the leader had just restarted, so it held only
+408 delegations at first; it committed 5,362 recorded transactions during the cut. The cut from the clients came last, overlapped a
+ledger outage and led to no revoke, so only the small runs exercised that revoke. The run ended before it drew an empty disk.
