@@ -84,8 +84,17 @@ impl Run {
         })
     }
 
+    /// Whether the winner of the latest election still leads.
+    fn has_leader(&self) -> bool {
+        self.world.context.checker.get_latest_leader().is_some_and(|(index, term)| {
+            let process = &self.world.processes[index];
+            let node = process.get_ledger().filter(|_| process.is_running());
+            node.is_some_and(|node| node.sequencer.get_view().leading_term == Some(term))
+        })
+    }
+
     fn check_deadlines(&mut self) {
-        let is_available = self.is_ledger_available();
+        let (is_available, is_electing) = (self.is_ledger_available(), !self.has_leader());
         let context = &mut self.world.context;
         let elapsed = context.now - std::mem::replace(&mut self.sample_time, context.now);
         let was_available = std::mem::replace(&mut self.was_available, is_available);
@@ -101,7 +110,7 @@ impl Run {
                 .filter(|_| process.is_running() && reaches_ledger)
         };
         let responsive_leases: Vec<_> = EXECUTORS.filter_map(get_responsive_lease).collect();
-        context.checker.check_silent_leases(available_time, &responsive_leases);
+        context.checker.check_silent_leases(available_time, &responsive_leases, is_electing);
         let height = context.checker.get_height();
         let has_advanced = std::mem::replace(&mut self.sampled_height, height) < height;
         let is_stalled = is_available && !has_advanced && !self.faults.is_ledger_degraded();

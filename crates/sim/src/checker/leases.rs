@@ -19,6 +19,11 @@ const EXTRA_ELECTION_TIME: Duration = Duration::from_secs(3);
 /// The registration of a process that has died can still be included for this many blocks.
 const REGISTER_VALIDITY_BLOCKS: u64 = 10;
 
+fn compute_silence_limit(won_count: usize, is_electing: bool) -> Duration {
+    let extra_count = (won_count + usize::from(is_electing)).saturating_sub(1);
+    MAX_REVERT_TIME + EXTRA_ELECTION_TIME * extra_count as u32
+}
+
 struct Silence {
     /// Excludes the time without three connected, recovered voters.
     duration: Duration,
@@ -146,7 +151,13 @@ impl Checker {
     }
 
     /// Advances the P4 deadline of each live lease that no responsive executor holds.
-    pub fn check_silent_leases(&mut self, available_time: Duration, responsive: &[LeaseId]) {
+    /// While `is_electing`, the election that has no winner yet counts too.
+    pub fn check_silent_leases(
+        &mut self,
+        available_time: Duration,
+        responsive: &[LeaseId],
+        is_electing: bool,
+    ) {
         let election_count = self.get_election_count();
         let leases = self.get_state().iterate_leases().map(|lease| lease.info.id);
         let silent: Vec<_> = leases.filter(|lease| !responsive.contains(lease)).collect();
@@ -155,9 +166,9 @@ impl Checker {
             let new = Silence { duration: Duration::ZERO, initial_election_count: election_count };
             let silence = self.leases.silences.entry(lease).or_insert(new);
             silence.duration += available_time;
-            let extra_count = (election_count - silence.initial_election_count).saturating_sub(1);
+            let won_count = election_count - silence.initial_election_count;
             assert!(
-                silence.duration <= MAX_REVERT_TIME + EXTRA_ELECTION_TIME * extra_count as u32,
+                silence.duration <= compute_silence_limit(won_count, is_electing),
                 "P4: lease {lease} is live {:?} after its executor stopped",
                 silence.duration
             );
@@ -190,5 +201,18 @@ impl Checker {
 
     pub fn list_active_delegations(&self) -> &BTreeSet<DelegationNumber> {
         &self.leases.active_delegations
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extends_the_limit_only_for_an_election_after_the_first() {
+        let cases = [(0, true, 15), (1, false, 15), (1, true, 18), (2, false, 18)];
+        for (won_count, is_electing, limit_s) in cases {
+            assert_eq!(compute_silence_limit(won_count, is_electing).as_secs(), limit_s);
+        }
     }
 }

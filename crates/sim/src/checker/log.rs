@@ -46,6 +46,11 @@ impl Checker {
         self.log.leaders.len()
     }
 
+    /// Returns the winner of the latest election, and its term.
+    pub fn get_latest_leader(&self) -> Option<(ProcessIndex, Term)> {
+        self.log.leaders.last_key_value().map(|(&term, &process)| (process, term))
+    }
+
     pub fn get_seal_count(&self) -> usize {
         self.log.seal_times.len()
     }
