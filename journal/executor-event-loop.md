@@ -76,6 +76,10 @@ updates/s it was 0.36 ms, beside the largest transactions 0.47 ms, and with a su
 5,000 matches with churn for 30 minutes, on an overloaded machine: the anonymous memory was 69.1 MB after 11 s, 83.6 MB after 71 s and
 84.0 MB at the end, besides 9.6 MB of the program's file. So it is flat, but at 18.7 KiB per match. The cause of the early rise was not found.
 
+At 40,000 matches (`one-core` for 30 minutes with 1,000 reads/s, on 8 cores), the resident memory was 466 MiB in the first minute, and 476 MiB
+from the seventh to the last: 12.2 KiB per match. In the soak, executors with about 4,300 to 6,400 matches ended at 79 to 98 MiB. That is roughly
+40 MiB and 9 KiB per match, so 16 KiB per match holds from about 6,000 matches on.
+
 | Attempt (5,000 matches, 38 s, idle machine) | Anonymous MB |
 |---|---|
 | None | 70.4 |

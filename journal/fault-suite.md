@@ -81,6 +81,9 @@ Four complete runs of `faults/random.toml`, each on its own 8-core machine, had 
 `writable_s` is wall time, and faults on the ledger overlap those on executors. The checker's P4 rule leaves out the time without three
 voters, and found no late revert. Three small fixes followed these runs: `448e9ad`, `2f7029e` and `c6e5739`.
 
+On `89e2020`, seed 1 passed again: 175 faults, 105,268 reverts after faults, and 13.3 s until writable at worst. The twelve other files of
+`scenarios/faults/` passed once each on that code.
+
 ## Review of the test changes since `7770fcd`
 
 A model that wrote none of these changes compared each changed test with its earlier form. Added tests and renames are not listed.

@@ -44,3 +44,14 @@ All runs were on one 32-core virtual machine that other work shared, at load ave
 
 Unit tests make each kind of mistake in an otherwise correct history. On a real cluster, changing the readers to local reads without
 ReadIndex made `smoke` fail with 37 stale reads, and deleting the `written` events from a recorded history gave 180 violations.
+
+## False violations from a starved generator
+
+One `faults/outage` run on an overloaded machine was invalid, with the generator 47 s behind, and reported 715 `wrong_read`: reads showed
+records as free whose delegation had no end in the model. The final state matched. The checker waits 120 s for the event that explains
+such a read, and the SDK's query for a delegation's end shares a connection with the backlog of reads.
+
+With the generator threads starved on purpose, 990 of 7,008 ends reached the checker over 60 s after it had first seen their height, and
+41 over 120 s after. That run reported no violation, and the first one kept no history, so this is the likely cause and not a proven one.
+The timeout stays: without it the history would be pruned first, and a real violation would count as undetermined. With free cores the
+scenario passes, at a `tick_fraction` of 0.977.
