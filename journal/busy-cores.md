@@ -51,3 +51,9 @@ functions before and after, from profiles of `headroom` on a shared machine.
 | Generator: one queue per match group instead of a heap, with the matches prefetched | 1.14 | 0.54 |
 | Generator: the matches of a batch of events are prefetched (the prefetch included) | 0.42 | 0.20 |
 | Generator: the system's `pow` instead of `libm`'s, for Zipf draws | 0.46 | 0.16 |
+
+## The soak on one machine
+
+`soak.toml` ran on `718255c` beside builds and tests, so it was invalid for its millisecond limits: a generator delay of 4.1 ms, a p99 ack
+of 10.3 ms and a p99 read of 20.2 ms. It had no violation in 137 million reads. The p99 lag stayed between 3.37 and 3.43 s, a ledger node's
+memory grew by at most 70 MiB after the fifth minute, and its disk stayed below 1,802 MiB.

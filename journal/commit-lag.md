@@ -42,6 +42,8 @@ no gain that can be told from it. The first run on a new machine is slower, prob
 
 ## The baseline against the result
 
+`docs/performance.md` has the comparison of `f966ca1` with the baseline, on the whole files. An earlier one follows.
+
 `baseline` (`7ef0de5`) and `fa2225a` ran alternately on a dedicated 32-core machine. The runs of `peak-hot` measured 25 s.
 
 | `peak-hot` | Baseline | Result |

@@ -27,7 +27,7 @@ in production code.
 | The workload closed four delegations in one transaction, where the strict budget allowed three, and repeated the refused request forever. | Liveness, 1 of 50,000 runs | A bug of the workload. The SDK halves its own batches after that refusal. |
 | The checker required the ledger to keep the checkpoint of a delegation that had timed out. | P1, 8 of 100 runs | A bug of the checker. |
 
-No run has failed the checks of P1 to P4, as they stand, on unpatched code. The first workload never reached a forced revert after a revoke, or a
+The first workload never reached a forced revert after a revoke, or a
 stale checkpoint: small checkpoints travel in renewals, and a delayed commit is refused for its lease or validity
 before its delegation numbers are read. The counters showed it. Large records, lost credits, and old checkpoints in
 current commits reach both.
@@ -203,3 +203,17 @@ network.stream_delay                                12,431,021
 run.blocks                                          16,690,761
 run.events                                      13,148,192,393
 ```
+
+## 100,100 runs with the stricter checks
+
+Seeds 5000000 to 5100099 ran on `89e2020`. Two failed P4 at 15.1 s: 5003422 and 5004264. In both, a second election was in progress after
+bursts of 20% loss. The check allows 3 s for each election after the first, but counted one only when it had a winner. The leases ended
+after 17.2 s and 15.7 s, within the 18 s for two elections.
+
+The first replacement judged the limit only when a block committed. A model that had not written it agreed that the old check was wrong,
+and rejected the new one: a later election could excuse a limit that had already passed, and a lease that outlived the last block was
+never judged. The check now follows that review. It asserts at every step as before, and counts the election in progress. With it all
+100,100 seeds pass (`8158ed1`), and `late-expiry` is still detected.
+
+Not explained: in 5004264, three voters named a new leader at 82.53 s, and it had not begun to lead at 83.37 s. A voter finished its
+recovery poll at the same moment, which raises its term by one, and that probably deposed the winner.
