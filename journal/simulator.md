@@ -215,5 +215,7 @@ and rejected the new one: a later election could excuse a limit that had already
 never judged. The check now follows that review. It asserts at every step as before, and counts the election in progress. With it all
 100,100 seeds pass (`8158ed1`), and `late-expiry` is still detected.
 
-Not explained: in 5004264, three voters named a new leader at 82.53 s, and it had not begun to lead at 83.37 s. A voter finished its
-recovery poll at the same moment, which raises its term by one, and that probably deposed the winner.
+In 5004264, three voters named a new leader at 82.53 s, and it had not begun to lead at 83.37 s. A trace of each voter's term shows why.
+A restarted voter finished its poll while voter 1 was winning term 15, so it took term 16, which deposed voter 1 before its first commit.
+Voter 0 then won term 16, and led from 83.50 s. The cost is one election, and only if a poll ends during another. It was left as it is:
+the higher term is a safety rule, and to postpone the poll while a peer campaigns would change the poll's answer and the recovery's liveness.
