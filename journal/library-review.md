@@ -19,6 +19,18 @@ A second reading used the source of raft 0.7.0 (`step`, `handle_append_entries`,
 no mismatch with them. It did find that a voter could campaign while its application loaded a snapshot: see `restart-rules.md`. After a failed
 `fdatasync`, Linux may keep the pages and mark them clean, so the restarted node can read entries that its disk lacks. That is an old disk.
 
+A third reading covered TLS, with the source of rustls 0.23.49, tokio-rustls 0.26.6, rustls-webpki 0.103.17 and rcgen. It found one mismatch, the seventh below.
+
+| Topic | Source | Result |
+|---|---|---|
+| Buffer limits | `read_tls`, `prepare_read`, `send_appdata_encrypt` | The executor lifts only the limit on output, and drains it after each write. Input is one record, or 64 KiB of an incomplete handshake message. That is bounded per connection, but outside the executor's memory count and frame timeout. |
+| close_notify | `process_alert`, `check_no_bytes_state` | The executor sends none. `FrameReader` takes the resulting `UnexpectedEof` as the end, and lengths reveal truncation. |
+| Output after an error | `process_new_packets`, `send_fatal_alert`, `PlaintextSink::write`, `read_io` | The error is permanent, and the executor flushes the alert. Later writes fail and send nothing. |
+| Client certificates | `check_eku`, `KeyUsage::client_auth` | An executor's certificate lists only server authentication, so it is refused. One with no usage list would pass, but `init` issues none. No certificate is bound to a node index. |
+| Validity | rcgen's `CertificateParams::default` | 1975 to 4096. A wall clock at the Unix epoch fails every handshake. |
+| Resumption | The server's builder, `attempt_tls13_ticket_decryption` | No ticket is issued, so none resumes. Early data and half-RTT data are off. |
+| Key updates | `send_plaintext`, `handle_key_update` | After 2^24 records, a write renews its key and continues. The answer to a peer's request precedes the next record. Neither needs a call from the driver. |
+
 ## Fixed
 
 1. **Clients could take every file descriptor.** A node raises its soft `RLIMIT_NOFILE`, but nothing compared the hard
@@ -33,9 +45,8 @@ no mismatch with them. It did find that a voter could campaign while its applica
    opens one to the leader. The first now takes half of the reserve, and the second is counted with the public listeners.
 5. **A frame's header alone took its share of the `FrameBudget`:** see `listener-limits.md`.
 6. **Frequent restarts kept old log segments forever:** see `raft-log.md`.
-
-## Open
-
+7. **The executor ignored close_notify.** rustls then discards all input, so a client that waited for the server to close kept its
+   connection and channels, and received heartbeats. The executor now answers the earlier requests and closes.
 
 ## Two changes of the simulator after failing seeds
 

@@ -132,7 +132,8 @@ async fn serves_websocket_and_frames_over_tls_and_refuses_plaintext() -> Result<
     let fixture = Fixture::start(true).await?;
     let ca = fixture.directory.path().join(fixture.cluster.get_profile().ca.expect("TLS is on"));
     let name = leasehold_net::parse_server_name(&fixture.address)?;
-    let session = ClientConnection::new(leasehold_net::load_client_config(&ca)?, name)?;
+    let config = leasehold_net::load_client_config(&ca)?;
+    let session = ClientConnection::new(config.clone(), name.clone())?;
     let stream = StreamOwned::new(session, fixture.connect()?);
     let (mut websocket, _) = tungstenite::client(format!("ws://{}/", fixture.address), stream)?;
     websocket.send(Message::binary(fixture.encode_hello()))?;
@@ -153,6 +154,14 @@ async fn serves_websocket_and_frames_over_tls_and_refuses_plaintext() -> Result<
         }
     }
     assert!(update_bytes > Some(65_536));
+
+    // A client may keep its socket open after close_notify, until the executor closes it.
+    let mut stream = StreamOwned::new(ClientConnection::new(config, name)?, fixture.connect()?);
+    stream.write_all(&encode_frames(&[&fixture.encode_hello()]))?;
+    stream.conn.send_close_notify();
+    stream.flush()?;
+    let byte_count = stream.sock.take(1024).read_to_end(&mut Vec::new())?;
+    assert!(byte_count < 1024, "the connection still receives heartbeats");
 
     let (mut plaintext, mut response) = (fixture.connect()?, Vec::new());
     plaintext.write_all(&encode_frames(&[&fixture.encode_hello()]))?;

@@ -69,11 +69,13 @@ impl Codec {
         handle_payload: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut buffer = std::mem::take(&mut self.input);
+        let mut is_closed = false;
         match &mut self.tls {
             Some(session) => {
                 let result = decrypt_bytes(session, received, &mut buffer);
                 flush_tls(session, output);
-                result.map_err(|error| Error::Malformed(format!("TLS failed: {error}")))?;
+                is_closed =
+                    result.map_err(|error| Error::Malformed(format!("TLS failed: {error}")))?;
             }
             None if buffer.is_empty() => {
                 let remainder = self.split_payloads(received, output, handle_payload)?;
@@ -87,6 +89,9 @@ impl Codec {
         buffer.drain(..buffer.len() - remaining_bytes);
         if !buffer.is_empty() || buffer.capacity() <= RETAINED_BUFFER_BYTES {
             self.input = buffer;
+        }
+        if is_closed {
+            return Err(Error::Malformed("the TLS session is closed".to_owned()));
         }
         Ok(())
     }
@@ -216,14 +221,16 @@ fn encrypt_suffix(tls: &mut Option<Box<ServerConnection>>, output: &mut Vec<u8>,
     }
 }
 
+/// Returns whether the client has sent close_notify, after which it may wait for the server to close.
 fn decrypt_bytes(
     session: &mut ServerConnection,
     mut ciphertext: &[u8],
     plaintext: &mut Vec<u8>,
-) -> io::Result<()> {
+) -> io::Result<bool> {
+    let mut is_closed = false;
     // After the client's close_notify, `read_tls` consumes nothing.
     while !ciphertext.is_empty() && session.read_tls(&mut ciphertext)? > 0 {
-        session.process_new_packets().map_err(io::Error::other)?;
+        is_closed = session.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
         let mut reader = session.reader();
         while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
             plaintext.extend_from_slice(chunk);
@@ -231,7 +238,7 @@ fn decrypt_bytes(
             reader.consume(length);
         }
     }
-    Ok(())
+    Ok(is_closed)
 }
 
 fn flush_tls(session: &mut ServerConnection, output: &mut Vec<u8>) {
