@@ -8,7 +8,7 @@ Segments of 64 MiB are only appended to. An entry with an index that exists repl
 and the hard state is a record in the same stream. So a write is one `fdatasync` of one file, and every prefix of the
 stream is a log that the node once had.
 
-A crash can tear only the end of the last segment, which is cut at its first bad checksum. That leaves an old disk, which
+A crash can tear only the end of the last segment, which is cut at its first bad checksum unless a synced record follows. That leaves an old disk, which
 the restart rules assume on every start anyway. Other damage is under "Damaged files" below.
 
 Consensus starts from the restart point and does not count older entries, so at first only its next compaction, 1 GiB later, removed their
@@ -57,8 +57,19 @@ later ones.
 | It answers as damaged, and a round needs three intact voters | Chosen. Three voters include a member of every quorum. |
 
 The mark is the `quarantine` directory, so it survives the restarts that an operator will try first. It ends with the first write after the log
-has reached the minimum. Damage inside the last segment is not marked: a power loss can store a later unsynced page without an earlier one, which
-looks the same, and three false marks would keep the ledger down. Those bytes are kept in `cut-tail`.
+has reached the minimum. At first, damage inside the last segment was not marked: a power loss can store a later unsynced page without an earlier one, which
+looks the same, and three false marks would keep the ledger down. So one flipped bit could cut up to 64 MiB of confirmed entries from a voter that still counted as intact.
+
+| Evidence that an invalid record had been synced | Verdict |
+|---|---|
+| A valid record follows it | Wrong after a power loss, as above. |
+| A later hard state's commit index covers it | Wrong: a follower learns of a commit before its own sync. |
+| A marker record in the log after each sync | A damaged length hides the record boundaries, and a search could match a client's value. |
+| A separate file, `sync-mark`, names the last synced record | Chosen. The log's format is unchanged, and older builds ignore the file. |
+
+The file is overwritten after each sync of the log, and synced only at a start and with a new segment, where it may move backward. So it adds no sync to a
+commit, and after a power loss it may be as old as the kernel's writeback delay. An invalid record is damage only if the marked record follows it
+and is valid. A log that has lost its end is still an old disk, and the bytes that are cut stay in `cut-tail`.
 
 ## Measured
 

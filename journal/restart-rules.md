@@ -68,3 +68,13 @@ ordinary heartbeat response repeats an append only after 300 ms.
   answers never come, and the flag is the only way to continue without a restore. It is safe only if no answering
   disk is old, which no node can check: the injected bug `two-poll-answers` (`simulator.md`) is the flag without that
   condition, and it loses committed entries.
+
+## Peers compare their genesis
+
+A wiped node with an edited genesis file and the same chain ID replayed its peers' log onto another state, and kept running. The peer handshake
+now carries the hash in `first-state-hash`, so no message passes between two such nodes. A node exits once three voters differ from it.
+
+- A hash of the genesis file would be cheaper, but misses an edit on all nodes after their first snapshots, which a later wipe turns into two states.
+- A hash in each block would also detect other divergence, but is a new disk format that older nodes cannot execute.
+- The old handshake refuses extra bytes, so this is version 2. An old node answers before it closes, and the new one then connects with version 1, unchecked.
+- A data directory with a snapshot and no recorded hash loads the genesis once, before the snapshot. If that fails, the node warns and sends no hash.

@@ -2,32 +2,45 @@
 //!
 //! Until its first snapshot, a node replays the whole log on the genesis at each start. After an
 //! edit of the genesis, the same blocks would have results other than those that clients received.
+//! For the same reason, peers compare the recorded hash when they connect.
 
+use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use leasehold_config::{LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
 use leasehold_protocol::StateHash;
 
-const FILE_NAME: &str = "first-state-hash";
+fn get_hash_path(config: &LedgerConfig) -> PathBuf {
+    config.data_dir.join("first-state-hash")
+}
 
-/// Records `hash` on the first call for a data directory, and requires it afterwards.
-pub(crate) fn check_first_state(config: &LedgerConfig, hash: StateHash) -> Result<()> {
-    let path = config.data_dir.join(FILE_NAME);
+/// Returns `None` for a damaged file too, which is replaced as a damaged log is fetched again.
+pub(crate) fn read_first_state_hash(config: &LedgerConfig) -> Result<Option<StateHash>> {
+    let path = get_hash_path(config);
     let contents = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    // A damaged file is replaced, as a damaged log is fetched again.
-    let Ok(recorded_hash) = String::from_utf8_lossy(&contents).trim().parse::<StateHash>() else {
-        return Ok(write_durable_file(&path, format!("{hash}\n").as_bytes(), PUBLIC_FILE_MODE)?);
-    };
-    ensure!(
-        recorded_hash == hash,
-        "{} gives state hash {hash}, but {} has {recorded_hash}: undo the edit of the genesis \
-         file, or start a new chain in an empty data_dir",
-        config.genesis.display(),
-        path.display()
-    );
-    Ok(())
+    Ok(String::from_utf8_lossy(&contents).trim().parse().ok())
+}
+
+/// Requires that `hash` equals `recorded_hash`, or records it if there is none.
+pub(crate) fn check_first_state(
+    config: &LedgerConfig,
+    recorded_hash: Option<StateHash>,
+    hash: StateHash,
+) -> Result<StateHash> {
+    let path = get_hash_path(config);
+    match recorded_hash {
+        None => write_durable_file(&path, format!("{hash}\n").as_bytes(), PUBLIC_FILE_MODE)?,
+        Some(recorded_hash) => ensure!(
+            recorded_hash == hash,
+            "{} gives state hash {hash}, but {} has {recorded_hash}: undo the edit of the genesis \
+             file, or start a new chain in an empty data_dir",
+            config.genesis.display(),
+            path.display()
+        ),
+    }
+    Ok(hash)
 }

@@ -11,6 +11,7 @@ use leasehold_config::{GenesisFile, LedgerConfig};
 use leasehold_consensus::LogPosition;
 use leasehold_ledger_core::Sequencer;
 use leasehold_ledger_state::State;
+use leasehold_protocol::StateHash;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_replication::{Replication, ReplicationConfig, SnapshotReader, Storage};
 use prometheus_client::registry::Registry;
@@ -20,7 +21,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
 use crate::connection::{AnonymousLimits, accept_clients};
-use crate::first_state::check_first_state;
+use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
@@ -45,15 +46,9 @@ pub fn run_ledger(
     config.limits = config.limits.fit_open_file_limit(DESCRIPTORS_PER_CONNECTION);
     let genesis = config.load_genesis()?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
-    let (position, state) = match load_state(&genesis, snapshot) {
-        Err(_) if storage.quarantine_damaged_snapshot()? => load_state(&genesis, None)?,
-        result => result?,
-    };
+    let (position, state, first_state_hash) =
+        load_checked_state(&config, &genesis, &mut storage, snapshot)?;
     let sequencer = Sequencer::new(&config.name, config.index, position, state);
-
-    if position == LogPosition::default() {
-        check_first_state(&config, sequencer.get_view().state.get_hash())?;
-    }
 
     let core_count = thread::available_parallelism()?.get();
     let client_thread_count = (core_count / 4).clamp(2, 8);
@@ -65,6 +60,7 @@ pub fn run_ledger(
     let (input_sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
     let (command_sender, commands) = crossbeam_channel::bounded(COMMAND_QUEUE_LENGTH);
     let mut replication_config = configure_replication(&config, &genesis);
+    replication_config.first_state_hash = first_state_hash;
     if let Some(answer_count) = required_poll_answers {
         tracing::warn!(answer_count, "recovering without all voters, which can lose blocks");
         replication_config.consensus.required_poll_answers = answer_count;
@@ -114,11 +110,40 @@ fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> Replic
     replication
 }
 
+/// Also returns the hash of the chain's first state, if it is known.
+fn load_checked_state(
+    config: &LedgerConfig,
+    genesis: &GenesisFile,
+    storage: &mut Storage,
+    snapshot: Option<SnapshotReader>,
+) -> anyhow::Result<(LogPosition, State, Option<StateHash>)> {
+    // An empty log binds the node to no genesis, so a wrong file can simply be replaced.
+    let mut first_state_hash = read_first_state_hash(config)?.filter(|_| !storage.is_empty());
+    if first_state_hash.is_none() && snapshot.is_some() {
+        // A node with a snapshot does not need the import or the backup, which may be gone.
+        match load_state(genesis, None).map(|(_, state)| state.get_hash()) {
+            Ok(hash) => first_state_hash = Some(check_first_state(config, None, hash)?),
+            Err(error) => tracing::warn!("peers cannot compare this node's genesis: {error:#}"),
+        }
+    }
+    let start_time = Instant::now();
+    let (position, state) = match load_state(genesis, snapshot) {
+        Err(_) if storage.quarantine_damaged_snapshot()? => load_state(genesis, None)?,
+        result => result?,
+    };
+    let (height, duration) = (state.get_height(), start_time.elapsed());
+    let state_hash = state.get_hash();
+    tracing::info!(height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
+    if position == LogPosition::default() {
+        first_state_hash = Some(check_first_state(config, first_state_hash, state_hash)?);
+    }
+    Ok((position, state, first_state_hash))
+}
+
 fn load_state(
     genesis: &GenesisFile,
     snapshot: Option<SnapshotReader>,
 ) -> anyhow::Result<(LogPosition, State)> {
-    let start_time = Instant::now();
     let position = snapshot.as_ref().map(SnapshotReader::get_position).unwrap_or_default();
     let state = match snapshot {
         Some(snapshot) => State::read_snapshot(snapshot).context("cannot load the snapshot")?,
@@ -136,9 +161,6 @@ fn load_state(
             State::from_genesis(&genesis.to_genesis(), import).context("cannot load the genesis")?
         }
     };
-    let (height, duration) = (state.get_height(), start_time.elapsed());
-    let state_hash = state.get_hash();
-    tracing::info!(height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
     Ok((position, state))
 }
 

@@ -5,6 +5,7 @@
 //! a block never delays a heartbeat or a read.
 
 mod files;
+mod handshake;
 mod raft_thread;
 mod replication;
 mod segment;

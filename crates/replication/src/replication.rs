@@ -10,7 +10,7 @@ use bytes::Bytes;
 use leasehold_consensus::{Config, Consensus, Event, LogIndex, LogPosition, Status, Term};
 use leasehold_net::{Connector, Listener, PEER_LIMITS, TlsFiles};
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{ChainId, NodeIndex, Time};
+use leasehold_protocol::{ChainId, NodeIndex, StateHash, Time};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
@@ -26,6 +26,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct ReplicationConfig {
     pub consensus: Config,
     pub chain_id: ChainId,
+    /// The hash of the state before the first entry. A peer that names another one is refused.
+    pub first_state_hash: Option<StateHash>,
     pub listen_address: SocketAddr,
     /// `HOST:PORT` of each voter's peer listener, by index. Each connect resolves the host.
     pub voter_addresses: Vec<String>,
@@ -42,7 +44,7 @@ impl ReplicationConfig {
         tls: Option<TlsFiles>,
     ) -> Self {
         let consensus = Config::new(node, rand::random());
-        Self { consensus, chain_id, listen_address, voter_addresses, tls }
+        Self { consensus, chain_id, first_state_hash: None, listen_address, voter_addresses, tls }
     }
 }
 
@@ -229,6 +231,8 @@ fn start_transport(
     let transport = Arc::new(Transport {
         node: config.consensus.node,
         chain_id: config.chain_id,
+        first_state_hash: config.first_state_hash,
+        mismatched_voters: Mutex::default(),
         voter_addresses: config.voter_addresses.iter().take(VOTER_COUNT).cloned().collect(),
         connector: Connector::new(client_tls),
         inputs: inputs.clone(),

@@ -2,6 +2,7 @@
 
 mod open;
 mod quarantine;
+mod sync_mark;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -15,6 +16,7 @@ use leasehold_consensus::{
 use leasehold_protocol::{ChainId, NodeIndex};
 
 use self::quarantine::Quarantine;
+use self::sync_mark::SyncMark;
 use crate::files::{
     HEADER_BYTES, PathContext, close_in_background, encode_header, lock, sync_directory,
 };
@@ -45,8 +47,16 @@ struct Segment {
     number: u64,
     file: Arc<SegmentFile>,
     byte_count: u64,
+    last_record_offset: u64,
     /// The greatest index of its entries and `Clear` records.
     max_index: LogIndex,
+}
+
+impl Segment {
+    fn new(number: u64, file: Arc<SegmentFile>) -> Self {
+        let byte_count = HEADER_BYTES as u64;
+        Self { number, file, byte_count, last_record_offset: byte_count, max_index: 0 }
+    }
 }
 
 /// A node's open and locked data directory.
@@ -62,6 +72,7 @@ pub struct Storage {
     hard_state: HardState,
     restart_point: SnapshotMetadata,
     quarantine: Quarantine,
+    sync_mark: SyncMark,
     pub(crate) reader: LogReader,
     pub(crate) snapshots: SnapshotStore,
     _lock_file: File,
@@ -91,7 +102,15 @@ impl Storage {
                 segment.max_index = segment.max_index.max(*index);
             }
         }
+        segment.last_record_offset = segment.byte_count;
         segment.byte_count += byte_count;
+    }
+
+    /// Whether there is no entry, snapshot or quarantined file.
+    pub fn is_empty(&self) -> bool {
+        self.restart_point.position.index == 0
+            && lock(&self.reader.0).is_empty()
+            && !self.quarantine.is_active()
     }
 
     pub(crate) fn get_stored_state(&self) -> StoredState {
@@ -135,8 +154,9 @@ impl Storage {
     }
 
     pub(crate) fn sync_log(&self) -> io::Result<()> {
-        let sync = |last: &Segment| last.file.file.sync_data().with_path(&last.file.path);
-        self.segments.back().map_or(Ok(()), sync)
+        let Some(last) = self.segments.back() else { return Ok(()) };
+        last.file.file.sync_data().with_path(&last.file.path)?;
+        self.sync_mark.write_offset(last.number, last.last_record_offset)
     }
 
     fn get_last_segment(&self) -> &Segment {
@@ -162,10 +182,11 @@ impl Storage {
         let file = Arc::new(SegmentFile::open(get_segment_path(&self.directory, number))?);
         let header = encode_header(SEGMENT_MAGIC, self.chain_id, [self.node.into(), 0]);
         (&file.file).write_all(&header).with_path(&file.path)?;
-        let byte_count = HEADER_BYTES as u64;
-        self.segments.push_back(Segment { number, file, byte_count, max_index: 0 });
+        self.segments.push_back(Segment::new(number, file));
         self.append_records(vec![Record::HardState(self.hard_state)])?;
         self.sync_log()?;
+        // A quarantine starts the segment numbers again.
+        self.sync_mark.sync_file()?;
         sync_directory(&self.directory)
     }
 

@@ -4,7 +4,7 @@
 //! voters, which answer on them, so voters need no list of replicas. A message without a
 //! connection, or beyond a full queue, is dropped.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,8 +13,8 @@ use bytes::Bytes;
 use leasehold_consensus::Message;
 use leasehold_net::{Connector, FrameReader, Listener, Stream, write_frame};
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::wire::{append_value, decode_messages, decode_value, encode_value};
-use leasehold_protocol::{ChainId, NodeIndex};
+use leasehold_protocol::wire::{append_value, decode_messages};
+use leasehold_protocol::{ChainId, NodeIndex, StateHash};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
@@ -22,11 +22,10 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::files::lock;
-use crate::raft_thread::InputSender;
+use crate::handshake::{GenesisMismatch, Hello, PEER_VERSION};
+use crate::raft_thread::{Input, InputSender};
 use crate::snapshot::SnapshotStore;
 
-const PEER_MAGIC: [u8; 4] = *b"LSHP";
-const PEER_VERSION: u16 = 1;
 const MAX_HELLO_BYTES: usize = 256;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Queued messages join one frame until it has this size.
@@ -55,14 +54,6 @@ impl Lane {
     }
 }
 
-/// Each side's first frame, after `PEER_MAGIC` and `PEER_VERSION`.
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    chain_id: ChainId,
-    node: NodeIndex,
-    lane: Lane,
-}
-
 pub(crate) struct Connection {
     pub(crate) reader: FrameReader<ReadHalf<Stream>>,
     pub(crate) writer: WriteHalf<Stream>,
@@ -86,6 +77,9 @@ pub(crate) async fn read_frame(
 pub(crate) struct Transport {
     pub(crate) node: NodeIndex,
     pub(crate) chain_id: ChainId,
+    pub(crate) first_state_hash: Option<StateHash>,
+    /// The voters to which the last attempt to connect failed with `GenesisMismatch`.
+    pub(crate) mismatched_voters: Mutex<BTreeSet<NodeIndex>>,
     pub(crate) voter_addresses: Vec<String>,
     pub(crate) connector: Connector,
     pub(crate) inputs: InputSender,
@@ -115,7 +109,11 @@ impl Transport {
     async fn maintain_connection(self: Arc<Self>, voter: NodeIndex, lane: Lane) {
         let mut logged_error = String::new();
         loop {
-            let error = match self.connect(voter, lane).await {
+            let result = self.connect(voter, lane).await;
+            if lane == Lane::Control {
+                self.record_genesis_mismatch(voter, result.as_ref().err());
+            }
+            let error = match result {
                 Ok(connection) => {
                     logged_error.clear();
                     self.exchange_messages(connection, voter, lane, true).await
@@ -130,20 +128,43 @@ impl Transport {
         }
     }
 
+    /// Stops this node once a majority of the voters has another genesis.
+    fn record_genesis_mismatch(&self, voter: NodeIndex, error: Option<&io::Error>) {
+        let mismatch = error.and_then(|error| error.get_ref()?.downcast_ref::<GenesisMismatch>());
+        let mut voters = lock(&self.mismatched_voters);
+        let Some(mismatch) = mismatch else {
+            voters.remove(&voter);
+            return;
+        };
+        if voters.insert(voter) && voters.len() > VOTER_COUNT / 2 {
+            self.inputs.send(Input::Failure(io::Error::other(format!(
+                "the voters with indexes {voters:?} have another genesis ({mismatch}): copy the \
+                 genesis file of a voter that runs, and empty data_dir if it holds blocks"
+            ))));
+        }
+    }
+
     pub(crate) async fn connect(&self, voter: NodeIndex, lane: Lane) -> io::Result<Connection> {
         let address = (self.voter_addresses.get(usize::from(voter)))
             .ok_or_else(|| io::Error::other(format!("node {voter} is not a voter")))?;
-        let mut connection = Connection::new(self.connector.connect(address).await?);
-        write_frame(&mut connection.writer, &self.encode_hello(lane)).await?;
-        let hello = self.decode_hello(&read_frame(&mut connection.reader, Lane::Control).await?)?;
-        if hello.node != voter {
-            return Err(io::Error::other(format!(
-                "the node at {address} has index {}, not {voter}",
-                hello.node
-            )));
+        let mut hello = self.create_hello(PEER_VERSION, lane);
+        loop {
+            let mut connection = Connection::new(self.connector.connect(address).await?);
+            write_frame(&mut connection.writer, &hello.encode()).await?;
+            let peer = Hello::decode(&read_frame(&mut connection.reader, Lane::Control).await?)?;
+            if peer.node != voter {
+                return Err(io::Error::other(format!(
+                    "the node at {address} has index {}, not {voter}",
+                    peer.node
+                )));
+            }
+            hello.check_peer(&peer)?;
+            if peer.version >= hello.version {
+                connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+                return Ok(connection);
+            }
+            hello.version = peer.version;
         }
-        connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
-        Ok(connection)
     }
 
     async fn accept_peers(self: Arc<Self>, mut listener: Listener) {
@@ -161,9 +182,13 @@ impl Transport {
     async fn serve_peer(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let mut connection = Connection::new(stream);
         let frame = read_frame(&mut connection.reader, Lane::Control).await?;
-        // The answer precedes the check, so that the peer can report a mismatch.
-        write_frame(&mut connection.writer, &self.encode_hello(Lane::Control)).await?;
-        let Hello { node, lane, .. } = self.decode_hello(&frame)?;
+        let peer = Hello::decode(&frame);
+        let version = peer.as_ref().map_or(PEER_VERSION, |peer| peer.version);
+        let hello = self.create_hello(version, Lane::Control);
+        // The answer precedes the checks, so that the peer can report a mismatch.
+        write_frame(&mut connection.writer, &hello.encode()).await?;
+        let peer @ Hello { node, lane, .. } = peer?;
+        hello.check_peer(&peer)?;
         connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
         if lane == Lane::Snapshot {
             let runtime = self.bulk_runtime.clone();
@@ -177,27 +202,9 @@ impl Transport {
         Err(runtime.spawn(exchange).await?)
     }
 
-    fn encode_hello(&self, lane: Lane) -> Vec<u8> {
-        let hello = Hello { chain_id: self.chain_id, node: self.node, lane };
-        encode_value(&(PEER_MAGIC, PEER_VERSION.to_le_bytes(), hello))
-    }
-
-    fn decode_hello(&self, frame: &[u8]) -> io::Result<Hello> {
-        let (version, fields) = (frame.strip_prefix(&PEER_MAGIC))
-            .and_then(<[u8]>::split_first_chunk)
-            .ok_or_else(|| io::Error::other("the first frame is not a peer handshake"))?;
-        let version = u16::from_le_bytes(*version);
-        if version != PEER_VERSION {
-            return Err(io::Error::other(format!(
-                "the peer has protocol version {version}, and this program has {PEER_VERSION}"
-            )));
-        }
-        let hello: Hello = decode_value(fields).map_err(io::Error::other)?;
-        if hello.chain_id != self.chain_id {
-            let message = format!("the peer is on chain {}, not {}", hello.chain_id, self.chain_id);
-            return Err(io::Error::other(message));
-        }
-        Ok(hello)
+    fn create_hello(&self, version: u16, lane: Lane) -> Hello {
+        let Self { chain_id, node, first_state_hash, .. } = *self;
+        Hello { version, chain_id, node, lane, first_state_hash }
     }
 
     /// Returns why the connection ended. Unless `is_outgoing`, it sends only keepalives.

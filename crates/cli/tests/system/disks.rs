@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use leasehold_client::Transaction;
 use leasehold_cluster::{ClusterOptions, NodeId};
+use leasehold_config::{GenesisFile, LedgerConfig};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
@@ -115,6 +116,48 @@ fn create_node_command(system: &System, node: NodeId, setup: &str) -> tokio::pro
     command
 }
 
+#[test]
+fn wiped_voter_and_replica_exit_if_their_genesis_differs_from_that_of_the_voters() {
+    let configure = |options: &mut ClusterOptions| {
+        snapshot_often(options);
+        options.replica_count = 1;
+    };
+    run_system(configure, async |system| {
+        let matches = Matches::start(&system.client, LOAD).await?;
+        // Two peers have a snapshot and no recorded hash, as in a data directory from `7770fcd`.
+        for node in [1, 2].map(NodeId::Ledger) {
+            wait_until("a snapshot", async || Ok(list_files(system, node, "snapshot")?.pop()))
+                .await?;
+            system.kill_node(node)?;
+            fs::remove_file(&list_files(system, node, "first-state-hash")?[0])?;
+            system.restart_node(node)?;
+            system.wait_until_serving(node, TIMEOUT)?;
+        }
+        let config_path = &system.get_node(NodeId::Ledger(0)).config;
+        let genesis_path = LedgerConfig::load(config_path)?.genesis;
+        let genesis = GenesisFile::load(&genesis_path)?;
+        let mut edited_genesis = genesis.clone();
+        edited_genesis.principals[0].name = "other".to_owned();
+        for node in [0, 5].map(NodeId::Ledger) {
+            system.wipe_node(node)?;
+            edited_genesis.save(&genesis_path)?;
+            let output = create_node_command(system, node, "").output();
+            let output =
+                tokio::time::timeout(TIMEOUT, output).await.context("the node did not stop")??;
+            let log = String::from_utf8_lossy(&output.stderr);
+            assert_eq!(output.status.code(), Some(1), "{log}");
+            assert!(log.contains("copy the genesis file of a voter"), "{log}");
+            assert!(!log.contains("Recovered"), "{log}");
+
+            // The node has stored no entry, so the right file suffices.
+            genesis.save(&genesis_path)?;
+            system.restart_node(node)?;
+            system.wait_until_serving(node, TIMEOUT)?;
+        }
+        matches.stop_without_reverts().await
+    });
+}
+
 /// Changes one bit in the middle of the newest file whose name ends with `suffix`.
 fn damage_file(system: &System, node: NodeId, suffix: &str) -> Result<()> {
     let path = list_files(system, node, suffix)?.pop().context("no such file")?;
@@ -128,8 +171,9 @@ fn damage_file(system: &System, node: NodeId, suffix: &str) -> Result<()> {
 fn refetches_a_corrupted_log_and_snapshot() {
     run_system(snapshot_often, async |system| {
         let matches = Matches::start(&system.client, LOAD).await?;
-        let cases = [(0, "log", "cut-tail"), (1, "snapshot", "damaged")];
-        for (index, suffix, kept_name) in cases {
+        // The middle of the log then precedes its last write, which may be unsynced.
+        system.wait_for_blocks(5).await?;
+        for (index, suffix) in [(0, "log"), (1, "snapshot")] {
             let node = NodeId::Ledger(index);
             wait_until("the file", async || Ok(list_files(system, node, suffix)?.pop())).await?;
             system.kill_node(node)?;
@@ -139,7 +183,7 @@ fn refetches_a_corrupted_log_and_snapshot() {
             for game in &matches.all {
                 game.check_read(&system.client, choose_only(node)).await?;
             }
-            assert_eq!(list_files(system, node, kept_name)?.len(), 1);
+            assert_eq!(list_files(system, node, "damaged")?.len(), 1);
             let has_ended =
                 async || Ok(list_files(system, node, "quarantine")?.is_empty().then_some(()));
             wait_until("the end of the quarantine", has_ended).await?;

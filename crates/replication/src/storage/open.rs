@@ -9,7 +9,7 @@ use std::sync::Arc;
 use leasehold_consensus::{HardState, LogPosition, SnapshotMetadata};
 use leasehold_protocol::{ChainId, NodeIndex};
 
-use super::{LogReader, Quarantine, SEGMENT_BYTES, Segment, Storage};
+use super::{LogReader, Quarantine, SEGMENT_BYTES, Segment, Storage, SyncMark};
 use crate::files::{HEADER_BYTES, PathContext, is_damage, lock, read_header, sync_directory};
 use crate::segment::{Record, SEGMENT_MAGIC, SegmentFile, get_segment_path, parse_segment_number};
 use crate::snapshot::{SnapshotReader, SnapshotStore};
@@ -24,8 +24,8 @@ impl Storage {
     /// starts; without one it starts from genesis. If that snapshot cannot be loaded, the
     /// application calls [`Storage::quarantine_damaged_snapshot`].
     ///
-    /// The last segment is cut at its first invalid record, as a crash can leave one there. Other
-    /// damage moves the log to the quarantine. The restart rules treat both as an old disk.
+    /// The last segment is cut at its first invalid record, as a crash can leave one there, unless
+    /// a synced record follows. That and other damage move the log to the quarantine.
     pub fn open(
         directory: &Path,
         chain_id: ChainId,
@@ -42,6 +42,7 @@ impl Storage {
             hard_state: HardState::default(),
             restart_point: SnapshotMetadata::default(),
             quarantine: Quarantine::open(directory)?,
+            sync_mark: SyncMark::open(directory, chain_id)?,
             reader: LogReader::default(),
             snapshots: SnapshotStore::open(directory, chain_id)?,
             _lock_file: lock_file,
@@ -65,6 +66,7 @@ impl Storage {
         }
         // After a process crash, what was just read may exist only in the page cache.
         storage.sync_log()?;
+        storage.sync_mark.sync_file()?;
         sync_directory(directory)?;
         // Consensus starts at the restart point, so it would not count the earlier entries.
         storage.compact_log(storage.restart_point.position.index)?;
@@ -146,17 +148,21 @@ impl Storage {
             )));
         }
         let mut offset = HEADER_BYTES as u64;
-        self.segments.push_back(Segment {
-            number,
-            file: file.clone(),
-            byte_count: offset,
-            max_index: 0,
-        });
+        self.segments.push_back(Segment::new(number, file.clone()));
         while let Some((record, byte_count)) = Record::read_from(&mut input, file_bytes - offset)? {
             self.index_record(&record, byte_count);
             offset += byte_count;
         }
         if is_last && offset < file_bytes {
+            // Without the marked record, the file has lost its end, which is an old disk.
+            let marked_offset = self.sync_mark.read_offset(number);
+            if let Some(start) = marked_offset.filter(|start| (offset..file_bytes).contains(start))
+            {
+                input.seek(SeekFrom::Start(start))?;
+                if Record::read_from(&mut input, file_bytes - start)?.is_some() {
+                    return Ok(false);
+                }
+            }
             tracing::warn!(path = %path.display(), offset, "cutting the log at an invalid record");
             input.seek(SeekFrom::Start(offset))?;
             // A write that was torn by a full disk leaves no space for the copy.

@@ -128,6 +128,7 @@ fn start_removes_the_segments_before_the_restart_point() {
 fn read_data_files(directory: &Path) -> Vec<Vec<u8>> {
     let paths = fs::read_dir(directory).unwrap().map(|item| item.unwrap().path());
     let paths = paths.filter(|path| path.is_file() && !path.ends_with("lock"));
+    let paths = paths.filter(|path| !path.ends_with("sync-mark"));
     let mut contents: Vec<_> = paths.map(|path| fs::read(path).unwrap()).collect();
     contents.sort();
     contents
@@ -182,6 +183,67 @@ fn missing_snapshot_is_damage_and_a_torn_segment_is_not() {
     assert_eq!(fs::read(directory.path().join("cut-tail")).unwrap(), b"torn");
     fs::remove_file(directory.path().join("snapshot")).unwrap();
     assert!(open_storage(directory.path()).get_stored_state().is_damaged);
+}
+
+/// Returns the only segment, with 5 synced entries and 5 unsynced ones, and its synced length.
+fn write_partly_synced_log(directory: &Path) -> (PathBuf, usize) {
+    let (mut storage, _) = Storage::open(directory, CHAIN_ID, 0).unwrap();
+    append_entries(&mut storage, 1, 1..=5);
+    storage.sync_log().unwrap();
+    let synced_bytes = storage.get_last_segment().byte_count as usize;
+    append_entries(&mut storage, 1, 6..=10);
+    (storage.get_last_segment().file.path.clone(), synced_bytes)
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut contents = fs::read(path).unwrap();
+    contents[offset] ^= 1;
+    fs::write(path, contents).unwrap();
+}
+
+#[test]
+fn invalid_record_in_the_last_segment_is_damage_only_before_a_synced_record() {
+    const HARD_STATE_BYTES: usize = 27;
+    // The step is coprime to the records' sizes, so it reaches checksums, lengths and data.
+    for offset in (HEADER_BYTES..1000).step_by(17) {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, synced_bytes) = write_partly_synced_log(directory.path());
+        flip_bit(&path, offset);
+        let stored = open_storage(directory.path()).get_stored_state();
+        assert_eq!(stored.is_damaged, offset < synced_bytes - HARD_STATE_BYTES, "offset {offset}");
+        assert_eq!(directory.path().join("damaged").exists(), stored.is_damaged);
+        assert!(stored.is_damaged || stored.entries.len() >= 5, "offset {offset}");
+    }
+}
+
+#[test]
+fn log_without_a_valid_sync_mark_opens_whole_and_gets_one() {
+    for mark in [None, Some([7; HEADER_BYTES])] {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, synced_bytes) = write_partly_synced_log(directory.path());
+        let mark_path = directory.path().join("sync-mark");
+        fs::remove_file(&mark_path).unwrap();
+        mark.inspect(|contents| fs::write(&mark_path, contents).unwrap());
+        assert_eq!(list_terms(&open_storage(directory.path())), [1; 10]);
+        flip_bit(&path, synced_bytes);
+        assert!(open_storage(directory.path()).get_stored_state().is_damaged);
+    }
+}
+
+#[test]
+fn cut_moves_the_sync_mark_back_so_that_a_later_torn_write_is_not_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, synced_bytes) = write_partly_synced_log(directory.path());
+    let file = File::options().write(true).open(&path).unwrap();
+    file.set_len(synced_bytes as u64 / 2).unwrap();
+    let (mut storage, _) = Storage::open(directory.path(), CHAIN_ID, 0).unwrap();
+    let kept_count = list_terms(&storage).len();
+    let kept_bytes = storage.get_last_segment().byte_count as usize;
+    append_entries(&mut storage, 1, kept_count as u64 + 1..=10);
+    drop(storage);
+    flip_bit(&path, kept_bytes);
+    let stored = open_storage(directory.path()).get_stored_state();
+    assert_eq!((stored.is_damaged, stored.entries.len()), (false, kept_count));
 }
 
 fn damage_file(path: &Path, offset: prop::sample::Index, is_truncation: bool) {

@@ -1,0 +1,50 @@
+//! Names a record of the log that has been synced, which tells damage from a torn write.
+//!
+//! A power loss can store a later unsynced page without an earlier one, so a valid record after an
+//! invalid one proves nothing by itself. The mark is written after the log's sync and is rarely
+//! synced itself: an old, torn or missing mark only detects less.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use leasehold_protocol::ChainId;
+
+use crate::files::{HEADER_BYTES, PathContext, encode_header, read_header};
+
+const SYNC_MARK_NAME: &str = "sync-mark";
+const SYNC_MARK_MAGIC: [u8; 8] = *b"LSHD-SYN";
+
+pub(super) struct SyncMark {
+    path: PathBuf,
+    file: File,
+    chain_id: ChainId,
+}
+
+impl SyncMark {
+    pub fn open(data_directory: &Path, chain_id: ChainId) -> io::Result<Self> {
+        let path = data_directory.join(SYNC_MARK_NAME);
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        Ok(Self { file: file.with_path(&path)?, path, chain_id })
+    }
+
+    /// Returns the offset of the marked record, if it is in the segment `segment_number`.
+    pub fn read_offset(&self, segment_number: u64) -> Option<u64> {
+        let mut header = [0; HEADER_BYTES];
+        self.file.read_exact_at(&mut header, 0).ok()?;
+        let [number, offset] =
+            read_header(&mut &header[..], SYNC_MARK_MAGIC, self.chain_id).ok()??;
+        (number == segment_number).then_some(offset)
+    }
+
+    pub fn write_offset(&self, segment_number: u64, offset: u64) -> io::Result<()> {
+        let header = encode_header(SYNC_MARK_MAGIC, self.chain_id, [segment_number, offset]);
+        self.file.write_all_at(&header, 0).with_path(&self.path)
+    }
+
+    /// Required after the mark has moved backward, before the log grows past the earlier mark.
+    pub fn sync_file(&self) -> io::Result<()> {
+        self.file.sync_data().with_path(&self.path)
+    }
+}
