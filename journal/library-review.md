@@ -19,7 +19,7 @@ A second reading used the source of raft 0.7.0 (`step`, `handle_append_entries`,
 no mismatch with them. It did find that a voter could campaign while its application loaded a snapshot: see `restart-rules.md`. After a failed
 `fdatasync`, Linux may keep the pages and mark them clean, so the restarted node can read entries that its disk lacks. That is an old disk.
 
-A third reading covered TLS, with the source of rustls 0.23.49, tokio-rustls 0.26.6, rustls-webpki 0.103.17 and rcgen. It found one mismatch, the seventh below.
+A third reading covered TLS, with the source of rustls 0.23.49, tokio-rustls 0.26.6, rustls-webpki 0.103.17 and rcgen. It found two mismatches, the last two below.
 
 | Topic | Source | Result |
 |---|---|---|
@@ -27,7 +27,7 @@ A third reading covered TLS, with the source of rustls 0.23.49, tokio-rustls 0.2
 | close_notify | `process_alert`, `check_no_bytes_state` | The executor sends none. `FrameReader` takes the resulting `UnexpectedEof` as the end, and lengths reveal truncation. |
 | Output after an error | `process_new_packets`, `send_fatal_alert`, `PlaintextSink::write`, `read_io` | The error is permanent, and the executor flushes the alert. Later writes fail and send nothing. |
 | Client certificates | `check_eku`, `KeyUsage::client_auth` | An executor's certificate lists only server authentication, so it is refused. One with no usage list would pass, but `init` issues none. No certificate is bound to a node index. |
-| Validity | rcgen's `CertificateParams::default` | 1975 to 4096. A wall clock at the Unix epoch fails every handshake. |
+| Validity | rcgen's `CertificateParams::default` | The default is 1975 to 4096. rustls does not check the dates of the authority. |
 | Resumption | The server's builder, `attempt_tls13_ticket_decryption` | No ticket is issued, so none resumes. Early data and half-RTT data are off. |
 | Key updates | `send_plaintext`, `handle_key_update` | After 2^24 records, a write renews its key and continues. The answer to a peer's request precedes the next record. Neither needs a call from the driver. |
 
@@ -47,6 +47,7 @@ A third reading covered TLS, with the source of rustls 0.23.49, tokio-rustls 0.2
 6. **Frequent restarts kept old log segments forever:** see `raft-log.md`.
 7. **The executor ignored close_notify.** rustls then discards all input, so a client that waited for the server to close kept its
    connection and channels, and received heartbeats. The executor now answers the earlier requests and closes.
+8. **Certificates were not valid before 1975,** so a node whose wall clock was reset to the Unix epoch refused every peer. New ones start in 1970.
 
 ## Two changes of the simulator after failing seeds
 

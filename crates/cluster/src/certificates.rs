@@ -51,6 +51,8 @@ impl CertificateAuthority {
     ) -> Result<TlsFiles> {
         let mut parameters = CertificateParams::new([host.to_owned()])?;
         parameters.distinguished_name.push(DnType::CommonName, name);
+        // The default is 1975, and a machine that has lost its clock starts in 1970.
+        parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];

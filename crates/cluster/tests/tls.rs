@@ -1,9 +1,13 @@
 use std::io;
 use std::net::Ipv4Addr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use leasehold_cluster::{CertificateAuthority, CertificateRole};
 use leasehold_config::TlsFiles;
+use leasehold_net::rustls::RootCertStore;
+use leasehold_net::rustls::pki_types::pem::PemObject;
+use leasehold_net::rustls::pki_types::{CertificateDer, UnixTime};
+use leasehold_net::rustls::server::WebPkiClientVerifier;
 use leasehold_net::{
     Connector, HANDSHAKE_TIMEOUT, Listener, ListenerLimits, load_client_config, write_frame,
 };
@@ -70,4 +74,17 @@ async fn closes_a_silent_handshake_and_serves_others_meanwhile() {
     read_greeting(create_peer_connector(&files), "localhost", port).await.unwrap();
     assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
     assert!(start.elapsed() >= HANDSHAKE_TIMEOUT);
+}
+
+#[test]
+fn certificate_is_valid_when_the_wall_clock_is_at_the_unix_epoch() {
+    let directory = TempDir::new().unwrap();
+    let files = issue_certificate(&directory, CertificateRole::Ledger, "node");
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(&files.ca).unwrap()).unwrap();
+    let provider = files.load_server_config().unwrap().crypto_provider().clone();
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build();
+    let certificate = CertificateDer::from_pem_file(&files.certificate).unwrap();
+    let epoch = UnixTime::since_unix_epoch(Duration::ZERO);
+    verifier.unwrap().verify_client_cert(&certificate, &[], epoch).unwrap();
 }
