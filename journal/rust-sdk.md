@@ -69,7 +69,16 @@ The rule is 3 s of silence and a renewal since. Three cases need more:
 - The executor accepts connections but receives no requests. The first version counted the handshake of each reconnect as a sign of
   life, and never revoked. A scripted test found it. Now only a connection that answers requests, or a suspended executor, counts.
 
-Up to 64 delegations are revoked by number. More use one `RevokeLease`, because a list of 5,000 costs 5,000 writes under the strict budget.
+At first, more than 64 delegations always used one `RevokeLease`, because a list of 5,000 costs 5,000 writes under the strict budget. But it
+names all of the owner's delegations on the lease. One cut-off process thus ended the healthy matches of the others, which by default do
+not resume. Now the client reads the budget first, and uses `RevokeLease` only if a list is slower than under the default budget.
+
+About 6,000 matches of one client were cut off from their executor, on a saturated ledger, in three alternating runs each:
+
+| Revoke | Writes | `writable_s` | `resume_s` |
+|---|---|---|---|
+| `RevokeLease` | 1 | 4.29, 4.24, 4.27 | 5.13, 5.10, 5.10 |
+| By number | about 95 | 4.25, 4.29, 4.30 | 4.91, 5.13, 5.13 |
 
 ## Reads under overload
 

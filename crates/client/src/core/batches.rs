@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::ITEMS_PER_WRITE;
 use leasehold_protocol::{
-    self as protocol, Answer, Body, Consistency, Delegate, DelegationNumber, Effect, Height,
-    LeaseId, Placement, PublicKey, Query, SigningKey,
+    self as protocol, Answer, Body, Budget, Consistency, Delegate, DelegationNumber, Effect,
+    Height, LeaseId, Placement, PublicKey, Query, SigningKey,
 };
 
 use super::{Context, Core, HandleId, Reply};
@@ -25,6 +25,8 @@ pub(super) enum Purpose {
     Leases(Vec<LeaseId>),
     Resume(Members),
     Revoke(Members),
+    /// The budget decides how these handles on an unreachable lease are revoked.
+    Budget(Arc<SigningKey>, LeaseId, Members),
 }
 
 pub(super) struct Batches {
@@ -78,6 +80,12 @@ fn list_numbers(members: &[(HandleId, DelegationNumber)]) -> Vec<DelegationNumbe
     numbers
 }
 
+/// Returns how many delegations a list can name per second.
+fn compute_list_rate(budget: Budget) -> u64 {
+    u64::from(budget.writes_per_s)
+        * u64::from(budget.max_delegations_per_write.min(ITEMS_PER_WRITE))
+}
+
 impl Context {
     pub(super) fn start_delegate(
         &mut self,
@@ -120,19 +128,24 @@ impl Context {
             }
         }
         while let Some(((_, lease), (key, members))) = self.batches.revokes.pop_first() {
-            // `RevokeLease` costs one write under any budget, but it also ends the delegations of
-            // the owner's other processes, so it is used only if a list would be expensive.
-            if let Some(lease) = lease.filter(|_| members.len() > length) {
-                self.start_transaction(&key, Body::RevokeLease(lease), Purpose::Revoke(members));
-                continue;
+            match lease.filter(|_| members.len() > length) {
+                Some(lease) => {
+                    let (height, purpose) =
+                        (self.ledger.height, Purpose::Budget(key, lease, members));
+                    self.start_query(Query::Parameters, Some(height), purpose);
+                }
+                None => self.revoke_by_number(&key, &members),
             }
-            for chunk in members.chunks(length) {
-                self.start_transaction(
-                    &key,
-                    Body::Revoke(list_numbers(chunk)),
-                    Purpose::Revoke(chunk.to_vec()),
-                );
-            }
+        }
+    }
+
+    fn revoke_by_number(&mut self, key: &Arc<SigningKey>, members: &Members) {
+        for chunk in members.chunks(self.batches.transaction_length) {
+            self.start_transaction(
+                key,
+                Body::Revoke(list_numbers(chunk)),
+                Purpose::Revoke(chunk.to_vec()),
+            );
         }
     }
 
@@ -178,6 +191,33 @@ impl Core {
             Purpose::Leases(leases) => self.handle_leases(leases, to_answer(reply)),
             Purpose::Resume(members) => self.handle_resumes(members, to_effect(reply)),
             Purpose::Revoke(members) => self.handle_revokes(members, to_effect(reply)),
+            Purpose::Budget(key, lease, members) => self.handle_budget(&key, lease, members, reply),
+        }
+    }
+
+    /// `RevokeLease` costs one write, but it also ends the owner's healthy delegations in other
+    /// processes. It is used only below the default budget, where a list could break P4's bound.
+    fn handle_budget(
+        &mut self,
+        key: &Arc<SigningKey>,
+        lease: LeaseId,
+        members: Members,
+        reply: Result<Reply>,
+    ) {
+        match reply {
+            Ok(Reply::Answer(_, Answer::Parameters(parameters))) => {
+                if compute_list_rate(parameters.budget) < compute_list_rate(Budget::default()) {
+                    self.context.start_transaction(
+                        key,
+                        Body::RevokeLease(lease),
+                        Purpose::Revoke(members),
+                    );
+                } else {
+                    self.context.revoke_by_number(key, &members);
+                }
+            }
+            Ok(_) => self.handle_revokes(members, Err(Error::unexpected_response())),
+            Err(error) => self.handle_revokes(members, Err(error)),
         }
     }
 

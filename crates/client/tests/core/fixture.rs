@@ -33,6 +33,7 @@ pub struct Fixture {
     pub delegations: BTreeMap<u64, DelegationInfo>,
     /// The last renewal of every lease. `None` renews in each block.
     pub renewal_height: Option<Height>,
+    pub parameters: Parameters,
     pub silent_nodes: BTreeSet<NodeIndex>,
     pub is_executor_silent: bool,
     pub query_count: usize,
@@ -60,6 +61,7 @@ impl Fixture {
             key: Arc::new(SigningKey::from_seed([2; 32])),
             delegations: BTreeMap::new(),
             renewal_height: None,
+            parameters: Parameters::default(),
             silent_nodes: BTreeSet::new(),
             is_executor_silent: false,
             query_count: 0,
@@ -235,7 +237,7 @@ impl Fixture {
             }
             Query::Checkpoint(_) => Answer::Checkpoint(None),
             Query::Receipt(_) => Answer::Receipt(None),
-            Query::Parameters => Answer::Parameters(Parameters::default()),
+            Query::Parameters => Answer::Parameters(self.parameters),
             query => panic!("unexpected query {query:?}"),
         }
     }

@@ -10,8 +10,8 @@ use leasehold_protocol::wire::{
     Snapshot, Watermark,
 };
 use leasehold_protocol::{
-    AbandonCause, Assignment, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End,
-    EndReason, Error, HolderRank, KeyList, LeaseId, Outcome, PrincipalId, Receipt, Sequence,
+    AbandonCause, Assignment, Body, Budget, Continuation, DelegationInfo, DelegationNumber, Effect,
+    End, EndReason, Error, HolderRank, KeyList, LeaseId, Outcome, PrincipalId, Receipt, Sequence,
     SlotState, Terms, Version,
 };
 
@@ -366,4 +366,34 @@ fn revokes_only_a_silent_executor_that_renews_while_the_client_is_running() {
     let bodies: Vec<_> =
         fixture.submissions.iter().map(|entry| &entry.signed.transaction.body).collect();
     assert_eq!(bodies, [&Body::Revoke(vec![DelegationNumber(1)])]);
+}
+
+/// Returns the submissions of `handle_count` handles whose executor renews but is silent.
+fn list_automatic_revokes(handle_count: u64, budget: Budget) -> Vec<Body> {
+    let (mut fixture, _) = open_handles(handle_count, 0, false);
+    (fixture.parameters.budget, fixture.is_executor_silent) = (budget, true);
+    fixture.advance_time(Duration::from_millis(3500));
+    fixture.submissions.into_iter().map(|entry| entry.signed.transaction.body).collect()
+}
+
+#[test]
+fn revokes_only_its_own_delegations_under_the_default_budget() {
+    let bodies = list_automatic_revokes(5000, Budget::default());
+    let list_numbers = |body: &Body| match body {
+        Body::Revoke(numbers) => numbers.clone(),
+        other => panic!("{other:?} is not a revoke by number"),
+    };
+    let mut numbers: Vec<_> = bodies.iter().flat_map(list_numbers).collect();
+    numbers.sort_unstable();
+    assert_eq!(numbers, (1..=5000).map(DelegationNumber).collect::<Vec<_>>());
+    assert_eq!(bodies.len(), 5000_usize.div_ceil(64));
+}
+
+#[test]
+fn revokes_the_whole_lease_only_for_many_handles_under_a_lower_budget() {
+    let strict = Budget { max_delegations_per_write: 1, ..Budget::default() };
+    for budget in [strict, Budget { writes_per_s: 100, ..Budget::default() }] {
+        assert!(matches!(list_automatic_revokes(64, budget)[..], [Body::Revoke(_)]));
+        assert!(matches!(list_automatic_revokes(65, budget)[..], [Body::RevokeLease(_)]));
+    }
 }
