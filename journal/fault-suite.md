@@ -102,5 +102,5 @@ A model that wrote none of these changes compared each changed test with its ear
 | `tests/operations/systemctl` | Waits a fixed 120 s, which the unit file used to give. | As strict |
 | `cli/tests/bench.rs` | The merge test keeps its kill, and adds a partition. | Stricter |
 | `distributed/fleet.toml` | 50,000 reads/s instead of 10,000, on 500 executors instead of 508. The limits are unchanged. | As strict |
-| `clients/typescript/test/faults.test.js` | A guarded transaction must now be replayed. | Right, but **loses coverage**: it was the only TypeScript test of a replay that the successor rejects. The Rust SDK has one. |
-| `tests/http/schemathesis.toml` | The two read endpoints get ASCII input only. | **Weaker**: other keys are no longer fuzzed there, for server errors either. |
+| `clients/typescript/test/faults.test.js` | A guarded transaction must now be replayed. | Right, but **loses coverage**: it was the only TypeScript test of a replay that the successor rejects. The Rust SDK has one. `replay.test.js` has since restored it. |
+| `tests/http/schemathesis.toml` | The two read endpoints get ASCII input only. | **Weaker**: other keys are no longer fuzzed there, for server errors either. `key_encoding.rs` has since covered them. |

@@ -16,3 +16,7 @@ One run of 50 s each, with debug assertions and overflow checks and without a sa
 | `data_directory` | 8,294 |
 
 HTTP, WebSocket and TLS are parsed by libraries. schemathesis covers the HTTP handlers.
+
+It gives the two reads of keys ASCII only, because JSON Schema cannot state a limit in bytes. The system test `key_encoding.rs` covers the
+rest with 405 keys: characters of 1 to 4 bytes, lengths on both sides of the limit, percent and JSON escapes, and each key again with an
+invalid UTF-8 sequence inserted. It checks the returned key and value, or the error. It found no defect.

@@ -1,5 +1,6 @@
 //! Handles on healthy executors.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -263,5 +264,33 @@ async fn attaches_more_often_than_a_delegation_has_slot_epochs() -> Result<()> {
     fixture.client.attach("match").await?.finish(Transaction::new()).await?;
     let slots = fixture.client.get_delegation_by_name("match").await?.slots;
     assert!(slots[0].epoch_starts.len() < 256, "{slots:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn appends_all_unread_events_of_a_stream_in_order() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let stream = fixture.client.create_event_stream();
+    let mut events = VecDeque::new();
+    let wait = tokio::time::timeout(Duration::from_millis(50), stream.receive_events(&mut events));
+    assert!(wait.await.is_err(), "a stream without handles has no event");
+
+    let mut handles = Vec::new();
+    for (tag, name) in [(1, "first"), (2, "second")] {
+        handles.push(fixture.client.delegate(name).keys([name]).events(&stream, tag).await?);
+        with_timeout(stream.receive_events(&mut events)).await;
+    }
+    assert!(
+        matches!(
+            events.make_contiguous(),
+            [
+                (1, Event::Started(_)),
+                (1, Event::Opened(_)),
+                (2, Event::Started(_)),
+                (2, Event::Opened(_))
+            ]
+        ),
+        "{events:?}"
+    );
     Ok(())
 }

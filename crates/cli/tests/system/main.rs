@@ -10,6 +10,7 @@ mod disks;
 mod elections;
 mod executor_faults;
 mod http_api;
+mod key_encoding;
 mod overload;
 mod stale_messages;
 mod subscribers;
