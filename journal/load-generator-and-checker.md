@@ -48,10 +48,26 @@ ReadIndex made `smoke` fail with 37 stale reads, and deleting the `written` even
 ## False violations from a starved generator
 
 One `faults/outage` run on an overloaded machine was invalid, with the generator 47 s behind, and reported 715 `wrong_read`: reads showed
-records as free whose delegation had no end in the model. The final state matched. The checker waits 120 s for the event that explains
+records as free whose delegation had no end in the model. The final state matched. The checker waited 120 s for the event that explains
 such a read, and the SDK's query for a delegation's end shares a connection with the backlog of reads.
 
 With the generator threads starved on purpose, 990 of 7,008 ends reached the checker over 60 s after it had first seen their height, and
-41 over 120 s after. That run reported no violation, and the first one kept no history, so this is the likely cause and not a proven one.
-The timeout stays: without it the history would be pruned first, and a real violation would count as undetermined. With free cores the
-scenario passes, at a `tick_fraction` of 0.977.
+41 over 120 s after. That run reported no violation, and the first one kept no history, so the cause was not yet proven.
+With free cores the scenario passes, at a `tick_fraction` of 0.977.
+
+No timeout can tell a late explanation from a missing one. Dropping it was not an option either: a deferred check holds back all pruning, so
+one real violation would keep the whole history in memory. Now a mismatch that is 120 s old pins only its own records, and is judged when
+the run ends. If it is explained by then, the run is invalid. So a history that failed before still does not pass.
+
+`outage` then ran with both generator threads on one core beside busy loops. The four runs after the first had `duration_s` 170:
+
+| Busy loops | Scheduling delay p99 | Explained after the timeout | `wrong_read` | `final_state` |
+|---|---|---|---|---|
+| 6, and a build | 88 s | 43 | 0 | 40 |
+| 45 | 206 s | 135 | 0 | 385 |
+| 80 | 214 s | 3 | 0 | 60 |
+| 160 | 209 s | 1 | 0 | 80 |
+| 110, with the next change | 193 s | 0 | 0 | 0 |
+
+The `final_state` violations were false too. A delegation request whose outcome was unknown after 180 s had locked its records, and the
+history had no grant for it. That already failed the run. Those records are now left out of the final comparison, and the run is invalid.

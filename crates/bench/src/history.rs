@@ -37,6 +37,8 @@ pub struct HistoryVerdict {
     pub event_count: u64,
     pub verified_read_count: u64,
     pub undetermined_count: u64,
+    pub late_explanation_count: u64,
+    pub unjudged_count: u64,
     pub violation_count: u64,
     pub violations: Violations,
 }
@@ -62,6 +64,8 @@ pub fn check_history(path: &Path) -> Result<HistoryVerdict> {
         checker.finish(latest);
         verdict.verified_read_count += checker.verified_read_count;
         verdict.undetermined_count += checker.undetermined_count;
+        verdict.late_explanation_count += checker.late_explanation_count;
+        verdict.unjudged_count += checker.unjudged_count;
         verdict.violations.merge(checker.violations);
     }
     Ok(HistoryVerdict { violation_count: verdict.violations.count(), ..verdict })

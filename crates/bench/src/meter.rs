@@ -278,6 +278,23 @@ impl<'a> Meter<'a> {
             "undetermined_results",
             std::mem::take(&mut self.checker.undetermined_count),
         );
+        for (name, count, problem) in [
+            (
+                "late_explanations",
+                std::mem::take(&mut self.checker.late_explanation_count),
+                "was explained only after the checker's timeout",
+            ),
+            (
+                "unjudged_results",
+                std::mem::take(&mut self.checker.unjudged_count),
+                "was unexplained at the checker's timeout, and could not be judged later",
+            ),
+        ] {
+            if count > 0 {
+                partial.add_count(name, count);
+                partial.invalidate(format!("a result {problem} (see the counter {name})"));
+            }
+        }
         lock(&self.run.partial).merge(partial);
     }
 }

@@ -2,13 +2,18 @@
 //!
 //! Answers arrive on different connections, so a result can precede the event that explains it: a
 //! read may show a delegation before its grant arrives. Such a result is checked again later, and
-//! is a violation if nothing has explained it by `EXPLANATION_TIMEOUT` or by the end of the run.
+//! is a violation if nothing has explained it by the end of the run. No timeout can decide that
+//! earlier, because a starved client receives the explanation arbitrarily late.
+//!
+//! A mismatch that outlasts `EXPLANATION_TIMEOUT` is overdue. It never passes: it becomes a
+//! violation, or is counted in `late_explanation_count` or `unjudged_count`.
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::check::Check;
 use crate::heights::HeightLog;
 use crate::holdings::{Holdings, Position, Source};
 use crate::lineage::{End, Lineage};
@@ -23,48 +28,20 @@ use crate::{
 const EXPLANATION_TIMEOUT: Nanos = 120_000_000_000;
 /// Bounds the memory when every read is wrong.
 const MAX_DEFERRED_CHECKS: usize = 500_000;
+/// Bounds the records whose history is kept until the end of the run.
+pub(crate) const MAX_OVERDUE_CHECKS: usize = 10_000;
 /// Each watermark prunes this share of the lineages, which spreads the work over time.
 const PRUNE_SLICE_COUNT: u64 = 8;
 
-enum Check {
-    Read(Box<Read>),
-    /// The records were free before the grant, and had the values of its snapshot.
-    Grant(Box<Grant>),
-    /// The record was free.
-    Write {
-        record: RecordId,
-        position: Position,
-    },
-    Snapshot {
-        lineage: LineageId,
-        sequence: u64,
-        values: Box<Values>,
-    },
-}
-
-impl Check {
-    fn get_violation_kind(&self) -> ViolationKind {
-        match self {
-            Self::Read(read) if read.is_final => ViolationKind::FinalState,
-            Self::Read(_) => ViolationKind::WrongRead,
-            Self::Grant(_) | Self::Snapshot { .. } => ViolationKind::WrongSnapshot,
-            Self::Write { .. } => ViolationKind::SecondWriter,
-        }
-    }
-
-    fn describe(&self) -> String {
-        match self {
-            Self::Read(read) => format!(
-                "the read from node {} at height {}, begun at {} ns",
-                read.node, read.height, read.started_at
-            ),
-            Self::Grant(grant) => format!("the snapshot of delegation {}", grant.delegation),
-            Self::Write { position, .. } => format!("the write at {position:?}"),
-            Self::Snapshot { lineage, sequence, .. } => {
-                format!("the snapshot of lineage {lineage} at sequence {sequence}")
-            }
-        }
-    }
+/// What an attempt does with a check that the model does not explain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    /// Defers it.
+    Early,
+    /// Makes a mismatch overdue.
+    AtTimeout,
+    /// Reports it.
+    Final,
 }
 
 /// The lineages that one read covers, each with its sequence.
@@ -77,6 +54,10 @@ pub struct Checker {
     heights: HeightLog,
     /// With the time of each result.
     deferred_checks: VecDeque<(Nanos, Check)>,
+    /// These do not hold the watermark, or one violation would stop all pruning.
+    overdue_checks: Vec<(Nanos, Check)>,
+    /// The records of the overdue checks. Their holdings and lineages are not pruned.
+    pinned_records: FxHashSet<RecordId>,
     closed_lineages: VecDeque<(Nanos, LineageId)>,
     /// No unchecked request began earlier.
     watermark: Nanos,
@@ -89,6 +70,10 @@ pub struct Checker {
     pub verified_read_count: u64,
     /// Results at a sequence whose transactions the history does not determine.
     pub undetermined_count: u64,
+    /// Overdue results that a later event explained. Any makes the run invalid.
+    pub late_explanation_count: u64,
+    /// Overdue results that were undetermined or beyond the limit. Any makes the run invalid.
+    pub unjudged_count: u64,
 }
 
 impl Checker {
@@ -99,6 +84,8 @@ impl Checker {
             holdings: Holdings::default(),
             heights: HeightLog::default(),
             deferred_checks: VecDeque::new(),
+            overdue_checks: Vec::new(),
+            pinned_records: FxHashSet::default(),
             closed_lineages: VecDeque::new(),
             watermark: 0,
             watermark_count: 0,
@@ -108,6 +95,8 @@ impl Checker {
             violations: Violations::default(),
             verified_read_count: 0,
             undetermined_count: 0,
+            late_explanation_count: 0,
+            unjudged_count: 0,
         }
     }
 
@@ -156,7 +145,7 @@ impl Checker {
             Event::Written { record, write_id, height, index } => {
                 self.heights.observe_height(height, at);
                 let (position, source) = (Position { height, index }, Source::Write { write_id });
-                self.holdings.insert(record, position, source, at, self.watermark);
+                self.insert_holding(record, position, source, at);
                 self.start_check(at, Check::Write { record, position });
             }
             Event::WriteUndecided { record, write_id } => {
@@ -177,7 +166,25 @@ impl Checker {
         let mut open: Vec<_> = open.map(|(&id, _)| id).collect();
         open.sort_unstable();
         open.into_iter().for_each(|id| self.close_lineage(at, id));
-        self.repeat_deferred_checks(Nanos::MAX);
+        for (at, check) in std::mem::take(&mut self.deferred_checks) {
+            self.attempt_check(at, check, Attempt::Final);
+        }
+        for (at, check) in std::mem::take(&mut self.overdue_checks) {
+            match self.compare_with_model(at, &check) {
+                Ok(()) => self.late_explanation_count += 1,
+                Err((_, Objection::Undetermined)) => self.unjudged_count += 1,
+                Err(
+                    (_, Objection::Definite(kind, problem)) | (kind, Objection::Mismatch(problem)),
+                ) => {
+                    self.report_violation(at, &check, kind, &problem);
+                }
+            }
+        }
+    }
+
+    fn insert_holding(&mut self, record: RecordId, position: Position, source: Source, at: Nanos) {
+        let watermark = if self.pinned_records.contains(&record) { 0 } else { self.watermark };
+        self.holdings.insert(record, position, source, at, watermark);
     }
 
     fn update_lineage(
@@ -218,7 +225,7 @@ impl Checker {
         let position = Position::at_delegation_start(grant.height);
         for (record_index, &record) in (0..).zip(&grant.records) {
             let source = Source::Lineage { lineage: grant.lineage, record_index };
-            self.holdings.insert(record, position, source, at, self.watermark);
+            self.insert_holding(record, position, source, at);
         }
         self.start_check(at, Check::Grant(grant));
     }
@@ -260,19 +267,59 @@ impl Checker {
     }
 
     fn start_check(&mut self, at: Nanos, check: Check) {
-        let is_last_attempt = self.deferred_checks.len() >= MAX_DEFERRED_CHECKS;
-        self.attempt_check(at, check, is_last_attempt);
+        let is_full = self.deferred_checks.len() >= MAX_DEFERRED_CHECKS;
+        self.attempt_check(at, check, if is_full { Attempt::AtTimeout } else { Attempt::Early });
     }
 
     fn repeat_deferred_checks(&mut self, now: Nanos) {
         for (at, check) in std::mem::take(&mut self.deferred_checks) {
-            self.attempt_check(at, check, now.saturating_sub(at) >= EXPLANATION_TIMEOUT);
+            let is_due = now.saturating_sub(at) >= EXPLANATION_TIMEOUT;
+            self.attempt_check(at, check, if is_due { Attempt::AtTimeout } else { Attempt::Early });
         }
     }
 
-    fn attempt_check(&mut self, at: Nanos, check: Check, is_last_attempt: bool) {
+    fn attempt_check(&mut self, at: Nanos, check: Check, attempt: Attempt) {
+        let Err((kind, objection)) = self.compare_with_model(at, &check) else { return };
+        match (objection, attempt) {
+            (Objection::Definite(kind, problem), _) => {
+                self.report_violation(at, &check, kind, &problem)
+            }
+            (_, Attempt::Early) => self.deferred_checks.push_back((at, check)),
+            (Objection::Undetermined, _) => self.undetermined_count += 1,
+            (Objection::Mismatch(_), Attempt::AtTimeout) => self.keep_overdue_check(at, check),
+            (Objection::Mismatch(problem), Attempt::Final) => {
+                self.report_violation(at, &check, kind, &problem);
+            }
+        }
+    }
+
+    fn keep_overdue_check(&mut self, at: Nanos, check: Check) {
+        if self.overdue_checks.len() >= MAX_OVERDUE_CHECKS {
+            return self.unjudged_count += 1;
+        }
+        self.pinned_records.extend(match &check {
+            Check::Read(read) => &read.records[..],
+            Check::Grant(grant) => &grant.records,
+            Check::Write { record, .. } => std::slice::from_ref(record),
+            Check::Snapshot { lineage, .. } => {
+                self.lineages.get(lineage).map_or(&[][..], |lineage| &lineage.records)
+            }
+        });
+        self.overdue_checks.push((at, check));
+    }
+
+    fn report_violation(&mut self, at: Nanos, check: &Check, kind: ViolationKind, problem: &str) {
+        self.violations.add(kind, format!("{}, at {at} ns: {problem}", check.describe()));
+    }
+
+    /// An error has the kind of violation that a mismatch would be.
+    fn compare_with_model(
+        &mut self,
+        at: Nanos,
+        check: &Check,
+    ) -> Result<(), (ViolationKind, Objection)> {
         let mut kind = check.get_violation_kind();
-        let result = match &check {
+        let result = match check {
             Check::Read(read) => self.check_read(at, read),
             Check::Grant(grant) => {
                 let position = Position::at_delegation_start(grant.height);
@@ -285,14 +332,7 @@ impl Checker {
                 self.check_snapshot(*lineage, *sequence, values)
             }
         };
-        let (kind, problem) = match result {
-            Ok(()) => return,
-            Err(Objection::Definite(kind, problem)) => (kind, problem),
-            Err(_) if !is_last_attempt => return self.deferred_checks.push_back((at, check)),
-            Err(Objection::Mismatch(problem)) => (kind, problem),
-            Err(Objection::Undetermined) => return self.undetermined_count += 1,
-        };
-        self.violations.add(kind, format!("{}, at {at} ns: {problem}", check.describe()));
+        result.map_err(|objection| (kind, objection))
     }
 
     /// P2: the last delegation of the record's previous lineage must have ended.
@@ -436,7 +476,9 @@ impl Checker {
         self.watermark = starts.fold(oldest_request_at, Nanos::min).max(self.watermark);
         self.watermark_count += 1;
         for (id, lineage) in &mut self.lineages {
-            if id % PRUNE_SLICE_COUNT == self.watermark_count % PRUNE_SLICE_COUNT {
+            if id % PRUNE_SLICE_COUNT == self.watermark_count % PRUNE_SLICE_COUNT
+                && !is_pinned(&self.pinned_records, lineage)
+            {
                 lineage.prune_history(self.watermark, &mut self.tick);
             }
         }
@@ -446,9 +488,9 @@ impl Checker {
         }
     }
 
-    /// Keeps only the final values. A lineage whose final state is unknown stays as it is.
+    /// Keeps only the final values. A lineage that is pinned or has no known final state stays.
     fn forget_lineage(&mut self, id: LineageId) -> Option<()> {
-        let lineage = self.lineages.get_mut(&id)?;
+        let lineage = self.lineages.get_mut(&id).filter(|l| !is_pinned(&self.pinned_records, l))?;
         let (sequence, records) = (lineage.get_end()?.sequence, lineage.records.clone());
         let mut uncached = Values::default();
         let state = lineage.compute_state(sequence, &mut self.tick, &mut uncached).ok()?;
@@ -459,6 +501,10 @@ impl Checker {
         }
         self.lineages.remove(&id).map(drop)
     }
+}
+
+fn is_pinned(pinned_records: &FxHashSet<RecordId>, lineage: &Lineage) -> bool {
+    !pinned_records.is_empty() && lineage.records.iter().any(|id| pinned_records.contains(id))
 }
 
 /// Accepts a value that differs from `expected` only if a write without an outcome has it.

@@ -4,6 +4,7 @@
 //! code. It recomputes every value from the seed ([`Contents`]) and the client history ([`Event`]).
 
 mod blocks;
+mod check;
 mod checker;
 mod contents;
 mod heights;

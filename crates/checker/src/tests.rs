@@ -460,3 +460,71 @@ fn detects_heights_that_outrun_the_block_time() {
     fixture.read(3, true);
     fixture.expect_violations(&[BlockSpacing]);
 }
+
+/// Lets the timeout of every deferred check pass.
+fn exceed_explanation_timeout(fixture: &mut Fixture) {
+    fixture.now += 300 * STEP;
+    fixture.advance_watermark();
+}
+
+/// Reads `sequence` as free, and reports the end at sequence 3 only after the timeout. The records
+/// then get two more writers, which would prune the state at the read's height.
+fn create_late_end(sequence: u64, end_height_offset: u64) -> Fixture {
+    let mut fixture = create_committed_match();
+    fixture.height += 1;
+    fixture.read(sequence, false);
+    exceed_explanation_timeout(&mut fixture);
+    fixture.height = fixture.height - 1 + end_height_offset;
+    fixture.end_delegation(3);
+    fixture.send_event(Event::Closed { lineage: LINEAGE });
+    for _ in 0..2 {
+        fixture.write_first_record();
+        fixture.advance_watermark();
+    }
+    fixture
+}
+
+#[test]
+fn counts_a_read_that_precedes_its_explanation_by_minutes_as_late() {
+    let checker = create_late_end(3, 0).expect_violations(&[]);
+    assert_eq!((checker.late_explanation_count, checker.unjudged_count), (1, 0));
+}
+
+#[test]
+fn detects_a_wrong_read_whose_delegation_ends_minutes_later() {
+    // The values are wrong, or the records were not free yet.
+    for (sequence, end_height_offset) in [(2, 0), (3, 1)] {
+        let checker = create_late_end(sequence, end_height_offset).expect_violations(&[WrongRead]);
+        assert_eq!((checker.late_explanation_count, checker.unjudged_count), (0, 0));
+    }
+}
+
+#[test]
+fn keeps_the_checkpoint_of_an_overdue_read() {
+    let mut fixture = create_committed_match();
+    fixture.end_delegation(3);
+    (fixture.delegation, fixture.height) = (2, fixture.height + 1);
+    fixture.read(3, true);
+    exceed_explanation_timeout(&mut fixture);
+    (fixture.delegation, fixture.height) = (1, fixture.height - 1);
+    fixture.resume();
+    fixture.play_ticks(1);
+    fixture.commit(0, 4, 4);
+    fixture.advance_watermark();
+    assert_eq!(fixture.expect_violations(&[]).late_explanation_count, 1);
+}
+
+#[test]
+fn counts_overdue_reads_beyond_the_limit_as_unjudged() {
+    let mut fixture = create_committed_match();
+    for _ in 0..MAX_OVERDUE_CHECKS + 2 {
+        let read = Box::new(Read { started_at: fixture.now, ..fixture.create_read(3, false) });
+        fixture.checker.handle_event(fixture.now, Event::Read(read));
+    }
+    exceed_explanation_timeout(&mut fixture);
+    let checker = fixture.expect_violations(&[WrongRead]);
+    assert_eq!(
+        (checker.violations.count(), checker.unjudged_count),
+        (MAX_OVERDUE_CHECKS as u64, 2)
+    );
+}

@@ -129,6 +129,11 @@ pub fn run_check_history(arguments: CheckHistoryArguments) -> Result<()> {
     let verdict = check_history(&arguments.history)?;
     println!("{}", serde_json::to_string_pretty(&verdict)?);
     ensure!(verdict.violation_count == 0, "the history has {} violations", verdict.violation_count);
+    let (late_count, unjudged_count) = (verdict.late_explanation_count, verdict.unjudged_count);
+    ensure!(
+        late_count + unjudged_count == 0,
+        "the history is invalid: late_explanation_count is {late_count}, and unjudged_count is {unjudged_count}"
+    );
     Ok(())
 }
 

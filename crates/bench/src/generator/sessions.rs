@@ -196,6 +196,9 @@ impl Generator<'_> {
         if !is_refused_overlap && (!is_temporary || session.delegation != 0) {
             // Its records are not reused, because they may be locked.
             self.output.statistics.add_failure(format!("a delegation failed: {error}"));
+            if session.delegation != 0 || matches!(error, Error::OutcomeUnknown { .. }) {
+                self.undecided_records.extend(session.records.iter());
+            }
             return self.remove_match(id);
         }
         match overlap.filter(|_| is_refused_overlap) {
