@@ -59,7 +59,7 @@ No timeout can tell a late explanation from a missing one. Dropping it was not a
 one real violation would keep the whole history in memory. Now a mismatch that is 120 s old pins only its own records, and is judged when
 the run ends. If it is explained by then, the run is invalid. So a history that failed before still does not pass.
 
-`outage` then ran with both generator threads on one core beside busy loops. The four runs after the first had `duration_s` 170:
+`outage` then ran with both generator threads on one core beside busy loops. All runs after the first had `duration_s` 170:
 
 | Busy loops | Scheduling delay p99 | Explained after the timeout | `wrong_read` | `final_state` |
 |---|---|---|---|---|
@@ -67,7 +67,12 @@ the run ends. If it is explained by then, the run is invalid. So a history that 
 | 45 | 206 s | 135 | 0 | 385 |
 | 80 | 214 s | 3 | 0 | 60 |
 | 160 | 209 s | 1 | 0 | 80 |
-| 110, with the next change | 193 s | 0 | 0 | 0 |
 
-The `final_state` violations were false too. A delegation request whose outcome was unknown after 180 s had locked its records, and the
-history had no grant for it. That already failed the run. Those records are now left out of the final comparison, and the run is invalid.
+Two more runs kept their histories, which proved the cause. The old checker reported 153 and 14 `wrong_read` in them, with the original
+message. The new one found 147 and 14 of those reads correct once the delegation's end had arrived.
+
+The other 6 showed the locks of delegations that had no grant in the history, as did the `final_state` examples. Many delegation requests
+had no outcome after 180 s, which already fails a run, and some had locked their records. Leaving those records out of the final comparison
+was the first fix, and missed the 6 reads. Now the history names them, and a mismatch on one is unjudged, which makes the run invalid.
+
+Three runs with 38 to 45 busy loops then had no violation. All were invalid, with 74 to 88 late explanations and 190 to 256 unjudged results.

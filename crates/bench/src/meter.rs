@@ -287,7 +287,7 @@ impl<'a> Meter<'a> {
             (
                 "unjudged_results",
                 std::mem::take(&mut self.checker.unjudged_count),
-                "was unexplained at the checker's timeout, and could not be judged later",
+                "differs from the model, but the history cannot decide it",
             ),
         ] {
             if count > 0 {

@@ -58,6 +58,8 @@ pub struct Checker {
     overdue_checks: Vec<(Nanos, Check)>,
     /// The records of the overdue checks. Their holdings and lineages are not pruned.
     pinned_records: FxHashSet<RecordId>,
+    /// A delegation without a grant in the history may hold these.
+    undecided_records: FxHashSet<RecordId>,
     closed_lineages: VecDeque<(Nanos, LineageId)>,
     /// No unchecked request began earlier.
     watermark: Nanos,
@@ -72,7 +74,8 @@ pub struct Checker {
     pub undetermined_count: u64,
     /// Overdue results that a later event explained. Any makes the run invalid.
     pub late_explanation_count: u64,
-    /// Overdue results that were undetermined or beyond the limit. Any makes the run invalid.
+    /// Overdue results that were undetermined or beyond the limit, and mismatches on the records of
+    /// an undecided delegation. Any makes the run invalid.
     pub unjudged_count: u64,
 }
 
@@ -86,6 +89,7 @@ impl Checker {
             deferred_checks: VecDeque::new(),
             overdue_checks: Vec::new(),
             pinned_records: FxHashSet::default(),
+            undecided_records: FxHashSet::default(),
             closed_lineages: VecDeque::new(),
             watermark: 0,
             watermark_count: 0,
@@ -151,6 +155,7 @@ impl Checker {
             Event::WriteUndecided { record, write_id } => {
                 self.holdings.add_undecided_write(record, write_id);
             }
+            Event::DelegationUndecided { records } => self.undecided_records.extend(records),
             Event::Refused { record } if self.holdings.was_recently_delegated(record) => {}
             Event::Refused { record } => {
                 let message = format!("record {record} was refused as delegated at {at} ns");
@@ -173,10 +178,11 @@ impl Checker {
             match self.compare_with_model(at, &check) {
                 Ok(()) => self.late_explanation_count += 1,
                 Err((_, Objection::Undetermined)) => self.unjudged_count += 1,
-                Err(
-                    (_, Objection::Definite(kind, problem)) | (kind, Objection::Mismatch(problem)),
-                ) => {
-                    self.report_violation(at, &check, kind, &problem);
+                Err((_, Objection::Definite(kind, problem))) => {
+                    self.report_violation(at, &check, kind, &problem)
+                }
+                Err((kind, Objection::Mismatch(problem))) => {
+                    self.report_mismatch(at, &check, kind, &problem)
                 }
             }
         }
@@ -288,7 +294,7 @@ impl Checker {
             (Objection::Undetermined, _) => self.undetermined_count += 1,
             (Objection::Mismatch(_), Attempt::AtTimeout) => self.keep_overdue_check(at, check),
             (Objection::Mismatch(problem), Attempt::Final) => {
-                self.report_violation(at, &check, kind, &problem);
+                self.report_mismatch(at, &check, kind, &problem);
             }
         }
     }
@@ -297,15 +303,15 @@ impl Checker {
         if self.overdue_checks.len() >= MAX_OVERDUE_CHECKS {
             return self.unjudged_count += 1;
         }
-        self.pinned_records.extend(match &check {
-            Check::Read(read) => &read.records[..],
-            Check::Grant(grant) => &grant.records,
-            Check::Write { record, .. } => std::slice::from_ref(record),
-            Check::Snapshot { lineage, .. } => {
-                self.lineages.get(lineage).map_or(&[][..], |lineage| &lineage.records)
-            }
-        });
+        self.pinned_records.extend(get_records(&check, &self.lineages));
         self.overdue_checks.push((at, check));
+    }
+
+    fn report_mismatch(&mut self, at: Nanos, check: &Check, kind: ViolationKind, problem: &str) {
+        if get_records(check, &self.lineages).iter().any(|id| self.undecided_records.contains(id)) {
+            return self.unjudged_count += 1;
+        }
+        self.report_violation(at, check, kind, problem);
     }
 
     fn report_violation(&mut self, at: Nanos, check: &Check, kind: ViolationKind, problem: &str) {
@@ -500,6 +506,18 @@ impl Checker {
             self.holdings.store_value(record, &source, value);
         }
         self.lineages.remove(&id).map(drop)
+    }
+}
+
+fn get_records<'a>(
+    check: &'a Check,
+    lineages: &'a FxHashMap<LineageId, Lineage>,
+) -> &'a [RecordId] {
+    match check {
+        Check::Read(read) => &read.records,
+        Check::Grant(grant) => &grant.records,
+        Check::Write { record, .. } => std::slice::from_ref(record),
+        Check::Snapshot { lineage, .. } => lineages.get(lineage).map_or(&[], |l| &l.records),
     }
 }
 

@@ -88,6 +88,10 @@ pub enum Event {
         record: RecordId,
         write_id: u64,
     },
+    /// A request for these records gave no snapshot, but may have locked them.
+    DelegationUndecided {
+        records: Vec<RecordId>,
+    },
     /// A write or a delegation was refused because `record` is delegated.
     Refused {
         record: RecordId,

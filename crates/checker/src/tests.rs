@@ -528,3 +528,22 @@ fn counts_overdue_reads_beyond_the_limit_as_unjudged() {
         (MAX_OVERDUE_CHECKS as u64, 2)
     );
 }
+
+#[test]
+fn counts_a_lock_of_an_undecided_delegation_as_unjudged() {
+    for is_overdue in [false, true] {
+        for (index, expected) in [(0, &[][..]), (RECORD_COUNT, &[WrongRead])] {
+            let mut fixture = create_committed_match();
+            fixture.end_delegation(3);
+            fixture
+                .send_read(Read { locks: vec![Some((9, 0)); 10], ..fixture.create_read(3, true) });
+            if is_overdue {
+                exceed_explanation_timeout(&mut fixture);
+            }
+            fixture.send_event(Event::DelegationUndecided {
+                records: vec![RecordId { pool: 0, index }],
+            });
+            assert_eq!(fixture.expect_violations(expected).unjudged_count, u64::from(index == 0));
+        }
+    }
+}

@@ -17,13 +17,7 @@ impl Generator<'_> {
         let (run, client) = (self.run, self.client.clone());
         let mut nodes: Vec<u16> =
             (0..run.environment.profile.list_ledger_addresses().len() as u16).collect();
-        let undecided = std::mem::take(&mut self.undecided_records);
-        if !undecided.is_empty() {
-            let reason = "the records of a delegation without an outcome were not compared";
-            self.output.statistics.invalidate(reason);
-        }
-        let all_records = run.plan.list_records(self.shard..self.shard + 1);
-        let mut remaining = all_records.filter(|record| !undecided.contains(record)).peekable();
+        let mut remaining = run.plan.list_records(self.shard..self.shard + 1).peekable();
         while remaining.peek().is_some() && !run.is_over() {
             let (mut records, mut byte_count) = (Vec::new(), 0);
             while records.len() < MAX_RECORDS

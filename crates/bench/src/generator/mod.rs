@@ -22,11 +22,11 @@ use anyhow::Result;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use leasehold_checker::{Event, Nanos, RecordId};
+use leasehold_checker::{Event, Nanos};
 use leasehold_client::{Client, ClientOptions, EventStream, RequestOptions};
 use leasehold_protocol::prefetch_memory;
 use rand::rngs::SmallRng;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::clock::SECOND;
 use crate::meter::Batch;
@@ -61,8 +61,6 @@ struct Generator<'a> {
     requests: FuturesUnordered<LocalBoxFuture<'a, Completion<'a>>>,
     matches: FxHashMap<MatchId, Box<Match>>,
     population: Population,
-    /// The records of delegations that may exist, but whose grant the history lacks.
-    undecided_records: FxHashSet<RecordId>,
     ticks: TickSchedule,
     traffic: Traffic,
     faults: FaultTracker,
@@ -93,7 +91,6 @@ pub async fn run_generator<'a>(
         requests: FuturesUnordered::new(),
         matches: FxHashMap::default(),
         population: Population::new(run, shard),
-        undecided_records: FxHashSet::default(),
         ticks: TickSchedule::default(),
         traffic: Traffic::new(run, shard, &client),
         faults: FaultTracker::default(),

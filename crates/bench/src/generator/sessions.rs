@@ -197,7 +197,7 @@ impl Generator<'_> {
             // Its records are not reused, because they may be locked.
             self.output.statistics.add_failure(format!("a delegation failed: {error}"));
             if session.delegation != 0 || matches!(error, Error::OutcomeUnknown { .. }) {
-                self.undecided_records.extend(session.records.iter());
+                self.record_event(Event::DelegationUndecided { records: session.records.to_vec() });
             }
             return self.remove_match(id);
         }
@@ -450,6 +450,10 @@ impl Generator<'_> {
                 session.is_open(),
                 session.is_finishing
             ));
+            if session.early_events.is_some() {
+                let event = Event::DelegationUndecided { records: session.records.to_vec() };
+                self.output.push(self.now, Entry::History(event));
+            }
             let (lineage, scheduled_at) =
                 (Some(session.lineage), game.ended_at.unwrap_or(self.now));
             let entry = Entry::Completed {
