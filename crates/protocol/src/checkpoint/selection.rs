@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use wide::u8x16;
 
 use crate::varint::{DecodeError, Reader, get_varint_length, write_varint};
 
@@ -52,8 +53,9 @@ impl Selection {
     #[inline]
     pub fn set_difference(&mut self, old: &[u8], new: &[u8]) {
         self.0.clear();
-        self.0
-            .extend(old.chunks(64).zip(new.chunks(64)).map(|(old, new)| compare_chunks(old, new)));
+        for (old, new) in old.chunks(64).zip(new.chunks(64)) {
+            self.0.push(compare_chunks(old, new));
+        }
         while self.0.last() == Some(&0) {
             self.0.pop();
         }
@@ -155,19 +157,16 @@ fn iterate_run_fields(runs: &Runs) -> impl Iterator<Item = u64> {
 /// Returns one bit for each differing byte of two chunks of at most 64 bytes.
 #[inline]
 fn compare_chunks(old: &[u8], new: &[u8]) -> u64 {
-    const LOW_BITS: u64 = 0x7f7f_7f7f_7f7f_7f7f;
-    /// Multiplying by this gathers the top bit of each byte in the top byte.
-    const GATHER: u64 = 0x0002_0408_1020_4081;
-    let ((old_words, old_rest), (new_words, new_rest)) =
-        (old.as_chunks::<8>(), new.as_chunks::<8>());
+    let ((old_vectors, old_rest), (new_vectors, new_rest)) =
+        (old.as_chunks::<16>(), new.as_chunks::<16>());
     let mut mask = 0;
-    for (index, (old, new)) in old_words.iter().zip(new_words).enumerate() {
-        let difference = u64::from_le_bytes(*old) ^ u64::from_le_bytes(*new);
-        let top_bits = (((difference & LOW_BITS) + LOW_BITS) | difference) & !LOW_BITS;
-        mask |= (top_bits.wrapping_mul(GATHER) >> 56) << (index * 8);
+    for (index, (&old, &new)) in old_vectors.iter().zip(new_vectors).enumerate() {
+        let equal_bytes =
+            u8x16::from_array(old).simd_eq(u8x16::from_array(new)).to_bitmask() as u16;
+        mask |= u64::from(!equal_bytes) << (index * 16);
     }
     for (index, (old, new)) in old_rest.iter().zip(new_rest).enumerate() {
-        mask |= u64::from(old != new) << (old_words.len() * 8 + index);
+        mask |= u64::from(old != new) << (old_vectors.len() * 16 + index);
     }
     mask
 }
