@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{PrefetchCursor, RecordIndex, prefetch_memory};
+use crate::{PrefetchCursor, RecordIndex, prefetch_address, prefetch_memory};
 
 /// The values of a fixed number of records, each present or absent.
 ///
@@ -105,6 +105,16 @@ impl RecordSet {
         } else {
             PrefetchCursor::default()
         }
+    }
+
+    /// Starts translating the addresses of a small set. A TLB miss costs more than a cache miss in
+    /// a virtual machine, and those of many sets overlap if they start together.
+    #[inline(always)]
+    pub fn prefetch_pages(&self) {
+        let values = self.data.as_ptr_range();
+        prefetch_address(self.spans.as_ptr().cast());
+        prefetch_address(values.start);
+        prefetch_address(values.end.wrapping_sub(1));
     }
 
     /// Appends a record.

@@ -12,7 +12,7 @@ use leasehold_protocol::{
 };
 
 use super::Engine;
-use super::delegation::{DelegationIndex, PendingState};
+use super::delegation::{Delegation, DelegationIndex, PendingState};
 use super::packer::{Packer, count_milliwrites, count_minimum_writes};
 use super::schedule::{Candidate, Urgency};
 use super::upload::UploadMonitor;
@@ -233,6 +233,8 @@ impl Engine {
                 return false;
             }
             let Some(candidate) = candidates.pop() else { return false };
+            (candidates.peek().and_then(|next| self.delegations.get(next.get_index())))
+                .inspect(|delegation| delegation.prefetch_checkpoint_pages());
             let free_milliwrites = plan.packer.get_free_milliwrites(&budget, plan.write_count);
             if candidate.milliwrites <= free_milliwrites {
                 work_bytes += self.pack_checkpoint(plan, candidate.get_index(), now);
@@ -345,6 +347,8 @@ impl Engine {
             lease.is_drain_committed |= commit.is_draining;
         }
         let checkpoint_count = commit.checkpoints.len();
+        (commit.checkpoints.iter().filter_map(|(_, index, _)| self.delegations.get(*index)))
+            .for_each(Delegation::prefetch_committed_pages);
         for (number, index, state) in commit.checkpoints {
             self.checkpointer.upload.record_answer(number);
             if !self.is_active(number, index) {

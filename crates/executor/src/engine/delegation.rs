@@ -9,7 +9,7 @@ use leasehold_protocol::{
     Assignment, Checkpoint, Constraints, DeltaEncoder, Ending, Error, Grant, Height, HolderRank,
     KeyList, PrefetchCursor, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex,
     SlotUpdate, Terms, Transition, apply_delta_in_place, apply_overwrites, check_limit,
-    prefetch_memory, truncate_checksum,
+    prefetch_address, prefetch_memory, truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -160,6 +160,25 @@ impl Delegation {
             prefetch_memory(&*self.versions);
         }
         self.records.start_prefetch(max_bytes)
+    }
+
+    /// Starts translating the addresses that a transaction writes.
+    #[inline(always)]
+    pub fn prefetch_pages(&self) {
+        prefetch_address(self.versions.as_ptr().cast());
+        self.records.prefetch_pages();
+    }
+
+    /// The same for `encode_checkpoint`.
+    pub fn prefetch_checkpoint_pages(&self) {
+        prefetch_memory(self);
+        self.records.prefetch_pages();
+        self.prefetch_committed_pages();
+    }
+
+    /// The same for `commit_state`.
+    pub fn prefetch_committed_pages(&self) {
+        self.committed_records.prefetch_pages();
     }
 
     /// Applies the slot's next transaction, and returns the number of its record updates.

@@ -2,15 +2,15 @@
 //!
 //! With thousands of delegations, none is in the cache when its next transaction arrives. Reaching
 //! a record takes three dependent misses: the channel, the delegation, then its buffers. The first
-//! two are taken for a batch of delegations at once, so that they overlap with each other. The
-//! buffers are loaded one delegation ahead, the values a line per update, so that they overlap with
-//! the work on that one.
+//! two, and the TLB misses of the third, are taken for a batch of delegations at once, so that they
+//! overlap with each other. The buffers are loaded one delegation ahead, the values a line per
+//! update, so that they overlap with the work on that one.
 
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
 use leasehold_protocol::{PrefetchCursor, prefetch_memory};
 use smallvec::SmallVec;
 
-use super::delegation::DelegationIndex;
+use super::delegation::{Delegation, DelegationIndex};
 use super::{ConnectionId, Engine};
 
 /// About as many misses as a core can have outstanding.
@@ -78,8 +78,10 @@ impl<'a> Lookahead<'a> {
         for burst in &mut self.batch {
             burst.delegation = connection.get_channel(burst.channel).map(|open| open.delegation);
         }
-        (self.batch.iter().filter_map(|burst| engine.delegations.get(burst.delegation?)))
-            .for_each(prefetch_memory);
+        let delegations =
+            self.batch.iter().filter_map(|burst| engine.delegations.get(burst.delegation?));
+        delegations.clone().for_each(prefetch_memory);
+        delegations.for_each(Delegation::prefetch_pages);
         self.batch.reverse();
     }
 
