@@ -184,7 +184,7 @@ impl Run {
                     Ok(())
                 }));
                 threads.push(self.spawn_thread(scope, format!("generator-{shard}"), move || {
-                    create_runtime()?.block_on(run_generator(self, shard, sender, pending_work))
+                    run_generator(self, shard, sender, pending_work)
                 }));
             }
             let result = self.join_threads(threads);

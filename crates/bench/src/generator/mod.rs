@@ -73,9 +73,20 @@ struct Generator<'a> {
     last_progress_at: Nanos,
 }
 
-pub async fn run_generator<'a>(
+pub fn run_generator<'a>(
     run: &'a Run,
     shard: u32,
+    sender: SyncSender<Batch>,
+    pending_work: PendingWork<'a>,
+) -> Result<()> {
+    let (pulse, runtime) = Pulse::start(shard, run.plan.shard_count)?;
+    runtime.block_on(run_shard(run, shard, pulse, sender, pending_work))
+}
+
+async fn run_shard<'a>(
+    run: &'a Run,
+    shard: u32,
+    pulse: Pulse,
     sender: SyncSender<Batch>,
     pending_work: PendingWork<'a>,
 ) -> Result<()> {
@@ -106,7 +117,7 @@ pub async fn run_generator<'a>(
     while !run.clock.get_time_until(0).is_zero() && !run.is_over() {
         tokio::time::sleep(run.clock.get_time_until(0).min(Duration::from_millis(100))).await;
     }
-    generator.generate_load().await?;
+    generator.generate_load(pulse).await?;
     if !run.is_over() {
         generator.compare_final_state().await?;
     }
@@ -117,8 +128,7 @@ pub async fn run_generator<'a>(
 
 impl<'a> Generator<'a> {
     /// Returns once the drain has ended and every match has handed its records back.
-    async fn generate_load(&mut self) -> Result<()> {
-        let mut pulse = Pulse::start(self.shard, self.run.plan.shard_count)?;
+    async fn generate_load(&mut self, mut pulse: Pulse) -> Result<()> {
         let mut events = VecDeque::new();
         // Each turn serves all three sources and then yields, so that none can starve another. They
         // become ready only while the runtime polls its sockets, so each loop ends.

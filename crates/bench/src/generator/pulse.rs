@@ -4,6 +4,8 @@ use std::io;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use tokio::runtime::{Builder, Runtime};
+
 /// Requests that become due within one period share a write to each socket. The period is also the
 /// least possible p99 scheduling delay, whose limit is 2 ms.
 const PERIOD: Duration = Duration::from_micros(500);
@@ -14,8 +16,13 @@ pub struct Pulse(tokio::net::unix::pipe::Receiver);
 
 #[cfg(target_os = "linux")]
 impl Pulse {
-    /// The shards' phases are spread over the period.
-    pub fn start(shard: u32, shard_count: u32) -> io::Result<Self> {
+    /// Returns a pulse and the runtime that serves it. The shards' phases are spread over the period.
+    ///
+    /// When the runtime is idle, it waits for the next pulse and not for its sockets. On loopback a
+    /// server pays for waking its client, which a client on another machine never costs it. The
+    /// wait counts toward every measured latency: see `journal/executor-event-loop.md`.
+    pub fn start(shard: u32, shard_count: u32) -> io::Result<(Self, Runtime)> {
+        use rustix::event::{PollFd, PollFlags, poll};
         use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
@@ -25,7 +32,17 @@ impl Pulse {
         // An absolute time in the past fixes the phase whenever the thread starts.
         let setting = Itimerspec { it_interval: convert(PERIOD)?, it_value: convert(phase)? };
         time::timerfd_settime(&timer, TimerfdTimerFlags::ABSTIME, &setting)?;
-        tokio::net::unix::pipe::Receiver::from_owned_fd_unchecked(timer).map(Self)
+        // While nothing reads the timer, it stays readable and this returns at once. An error only
+        // ends the wait early.
+        let idle_timer = timer.try_clone()?;
+        let wait_for_pulse = move || _ = poll(&mut [PollFd::new(&idle_timer, PollFlags::IN)], None);
+        let runtime =
+            Builder::new_current_thread().enable_all().on_thread_park(wait_for_pulse).build()?;
+        let receiver = {
+            let _context = runtime.enter();
+            tokio::net::unix::pipe::Receiver::from_owned_fd_unchecked(timer)?
+        };
+        Ok((Self(receiver), runtime))
     }
 
     pub fn poll_wait(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -45,10 +62,11 @@ pub struct Pulse(tokio::time::Interval);
 
 #[cfg(not(target_os = "linux"))]
 impl Pulse {
-    pub fn start(_shard: u32, _shard_count: u32) -> io::Result<Self> {
-        let mut interval = tokio::time::interval(PERIOD);
+    pub fn start(_shard: u32, _shard_count: u32) -> io::Result<(Self, Runtime)> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let mut interval = runtime.block_on(async { tokio::time::interval(PERIOD) });
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        Ok(Self(interval))
+        Ok((Self(interval), runtime))
     }
 
     pub fn poll_wait(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
