@@ -27,6 +27,7 @@ const RESERVED_EPOCHS: usize = 256;
 const MIN_EPOCHS_PER_SLOT: usize = 2;
 /// The hardware's prefetcher keeps up with a scan of a larger buffer.
 const MAX_PREFETCH_BYTES: usize = 16 * 1024;
+const MAX_PREFETCH_SLOTS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ChannelAddress {
@@ -167,6 +168,12 @@ impl Delegation {
     pub fn prefetch_pages(&self) {
         prefetch_address(self.versions.as_ptr().cast());
         self.records.prefetch_pages();
+    }
+
+    /// The same, and the slots of several writers, which are not inline.
+    pub fn prefetch_slots_and_pages(&self) {
+        prefetch_memory(&self.slots[..self.slots.len().min(MAX_PREFETCH_SLOTS)]);
+        self.prefetch_pages();
     }
 
     /// The same for `encode_checkpoint`.

@@ -10,6 +10,7 @@ use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
 use leasehold_protocol::{PrefetchCursor, prefetch_memory};
 use smallvec::SmallVec;
 
+use super::connection::Connection;
 use super::delegation::{Delegation, DelegationIndex};
 use super::{ConnectionId, Engine};
 
@@ -100,20 +101,22 @@ impl<'a> Lookahead<'a> {
     }
 }
 
-/// A player's connection brings one request per read, so there is no earlier request to overlap
-/// with. These hints let its misses overlap with the driver's system calls instead.
 impl Engine {
-    /// To be called when a connection has become readable.
-    pub fn prefetch_connection(&self, id: ConnectionId) {
-        self.connections[id].prefetch_buffers();
-    }
-
-    /// To be called after `prefetch_connection`, just before the read.
-    pub fn prefetch_delegation(&self, id: ConnectionId) {
-        if let [Some(channel)] = &self.connections[id].channels[..] {
-            prefetch_memory(&channel.token.access);
-            prefetch_memory(&self.delegations[channel.delegation]);
-        }
+    /// To be called before reading from each of `ids`. A player's connection brings one request
+    /// per read, so its misses can only overlap with those of other connections.
+    pub fn prefetch_connections(&self, ids: impl Iterator<Item = ConnectionId> + Clone) {
+        let connections = ids.map(|id| &self.connections[id]);
+        connections.clone().for_each(prefetch_memory);
+        connections.clone().for_each(Connection::prefetch_buffers);
+        let delegations = connections.filter_map(|connection| match &connection.channels[..] {
+            [Some(channel)] => {
+                prefetch_memory(&channel.token.access);
+                Some(&self.delegations[channel.delegation])
+            }
+            _ => None,
+        });
+        delegations.clone().for_each(prefetch_memory);
+        delegations.for_each(Delegation::prefetch_slots_and_pages);
     }
 }
 

@@ -104,7 +104,6 @@ impl Client {
 
     /// Reads once, and handles the payloads. An error means that the connection is over.
     pub fn read_input(&mut self, context: &mut Context) -> io::Result<()> {
-        self.get_connection().inspect(|&id| context.engine.prefetch_delegation(id));
         let length = match self.socket.read(&mut context.read_buffer) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(length) => length,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use leasehold_config::ExecutorConfig;
 use leasehold_net::rustls::ServerConfig;
 use leasehold_net::{ConnectionLimiter, bind_socket, configure_socket};
-use leasehold_protocol::Time;
+use leasehold_protocol::{Time, prefetch_memory};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -28,6 +28,8 @@ const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 const MAX_EVENTS: usize = 1024;
 /// What one client may send in one turn, while others are waiting.
 const READ_BYTES: usize = 64 * 1024;
+/// The turns whose cache misses overlap. The system calls of many more would evict the first.
+const PREFETCHED_TURNS: usize = 8;
 const ACCEPTS_PER_ROUND: usize = 16;
 /// The connections with only notices that are written to at a time.
 const NOTICES_PER_STEP: usize = 8;
@@ -148,9 +150,12 @@ impl EventLoop {
         if self.is_listener_readable {
             self.accept_clients();
         }
-        for _ in 0..self.read_queue.len() {
+        for turn in 0..self.read_queue.len() {
             if self.context.now >= self.tasks_at {
                 self.run_tasks();
+            }
+            if turn % PREFETCHED_TURNS == 0 {
+                self.prefetch_turns();
             }
             let Some(index) = self.read_queue.pop_front() else { break };
             self.run_turn(index);
@@ -213,9 +218,15 @@ impl EventLoop {
         let client = &mut self.clients[index];
         if !client.is_queued && client.can_read(&self.context.engine) {
             client.is_queued = true;
-            client.get_connection().inspect(|&id| self.context.engine.prefetch_connection(id));
             self.read_queue.push_back(index);
         }
+    }
+
+    fn prefetch_turns(&self) {
+        let indexes = self.read_queue.iter().take(PREFETCHED_TURNS);
+        let clients = indexes.filter_map(|&index| self.clients.get(index));
+        clients.clone().for_each(prefetch_memory);
+        self.context.engine.prefetch_connections(clients.filter_map(Client::get_connection));
     }
 
     fn run_turn(&mut self, index: ClientIndex) {
