@@ -26,7 +26,6 @@ pub struct Load {
     pub match_count: usize,
     pub thread_count: usize,
     pub duration: Duration,
-    pub is_busy_polling: bool,
 }
 
 struct Sender {
@@ -127,9 +126,6 @@ impl Load {
         for (index, connection) in connections.iter_mut().enumerate() {
             poll.registry().register(&mut connection.socket, Token(index), Interest::READABLE)?;
         }
-        // Shared connections need the 1 ms schedule, which `poll` would round up to 2 ms.
-        let sleeps = self.shape == Shape::PerPlayer && !self.is_busy_polling;
-        let timeout = if sleeps { FLUSH_PERIOD } else { Duration::ZERO };
         let window = WARMUP..WARMUP + self.duration;
         let period = Duration::from_secs(1) / TICKS_PER_S;
         let get_time = |step: usize| {
@@ -155,7 +151,8 @@ impl Load {
                     .iter_mut()
                     .try_for_each(|c| write_available(&mut c.socket, &mut c.unsent))?;
             }
-            poll.poll(&mut events, Some(timeout))?;
+            // As with `leasehold bench`, the server never pays for waking its clients.
+            poll.poll(&mut events, Some(Duration::ZERO))?;
             for event in &events {
                 connections[event.token().0].receive_replies(
                     senders,

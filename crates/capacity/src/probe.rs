@@ -34,10 +34,6 @@ pub struct ProbeOptions {
     /// The measured seconds of each probe.
     #[arg(long, default_value_t = 5)]
     seconds: u64,
-    /// Let the per-player load on the bare server and Valkey poll instead of sleeping as the SDK
-    /// does. That spares those servers the cost of waking their clients.
-    #[arg(long)]
-    busy_poll: bool,
 }
 
 struct ServerProcess(Child);
@@ -58,9 +54,7 @@ impl ProbeOptions {
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         let _process = self.start_server(server, address, match_count)?;
         let (thread_count, duration) = (self.threads, Duration::from_secs(self.seconds));
-        let is_busy_polling = self.busy_poll;
-        Load { address, server, shape, match_count, thread_count, duration, is_busy_polling }
-            .measure_latency()
+        Load { address, server, shape, match_count, thread_count, duration }.measure_latency()
     }
 
     fn start_server(
