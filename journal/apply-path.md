@@ -68,6 +68,27 @@ In the engine, with the variants on one core at the same time (Zen 3, two repeti
 - Spreading the prefetches, which had lost before, gains 12% now that the loop is shorter.
 - Recording each validated write in a list, so that the second pass decodes nothing, lost 9% (18.3 to 20.0, one run) and was dropped.
 
+## A third round: TLB misses
+
+`one-core` passed on a quiet host at 0.79 cores, and fell seconds behind on a contended one. Applying and prefetching still took 35% of the
+core, which is 12 ns per cache line: too slow for misses that overlap. A transaction touches about five pages, and in a virtual machine each
+TLB miss walks two page tables. The prefetch instruction itself waited for those walks, one delegation at a time.
+
+Variants on one core at the same time (Zen 5). Each cell is the range of the change over three cores, or two for "Single".
+
+| Change, by itself | Batched | Single | Time per checkpoint |
+|---|---|---|---|
+| **The first and last line of each buffer are prefetched for 16 delegations at once** | -19 to -24%; -12 to -16% in a second run | -6 to -13% | |
+| **The same for the next checkpoint, and for all checkpoints of a confirmed commit** | | | -15 to -17% |
+| **Records are compared 16 bytes at a time (`wide`), instead of with 64-bit arithmetic** | | | -6 to -11%; +2 to -6% in a second run |
+| One table of record positions for all delegations (an upper bound, with a constant table) | -3 to -7% | -4 to -6% | |
+| The fields that a transaction uses come first, and only they are prefetched | -1% | -2 to -4% | |
+| A separate pass for the first line of each delegation | 0 to +3% | -2 to -3% | |
+| The schedule's heap compares one 128-bit key | | | -2 to +4% |
+
+The bold rows were kept. Together they take the engine from 60 to 65% of a core to 52 to 54%. Shared positions would need a second
+representation of a record set for 5%. **Wrong guess:** that the heap's time went to mispredicted branches.
+
 ## Memory per match
 
 | Change | Peak resident memory, 40,000 matches |

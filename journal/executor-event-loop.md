@@ -121,6 +121,33 @@ slowdown of the machine by a third fills the core. In the first row below, 285 r
 
 **Wrong guess:** that the generator needed more threads. The probable reason is that they sleep more often, and the executor pays for each wake-up.
 
+## Misses across connections, and waking the generator
+
+With a connection per player, the executor's own 14% of the CPU time was a chain of misses for each read: the client, the connection, the
+channel, the delegation and its slots. They are now taken for 8 connections at once. Separately, 5% of the core went to waking
+generator threads, which a client on another machine does not cost an executor. An idle generator now waits for its next pulse and
+not for its sockets. That changes the load and not the executor, and adds up to 0.5 ms to what is measured. So that the comparison stays fair,
+the loads on the bare server and on Valkey now always poll.
+
+| Change, by itself (two executors with 450 matches each on one core, two runs) | Executor CPU time |
+|---|---|
+| Misses of 8 connections overlap | -2%, -7% |
+| The generator waits for its pulse | -4%, -1% |
+
+With the third round of `apply-path.md`, whole files, alternately on a dedicated machine. The host's load changed during the series, so each
+row has the seconds that the machine's cores waited for the host, of about 4,800.
+
+| Build | Waited | `one-core`: cores, p99 ack | `per-player`: cores, p99 ack |
+|---|---|---|---|
+| `645a3e6` | 1 s | 0.79, 4.0 ms | 2.82, 3.0 ms |
+| After | 1 s | 0.64, 2.2 ms | 2.40, 2.4 ms |
+| `645a3e6` | 120 s | 0.82, 8.1 ms | 3.09, 35 ms |
+| After | 502 s | 0.77, 26 ms (invalid) | 3.07, 241 ms (invalid) |
+| `645a3e6` | 675 s | 0.92, 5.8 s (invalid) | 3.08, 129 ms (invalid) |
+| After | 31 s | 0.66, 2.9 ms | 2.53, 3.9 ms |
+
+Four earlier `one-core` runs of `645a3e6` on contended hosts all failed: 12.5 ms at 0.88 cores, and 0.6, 6.2 and 11.2 s at 0.92 to 0.97.
+
 ## Capacity
 
 Matches per core at a p99 acknowledgement of 5 ms. The first three rows are from a quiet machine, with `--seconds 2` and busy-polling
