@@ -129,3 +129,40 @@ Seed 21 ran once on `f966ca1`, with `--matches 40000 --executors 8 --duration 15
 The median block had 800 writes, and every block was audited. The executor that was cut from the leader had just restarted, so it held only
 408 delegations at first; it committed 5,362 recorded transactions during the cut. The cut from the clients came last, overlapped a
 ledger outage and led to no revoke, so only the small runs exercised that revoke. The run ended before it drew an empty disk.
+
+## On `c84b94f`
+
+Each seed ran once. Seed 22 had the machine to itself. Seeds 23 and 29 ran concurrently, and were chosen beforehand because their fault
+order has an empty disk and a cut from the clients early. Seed 29 started on `645a3e6`.
+
+| Seed | Run | Seconds | Median matches | Faults | Empty-disk faults | Committed on executors | Reads | Damaged files | Longest lock (P4) | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 22 | Peak | 150 | 39,955 | 16 | 1 | 39,711 | 31,257 | 6 | 6.6 s | Passed |
+| 23 | Faults | 360 | 1,005 | 50 | 4 | 94,558 | 47,175 | 12 | 7.0 s | **Failed `forwarding`**; 22 checks passed |
+| 29 | Upgrade | 240 | 1,054 | 44 | 2 | 75,870 | 37,692 | 8 | 8.1 s | Passed |
+
+- **The failure of seed 23 is a mistake in the check, which is not corrected yet.** `forwarding` requires a commit later than 2 s into the cut
+  if a transaction was sent at least 12 s of quorum time before its end, even if that transaction committed at once. The 11 such
+  transactions committed 1.1 to 1.5 s into the cut, their two matches finished, and the executor applied no other recorded transaction.
+  It did forward: matches on it finished 2.7, 3.5 and 7.8 s into the cut, and its self-fence closed only 5 s after all five voters were killed.
+  The condition should count only transactions without a result at 2 s.
+- Every cut from the clients overlapped a ledger outage. Automatic revokes still ended at least 5 (seed 23) and 18 (seed 29) recorded delegations
+  within 3.9 s. At the peak, that cut had only 0.6 s with a quorum, and there was no cut from the leader.
+- All 12 inverted bits in a log led to `damaged`, and none to `cut-tail`. The check accepts either, so it would not detect a broken `sync-mark`.
+- Checking the history of seed 23 took 2.5 minutes on one core, mostly in `P3 whole checkpoints` and `conservation`.
+
+The check does not cover the genesis comparison or the Rust SDK's revoke by number, so each had a one-off test:
+
+| Test | Result |
+|---|---|
+| `bench` with 40,000 matches at one tick per second on two executors, one of them cut from the clients | Its 20,001 matches were writable in 4.3 s and resumed in 7.9 s, without a violation or a lost tick |
+| A voter with an empty disk and another genesis | Exits and names the cause; rejoins with the right file |
+| A voter without `first-state-hash`, or with an unreadable `sync-mark` | Rejoins, with the same hash |
+| A voter with one inverted bit in `first-state-hash` that leaves a hexadecimal digit | **Exits at every start and blames the genesis**; rejoins once the file is deleted |
+
+`first-state-hash` has no checksum. With a snapshot, the node sends the recorded hash without comparing it with its own genesis.
+No data is lost, but the message advises emptying the data directory, where deleting that file is enough.
+
+Still without an independent test: that a revoke by number spares the owner's other processes, `RevokeLease` under a lower budget,
+certificates at a wall clock of 1970, and the close after a TLS close_notify. The vectorized delta comparison and the prefetching are covered only by their
+results: the recorded reads, and the final comparison of 10.8 million records in the `bench` run.
