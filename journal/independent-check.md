@@ -160,7 +160,8 @@ The check does not cover the genesis comparison or the Rust SDK's revoke by numb
 | A voter without `first-state-hash`, or with an unreadable `sync-mark` | Rejoins, with the same hash |
 | A voter with one inverted bit in `first-state-hash` that leaves a hexadecimal digit | **Exits at every start and blames the genesis**; rejoins once the file is deleted |
 
-`first-state-hash` has no checksum. With a snapshot, the node sends the recorded hash without comparing it with its own genesis.
+`first-state-hash` had no checksum, and a node with a snapshot sends the recorded hash without comparing it with its own genesis.
+The file now has a version and a checksum, and a damaged one is computed again.
 No data is lost, but the message advises emptying the data directory, where deleting that file is enough.
 
 Still without an independent test: that a revoke by number spares the owner's other processes, `RevokeLease` under a lower budget,

@@ -4,25 +4,45 @@
 //! edit of the genesis, the same blocks would have results other than those that clients received.
 //! For the same reason, peers compare the recorded hash when they connect.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use leasehold_config::{LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
 use leasehold_protocol::StateHash;
 
+const FORMAT_VERSION: u32 = 1;
+
 fn get_hash_path(config: &LedgerConfig) -> PathBuf {
     config.data_dir.join("first-state-hash")
 }
 
+/// Without the checksum, a damaged file would look like an edited genesis.
+fn encode_hash(hash: StateHash) -> String {
+    format!("{FORMAT_VERSION} {hash} {:08x}\n", crc32fast::hash(&hash.0))
+}
+
+fn write_hash(path: &Path, hash: StateHash) -> Result<()> {
+    Ok(write_durable_file(path, encode_hash(hash).as_bytes(), PUBLIC_FILE_MODE)?)
+}
+
 /// Returns `None` for a damaged file too, which is replaced as a damaged log is fetched again.
 pub(crate) fn read_first_state_hash(config: &LedgerConfig) -> Result<Option<StateHash>> {
-    let path = get_hash_path(config);
-    let contents = match fs::read(&path) {
+    read_hash(&get_hash_path(config))
+}
+
+fn read_hash(path: &Path) -> Result<Option<StateHash>> {
+    let contents = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    Ok(String::from_utf8_lossy(&contents).trim().parse().ok())
+    let text = String::from_utf8_lossy(&contents);
+    // Before version 1, the file had only the hash.
+    if let Ok(hash) = text.trim().parse() {
+        return write_hash(path, hash).map(|()| Some(hash));
+    }
+    let hash = text.split(' ').nth(1).and_then(|field| field.parse().ok());
+    Ok(hash.filter(|&hash| text == encode_hash(hash)))
 }
 
 /// Requires that `hash` equals `recorded_hash`, or records it if there is none.
@@ -33,7 +53,7 @@ pub(crate) fn check_first_state(
 ) -> Result<StateHash> {
     let path = get_hash_path(config);
     match recorded_hash {
-        None => write_durable_file(&path, format!("{hash}\n").as_bytes(), PUBLIC_FILE_MODE)?,
+        None => write_hash(&path, hash)?,
         Some(recorded_hash) => ensure!(
             recorded_hash == hash,
             "{} gives state hash {hash}, but {} has {recorded_hash}: undo the edit of the genesis \
@@ -43,4 +63,33 @@ pub(crate) fn check_first_state(
         ),
     }
     Ok(hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HASH: StateHash = StateHash([0x5a; 16]);
+
+    #[test]
+    fn ignores_a_file_with_any_inverted_bit() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        write_hash(file.path(), HASH).unwrap();
+        assert_eq!(read_hash(file.path()).unwrap(), Some(HASH));
+        let contents = fs::read(file.path()).unwrap();
+        for bit in 0..contents.len() * 8 {
+            let mut damaged = contents.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(file.path(), damaged).unwrap();
+            assert_eq!(read_hash(file.path()).unwrap(), None, "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn migrates_a_file_without_a_version() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), "5a".repeat(16) + "\n").unwrap();
+        assert_eq!(read_hash(file.path()).unwrap(), Some(HASH));
+        assert_eq!(fs::read_to_string(file.path()).unwrap(), encode_hash(HASH));
+    }
 }
