@@ -198,15 +198,25 @@ function* checkHealthyReverts(history) {
   }
 }
 
-/** An executor that is cut from the leader and has work for 12 s must commit some of it. */
+/**
+ * An executor that is cut from the leader and has work for 12 s must commit some of it. A result in
+ * the first 2 s may come from a checkpoint sent before the cut, so it is neither work nor proof.
+ */
 function* checkForwarding(history) {
   for (const fault of history.getEvents("fault").filter((f) => f.action === "cut_from_leader")) {
-    const transactions = history.transactions.filter(
-      (t) => history.delegationsByNumber.get(t.applied?.delegation)?.executor === fault.nodes[0],
-    );
-    const isWaiting = (t) => t.at > fault.start && history.getQuorumTime(t.at, fault.at) > 12000;
+    const startHeight = history.timeline.getHeight(fault.start);
+    const transactions = history.transactions.filter((t) => {
+      const delegation = history.delegationsByNumber.get(t.applied?.delegation);
+      return (
+        delegation?.executor === fault.nodes[0] &&
+        (delegation.endedHeight ?? Infinity) > startHeight &&
+        (t.result?.at ?? Infinity) > fault.start + 2000
+      );
+    });
+    const isWaiting = (t) => history.getQuorumTime(Math.max(t.at, fault.start), fault.at) > 12000;
+    // A transaction that a revert lost was committed by a successor.
     const isForwarded = (t) =>
-      isCommitted(t) && t.result.at > fault.start + 2000 && t.result.at < fault.at;
+      isCommitted(t) && t.result.at < fault.at && isInCheckpoint(history, t) !== false;
     if (transactions.some(isWaiting) && !transactions.some(isForwarded)) {
       yield ["no commit through a follower", fault];
     }

@@ -192,6 +192,38 @@ test("time without three voters does not count toward P4", () => {
   assert.equal(checkEvents(events)["P4 recovery time"].length, 1);
 });
 
+/** Each transaction is `[sentAt, committedAt]`, on an executor that is cut from 20 s to 38 s. */
+function countForwardingViolations(transactions, delegationFields) {
+  const events = createHistory();
+  Object.assign(events.fault, { action: "cut_from_leader", start: 20000, at: 38000 });
+  Object.assign(events.first, { endedHeight: null, sequence: 2, ...delegationFields });
+  for (const [position, [sentAt, committedAt]] of transactions.entries()) {
+    events[`submit${position + 1}`].at = sentAt;
+    if (committedAt) events[`result${position + 1}`].at = committedAt;
+    else delete events[`result${position + 1}`];
+  }
+  return checkEvents(events).forwarding.length;
+}
+
+// prettier-ignore
+const FORWARDING_CASES = [
+  ["accepts work that commits in the first 2 s", 0, [[20100, 21500]]],
+  ["accepts a commit after 2 s", 0, [[20100, 22001]]],
+  ["accepts work that is sent in the last 12 s", 0, [[26000, 39000]]],
+  ["accepts the replay of an earlier delegation", 0, [[19000, 39000]], { endedHeight: 3 }],
+  ["detects a commit only after the cut", 1, [[20100, 38001]]],
+  ["detects work without a result", 1, [[20100]]],
+  ["detects stalled work that was sent before the cut", 1, [[19900, 39000]]],
+  ["detects stalled work after a commit in the first 2 s", 1, [[20100, 21500], [25999, 39000]]],
+  ["detects a commit only by a successor", 1, [[20100, 30000]], { sequence: 0 }],
+];
+
+for (const [description, expectedCount, transactions, delegationFields] of FORWARDING_CASES) {
+  test(`forwarding ${description}`, () => {
+    assert.equal(countForwardingViolations(transactions, delegationFields), expectedCount);
+  });
+}
+
 test("every check has an alteration", () => {
   assert.deepEqual([...new Set(ALTERATIONS.map(([check]) => check))], Object.keys(CHECKS));
 });
