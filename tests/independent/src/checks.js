@@ -329,7 +329,12 @@ function* checkSlotHolders(history) {
 
 function* checkDamagedFiles(history) {
   for (const damage of history.getEvents("damage")) {
-    if (damage.setAsideFiles.length === 0) yield ["the damage was not set aside", damage];
+    const { file, offset, syncedOffset = 0, setAsideFiles } = damage;
+    const isSynced = !file.endsWith(".log") || offset < syncedOffset;
+    if (setAsideFiles.length === 0) yield ["the damage was not set aside", damage];
+    else if (isSynced && !setAsideFiles.includes("damaged")) {
+      yield ["damage to synced data was treated as a torn write", damage];
+    }
   }
 }
 

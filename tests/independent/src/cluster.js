@@ -2,7 +2,7 @@
 import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { closeSync, openSync, readFileSync, writeFileSync } from "node:fs";
+import { closeSync, existsSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
@@ -126,7 +126,19 @@ export class Cluster {
     bytes[offset] ^= 1 << random.drawInteger(8);
     await writeFile(`${node.data_dir}/${file}`, bytes);
     for (const name of SET_ASIDE_NAMES) await rm(`${node.data_dir}/${name}`, { force: true });
-    return { file, offset, fileBytes: bytes.length };
+    const syncedOffset = await this.#readSyncedOffset(node, file);
+    return { file, offset, fileBytes: bytes.length, syncedOffset };
+  }
+
+  /** Returns the offset of the record in `file` that `sync-mark` names. Old binaries write no mark. */
+  async #readSyncedOffset(node, file) {
+    const path = `${node.data_dir}/sync-mark`;
+    const mark = existsSync(path) ? await readFile(path) : [];
+    if (mark.length === 0) return undefined;
+    // The fields follow the magic, the format version and the chain id.
+    const [segmentNumber, offset] = [20, 28].map((start) => mark.readBigUInt64LE(start));
+    const segmentFile = `${String(segmentNumber).padStart(16, "0")}.log`;
+    return file === segmentFile ? Number(offset) : undefined;
   }
 
   /** Waits for the removal of `quarantine/`, and returns the names of the files that were set aside. */

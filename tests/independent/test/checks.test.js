@@ -87,7 +87,12 @@ function createHistory() {
   add("second", "delegation", 11001, { ...delegation, number: 2, startHeight: 4, endedHeight: 6 });
   Object.assign(events.second, { state: "returned", reason: "finished", sequence: 3 });
   addSlotHolders(add);
-  add("damage", "damage", 9000, { file: "0.log", setAsideFiles: ["cut-tail"] });
+  add("damage", "damage", 9000, {
+    file: "0.log",
+    offset: 90,
+    syncedOffset: 90,
+    setAsideFiles: ["cut-tail"],
+  });
   return events;
 }
 
@@ -169,6 +174,8 @@ const ALTERATIONS = [
   ["slot holders", "disagrees", (e) => (e.holder0.code = "outcome_unknown")],
   ["slot holders", "slot epochs", (e) => (e.holder1.code = "too_large")],
   ["damaged files", "not set aside", (e) => (e.damage.setAsideFiles = [])],
+  ["damaged files", "torn write", (e) => e.damage.offset--],
+  ["damaged files", "torn write", (e) => (e.damage.file = "0.snapshot")],
   ["watches", "silent gap", (e) => delete e.watch4],
   ["watches", "differs", (e) => (e.watch7.changes = {})],
   ["agreement", "hashes differ", (e) => (e["ledger-3"].hash = "b")],
