@@ -57,11 +57,12 @@ class HolderRound {
 
   async #applyOverSdk(slot, waitsForAcknowledgement) {
     const index = this.#nextSdkIndex++;
-    const recordResult = (code) =>
-      this.context.recordEvent("holder", { name: this.name, source: "sdk", slot, index, code });
+    const holder = { name: this.name, source: "sdk", slot, index, waitsForAcknowledgement };
+    const recordResult = (code, message) =>
+      this.context.recordEvent("holder", { ...holder, code, message });
     const recordError = (error) => {
       ignoreRefusal(error);
-      recordResult(error.code);
+      recordResult(error.code, error.message);
     };
     let handle;
     try {
