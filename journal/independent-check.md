@@ -32,7 +32,7 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | idempotent delegates | One fee and one origin per name, for concurrent and late repetitions. A refused request locked nothing. | Life cycle, SDK errors |
 | fencing | A displaced holder writes nothing. | Writer slots |
 | slot holders | The transaction of a handle that closes at once, or of a concurrent `leasehold apply`, applies once and as reported. Such holders do not use up the slot epochs. | Writer slots, command line |
-| damaged files | A voter sets a damaged log or snapshot aside, recovers, and ends its quarantine. | Operations |
+| damaged files | A voter sets a damaged log or snapshot aside, as `damaged` if it was synced, recovers, and ends its quarantine. | Operations |
 | watches | Every block in order or an explicit `gap`, with the same values as reads. | Event streams |
 | agreement | Equal state hashes at every polled height, and equal final reads on all five nodes. | Status |
 | liveness | No node exits by itself, each recovers within 120 s, and every request ends. | Operations |
@@ -51,7 +51,7 @@ only, but P4 and P5 are checked on its delegations too.
 Ledger faults and executor faults run concurrently: kills of one to five voters, two empty or old disks (also while all five are
 down), one inverted bit in the log or the snapshot of two voters (likewise), pauses, drains, silent partitions through loopback proxies,
 an executor that is cut from the last two leaders or from the recorded clients, and dropped client connections.
-`test/checks.test.js` alters a valid history in 60 ways, and each check must report its own.
+`test/checks.test.js` alters a valid history in 62 ways, and each check must report its own.
 
 Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way partitions, loss of large packets only, three
 damaged voters, a rollback that is learned 10 minutes late, replicas, TLS, permissions and token scopes, backups, the scheduler's shares, and
@@ -141,14 +141,14 @@ order has an empty disk and a cut from the clients early. Seed 29 started on `64
 | 23 | Faults | 360 | 1,005 | 50 | 4 | 94,558 | 47,175 | 12 | 7.0 s | **Failed `forwarding`**; 22 checks passed |
 | 29 | Upgrade | 240 | 1,054 | 44 | 2 | 75,870 | 37,692 | 8 | 8.1 s | Passed |
 
-- **The failure of seed 23 is a mistake in the check, which is not corrected yet.** `forwarding` requires a commit later than 2 s into the cut
+- **The failure of seed 23 is a mistake in the check, which has since been corrected.** `forwarding` required a commit later than 2 s into the cut
   if a transaction was sent at least 12 s of quorum time before its end, even if that transaction committed at once. The 11 such
   transactions committed 1.1 to 1.5 s into the cut, their two matches finished, and the executor applied no other recorded transaction.
   It did forward: matches on it finished 2.7, 3.5 and 7.8 s into the cut, and its self-fence closed only 5 s after all five voters were killed.
   The condition should count only transactions without a result at 2 s.
 - Every cut from the clients overlapped a ledger outage. Automatic revokes still ended at least 5 (seed 23) and 18 (seed 29) recorded delegations
   within 3.9 s. At the peak, that cut had only 0.6 s with a quorum, and there was no cut from the leader.
-- All 12 inverted bits in a log led to `damaged`, and none to `cut-tail`. The check accepts either, so it would not detect a broken `sync-mark`.
+- All 12 inverted bits in a log led to `damaged`, and none to `cut-tail`. The check accepted either, so it would not have detected a broken `sync-mark`.
 - Checking the history of seed 23 took 2.5 minutes on one core, mostly in `P3 whole checkpoints` and `conservation`.
 
 The check does not cover the genesis comparison or the Rust SDK's revoke by number, so each had a one-off test:
@@ -167,3 +167,31 @@ No data is lost, but the message advises emptying the data directory, where dele
 Still without an independent test: that a revoke by number spares the owner's other processes, `RevokeLease` under a lower budget,
 certificates at a wall clock of 1970, and the close after a TLS close_notify. The vectorized delta comparison and the prefetching are covered only by their
 results: the recorded reads, and the final comparison of 10.8 million records in the `bench` run.
+
+## On `611a0b9`
+
+Each seed ran once, and passed all 23 checks. Seed 24 shared the machine only with the one-off tests below. Seeds 23 and 29 ran
+concurrently, with `--matches 1000`. Seed 29 started on `645a3e6`.
+
+| Seed | Run | Seconds | Median matches | Faults | Empty-disk faults | Committed on executors | Reads | Damaged files | Longest lock (P4) |
+|---|---|---|---|---|---|---|---|---|---|
+| 24 | Peak | 150 | 40,016 | 19 | 1 | 49,934 | 26,960 | 2 snapshots | 6.4 s |
+| 23 | Faults | 360 | 1,004 | 51 | 4 | 95,319 | 49,904 | 8 snapshots, 6 logs | 7.8 s |
+| 29 | Upgrade | 240 | 1,054 | 44 | 2 | 75,826 | 45,773 | 4 snapshots, 4 logs | 8.3 s |
+
+Two checks changed before seeds 23 and 29 started, and the history of seed 24 passed both their old and their new form.
+
+- `forwarding` counts as work only transactions without a result 2 s into the cut, now also those sent before it. A commit by a successor
+  is no longer proof. **Only seed 29 met its condition**, in one cut with 158 waiting transactions and 566 commits. In seed 23 the cut executor
+  had no recorded work after 2 s, so that pass shows nothing about forwarding. The cut of seed 24 had 1,061 commits, but only 10.8 s with a quorum.
+- `damaged files` requires `damaged` for a snapshot, and for a bit before the record that `sync-mark` names. All 10 bits in a log were before it.
+  The check trusts that file, so it would not detect a mark that is missing or lags.
+
+A voter with one inverted bit in `first-state-hash` that leaves a hexadecimal digit now rejoins, with or without a snapshot. It rewrites the
+file with its original contents, and has the same state hash as its peers.
+
+A few TypeScript holders of the contested slot get `invalid`: 1, 3 and 2 in these runs. Holders now record the message, which was
+"the handle is closed" for all five of seeds 23 and 29. Each had called `close()` without waiting for its acknowledgement. If another holder
+takes the slot at that moment, the executor closes the channel without applying the transaction, and the SDK rejects it with the handle's
+first reason for closing, which is `close()` and not `displaced`. Two clients that competed for a slot without faults reproduced it in 9 of
+300 opens, never while waiting, and the counter equalled the 283 commits. The refusal is true, but its code does not name the displacement.
