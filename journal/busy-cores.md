@@ -52,6 +52,12 @@ functions before and after, from profiles of `headroom` on a shared machine.
 | Generator: the matches of a batch of events are prefetched (the prefetch included) | 0.42 | 0.20 |
 | Generator: the system's `pow` instead of `libm`'s, for Zipf draws | 0.46 | 0.16 |
 
+## Whole runs
+
+On a dedicated machine, `645a3e6` passed `headroom` twice in three runs, with a p99 ack of 4.2 and 2.5 ms. The first was invalid, with a generator
+delay of 3.4 ms and an ack of 9.1 ms, while the host was contended. `c84b94f`, whose idle generators wait for their pulse (`executor-event-loop.md`),
+passed three of three: 4.8, 3.2 and 2.7 ms, with a generator delay of 1.6, 1.0 and 0.8 ms.
+
 ## The soak on one machine
 
 `soak.toml` ran on `718255c` beside builds and tests, so it was invalid for its millisecond limits: a generator delay of 4.1 ms, a p99 ack

@@ -165,6 +165,18 @@ From 20,480 to 25,600 matches, Leasehold's p99 there stayed between 4.8 and 6.4 
 2.7 to 3.3 ms. So that search found the generator's limit as much as the executor's. 32,000 matches had 9.7 ms. The search for single updates
 was stopped after 20,000 (290 ms) and 16,000 (8.1 ms). 60,000 matches were not reached: 50,000 overloaded that host's core.
 
+On `c84b94f`, with a quiet host, the whole search gave the table in `docs/performance.md`. With a connection per player, Leasehold had 3.0 ms
+at 1,000 matches (0.57 cores), 3.3 ms at 1,118 (0.67) and 5.3 and 21 ms at 1,250 (0.84, 0.88). The bare server had 0.7 ms at 1,563 and was overloaded at 1,747.
+So the ratio is 0.72, against a target of 0.9. Three searches on `645a3e6`, with sleeping loads on a contended host, gave 0.89, 0.80 and 0.80: the
+bare server gains more from a load that never needs waking. The executor's own code is about an eighth of its time. The rest of the distance is
+probably the tail: each block brings about 5 ms of checkpoints, and the generator adds up to 1 ms to each ack, which the bare server's load does not.
+
+`executor-tail` had a p99.9 of 8.4, 9.7 and 10.2 ms. In a fourth run, on a shared machine, it had 15.6 ms. The second with the resumes had a p99 of
+4.5 ms there, and the one before it 23 ms, with a generator delay of 9.5 ms. The generator's stall was not traced.
+
 At 40,000 matches, before the prefetches were spread, the executor's profile was: applying 30%, prefetching 21%, waking clients 10%,
 copying requests 6%, and the named checkpoint and schedule functions 7%. The bare server has no checkpoints, reaches a record
 without the three dependent misses, and its clients never sleep in this shape, so it wakes nobody.
+
+On `c84b94f` the same load takes about 0.77 cores on a shared host: applying 19%, prefetching and its stalls 14%, the rest of a turn 7%, checkpoints
+and their schedule about 12%, `send` 11% and `recv` 9% of the core. The bare server does the first and the last two.

@@ -93,6 +93,8 @@ A model that wrote none of these changes compared each changed test with its ear
 | `system/disks.rs` | A node with a damaged file must recover. It could also exit before. | Stricter |
 | `system/disks.rs`, again | A flipped bit in the middle of the log must lead to the quarantine, where a cut tail sufficed. It first waits 5 blocks, so that a synced record follows. | Stricter |
 | `checker/src/checker.rs` | A mismatch that is 120 s old is judged at the end: a violation if it is still wrong, and otherwise an invalid run. A history that failed cannot pass. | As strict |
+| `tests/independent`, `forwarding` | Work that committed in the first 2 s of a cut no longer counts as waiting. Earlier work now does, and a successor's commit is no proof. | As strict |
+| `tests/independent`, `damaged files` | Damage to synced data must give `damaged`. | Stricter |
 | `sim/src/checker/leases.rs` | After a drain's exit during an outage, only that lease may revert, and only delegations without `applied`. Any of the executor's could before. | Stricter |
 | `sim/src/run.rs` | Time with a degraded ledger counts toward P4. The stall check is unchanged. | Stricter |
 | `sim/src/ledger_node.rs` | A view at the default position is not checked while its node is recovering, which a released state needs. | As strict for every view that serves a client |
