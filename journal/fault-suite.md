@@ -84,6 +84,9 @@ voters, and found no late revert. Three small fixes followed these runs: `448e9a
 On `89e2020`, seed 1 passed again: 175 faults, 105,268 reverts after faults, and 13.3 s until writable at worst. The twelve other files of
 `scenarios/faults/` passed once each on that code.
 
+On `c84b94f`, seeds 1 and 4 passed, each on its own 8-core machine: 175 and 171 faults, 111,111 and 104,286 reverts after faults, and
+11.7 s and 7.6 s until writable at worst. Neither had a violation or a healthy revert, in 5.4 million verified reads each.
+
 ## Review of the test changes since `7770fcd`
 
 A model that wrote none of these changes compared each changed test with its earlier form. Added tests and renames are not listed.

@@ -60,3 +60,26 @@ The first 30-minute run of random faults on such a machine lost one executor aft
 chose ports up to 30,000, and these machines start their ephemeral ports at 16,384, so an outgoing connection took the port of a node
 that was down. Local clusters now stay below 16,384. The run went on for 15 minutes without executors: `bench` reported an unexpected
 exit only at the end. It now ends the run at once.
+
+## Two soaks
+
+`scenarios/soak.toml` with seed 46 and the limits of `distributed/peak.toml`, for 45 minutes each. Neither had a violation or a revert.
+
+| Code | Report | p99 lag | p99 ack | p99 read | Verified reads | Memory of a ledger node, first and last 5 minutes |
+|---|---|---|---|---|---|---|
+| `89e2020` | Valid | 3.40 s | 27 ms | 41 ms | 139 million | At most 2,219 and 2,253 MiB |
+| `c84b94f` | Invalid: 15 of 16 shards | 3.39 s | 27 ms | 45 ms | 133 million | At most 2,227 and 2,277 MiB |
+
+In the second, one generator machine was lost with its partial report, so its matches were not checked. The lag fell by 0.1 s at minute 33,
+which dates the loss. The cause is unknown. Memory exhaustion is unlikely, since the other generators used at most 288 MiB of 16 GiB.
+All 7,108 blocks were audited, and 14 million final records compared. The run was not repeated.
+
+## Faults and power loss with the sync mark
+
+Each ran once on `c84b94f`, was valid, and had no violation and no healthy revert.
+
+- `distributed/faults.toml`: writable in 6.17 s after the kill and 6.02 s after the pause, and resumed within 6.43 s. The leader's power loss
+  caused one block interval of 1.2 s. The p99 lag was 3.67 s, the ack 27 ms, the echo 30 ms and the read 129 ms.
+- `distributed/power-loss.toml`: all five voters lost power at once, four times, for 6 s each. A leader was elected within 4 s of each restart,
+  without an operator or a `quarantine/`. Nothing reverted, in 2.5 million verified reads and 5 million compared final records. The longest
+  block interval was 10.8 s. No voter had to cut its log, so this run did not exercise a torn record. The storage unit tests do.

@@ -219,3 +219,9 @@ In 5004264, three voters named a new leader at 82.53 s, and it had not begun to 
 A restarted voter finished its poll while voter 1 was winning term 15, so it took term 16, which deposed voter 1 before its first commit.
 Voter 0 then won term 16, and led from 83.50 s. The cost is one election, and only if a poll ends during another. It was left as it is:
 the higher term is a safety rule, and to postpone the poll while a peer campaigns would change the poll's answer and the recovery's liveness.
+
+## 100,100 runs on `c84b94f`
+
+Seeds 7000000 to 7100099 all passed, in 10 to 16 minutes on each of seven 8-core machines. They had 18.3 million blocks,
+404,164 power losses on all voters and 51,420 torn writes. Every required path was reached, and `executor.checkpoint_failed` again was not.
+Disks are simulated, so these runs do not cover the log files or `sync-mark`.
