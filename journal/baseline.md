@@ -19,3 +19,9 @@ each unchanged scenario file, on a 32-core AMD EPYC virtual machine that ran not
 The baseline already has deltas, credits and classes. Full-state checkpoints in round robin would have been
 replaced at once, and the wire format had to be right for the final scheduler anyway. So the gains
 of those mechanisms are measured by removing them, not against this tag.
+
+## Two comparisons with the result
+
+`docs/performance.md` has the alternating runs on `c84b94f`, where 8 of 9 passed. The series before it, on the code of `89e2020` and a quieter host,
+passed 9 of 9 with the same commit lags, a p99 ack of 1.3 to 2.1 ms and a p99 read of 5.0 to 8.5 ms. The acks of the quiet runs are about 0.4 ms
+higher now, because an idle generator reads its sockets only at its pulse.
