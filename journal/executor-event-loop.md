@@ -67,6 +67,8 @@ nothing after such a stall. That comparison was not repeated under equal noise.
 (idle machine). The executor refused 8,000 as overload, its lease's margin stayed at 5.0 s or more, and nothing was reverted. The p99 rose
 to 3.3 s, because the SDK keeps and retries everything. It was back at 2 ms 6 s after the extra matches were told to end.
 Twice the capacity was not run in this form.
+On `611a0b9` and a shared machine, the same file reached a p99 of 8.5 s and was back at 2 ms 15 s after the matches were told to end, with no revert.
+Its load is 1.8 times the 25,000 matches that the search finds at 5 ms.
 
 `scripts/compare-capacity isolation` (idle machine) gave a quiet match a p99 of 0.23 ms alone. Beside a match with 55 million
 updates/s it was 0.36 ms, beside the largest transactions 0.47 ms, and with a subscriber of the hot match that never read 0.34 ms.

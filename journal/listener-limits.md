@@ -66,3 +66,13 @@ A quarter of `peak-hot` (10,000 matches, 5 million updates/s, 12,500 reads/s, 2 
 The full `peak-hot` with `--tls` ran twice on that machine. Both runs had no violation and no revert, and both were invalid, because the
 generator got too little CPU. At a load of up to 150 it could not send all ticks. At a load of about 55 it sent 19.98 million updates/s with a p99
 scheduling delay of 182 ms: every limit in seconds held (p99 commit lag 3.39 s), and the two in milliseconds did not. The executors used 1.72 cores.
+
+## `peak-hot --tls` on `611a0b9`
+
+| Machine | p99 ack | p99 read | Generator's p99 delay | Result |
+|---|---|---|---|---|
+| Shared, two runs | 6.4, 5.6 ms | 13.2, 11.5 ms | 2.3, 2.05 ms | Invalid |
+| Dedicated, two runs | 2.2, 2.0 ms | 12.9, 8.9 ms | 0.5, 0.5 ms | Passed |
+| Dedicated, the third run | 8.8 ms | 18.9 ms | 2.5 ms | Invalid |
+
+The p99 lag was 3.27 to 3.30 s in all five. The cause of the generator's delay in the invalid runs was not traced.
