@@ -88,7 +88,7 @@ impl From<&NodeStatus> for Status {
             role: status.role,
             leader: status.leader,
             term: status.term,
-            height: status.height,
+            height: status.height.0,
             state_hash: status.state_hash.to_string(),
         }
     }

@@ -148,18 +148,18 @@ impl From<&DelegationInfo> for Delegation {
             },
             reason: end.map(|end| end.reason),
             resumable: continuation == Some(&Continuation::Resumable),
-            committed_sequence: info.committed_sequence,
-            committed_height: info.committed_height,
+            committed_sequence: info.committed_sequence.0,
+            committed_height: info.committed_height.0,
             keys: info.keys.as_ref().map(|keys| keys.iter().map(str::to_owned).collect()),
             successor: match continuation {
                 Some(Continuation::Successor(successor)) => Some(successor.number.0),
                 _ => None,
             },
             origin: info.assignment.origin.0,
-            start_height: info.assignment.start_height,
-            end_height: info.terms.end_height,
-            revoke_height: info.revoke_height,
-            ended_height: end.map(|end| end.height),
+            start_height: info.assignment.start_height.0,
+            end_height: info.terms.end_height.0,
+            revoke_height: info.revoke_height.map(|height| height.0),
+            ended_height: end.map(|end| end.height.0),
             checkpoint_interval_ms: info.terms.checkpoint_interval_ms,
             weight: info.terms.weight,
             outcome: match continuation {
@@ -193,11 +193,11 @@ impl From<&protocol::OutcomeEntry> for OutcomeEntry {
     fn from(entry: &protocol::OutcomeEntry) -> Self {
         Self {
             cursor: entry.cursor,
-            height: entry.height,
+            height: entry.height.0,
             owner: entry.owner.0,
             name: entry.name.clone(),
             number: entry.number.0,
-            committed_sequence: entry.committed_sequence,
+            committed_sequence: entry.committed_sequence.0,
             outcome: (&entry.outcome).into(),
         }
     }
@@ -211,8 +211,8 @@ impl From<&LeaseInfo> for Lease {
             address: lease.address.clone(),
             capacity: lease.capacity,
             delegation_count: lease.delegation_count,
-            renewal_height: lease.renewal_height,
-            expiry_height: lease.expiry_height,
+            renewal_height: lease.renewal_height.0,
+            expiry_height: lease.expiry_height.0,
             is_draining: lease.is_draining,
             is_cordoned: lease.is_cordoned,
         }

@@ -67,7 +67,7 @@ impl Record {
             value: value.map(Base64::from),
             version: metadata.version.map(|version| version.to_string()),
             delegation: metadata.delegation.map(|(number, _)| number.0),
-            sequence: metadata.delegation.map(|(_, sequence)| sequence),
+            sequence: metadata.delegation.map(|(_, sequence)| sequence.0),
         }
     }
 }
@@ -87,14 +87,14 @@ impl CheckpointResponse {
         let records = std::iter::zip(state.keys.iter(), state.records.iter())
             .map(|(key, value)| KeyValue { key: key.to_owned(), value: value.map(Base64::from) })
             .collect();
-        Self { height, sequence: state.sequence, records }
+        Self { height, sequence: state.sequence.0, records }
     }
 }
 
 impl From<&WatchBlock> for WatchEvent {
     fn from(block: &WatchBlock) -> Self {
         Self {
-            height: block.height,
+            height: block.height.0,
             records: convert_records(&block.keys, &block.records),
             delegations: block.delegations.iter().map(Delegation::from).collect(),
         }

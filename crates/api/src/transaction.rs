@@ -79,7 +79,7 @@ fn split_result<'a, T, U: From<&'a T>>(
 impl Receipt {
     pub fn new(id: TransactionId, receipt: &protocol::Receipt) -> Self {
         let (effect, error) = split_result(&receipt.result);
-        Self { id: id.to_string(), height: receipt.height, index: receipt.index, effect, error }
+        Self { id: id.to_string(), height: receipt.height.0, index: receipt.index, effect, error }
     }
 }
 
@@ -89,7 +89,7 @@ impl From<&protocol::Assignment> for Assignment {
             number: assignment.number.0,
             origin: assignment.origin.0,
             lease: assignment.lease.0,
-            start_height: assignment.start_height,
+            start_height: assignment.start_height.0,
         }
     }
 }
@@ -112,7 +112,7 @@ impl From<&protocol::Effect> for Effect {
                     .collect(),
             },
             protocol::Effect::Registered { lease, expiry_height } => {
-                Self::Registered { lease: lease.0, expiry_height: *expiry_height }
+                Self::Registered { lease: lease.0, expiry_height: expiry_height.0 }
             }
         }
     }

@@ -72,7 +72,7 @@ fn read_until_disconnected(mut socket: TcpStream) -> Result<(Error, Vec<u64>)> {
     while let Some(payload) = take_frame(&mut input, usize::MAX)? {
         for response in decode_messages(payload) {
             match response? {
-                ExecutorResponse::Update { sequence, .. } => sequences.push(sequence),
+                ExecutorResponse::Update { sequence, .. } => sequences.push(sequence.0),
                 ExecutorResponse::Disconnect(error) => return Ok((*error, sequences)),
                 _ => {}
             }

@@ -94,7 +94,7 @@ impl State {
             return Ok(());
         }
         if update.sequence != self.sequence + 1 {
-            return Err(Error::Refused(protocol::Error::Gap { oldest: update.sequence }));
+            return Err(Error::Refused(protocol::Error::Gap { oldest: update.sequence.0 }));
         }
         // The executor has checked the guards and limits.
         let constraints = Constraints {

@@ -126,7 +126,7 @@ impl Harness {
 
 fn create_assignment(index: usize) -> Assignment {
     let number = DelegationNumber(index as u64 + 1);
-    Assignment { number, origin: number, lease: LEASE, start_height: 1 }
+    Assignment { number, origin: number, lease: LEASE, start_height: Height(1) }
 }
 
 fn create_grant(index: usize) -> LeaseEvent {
@@ -140,11 +140,11 @@ fn create_grant(index: usize) -> LeaseEvent {
             weight: 1,
             closed_slots: 0,
         },
-        sequence: 0,
+        sequence: Sequence(0),
         slots: Vec::new(),
         keys: KeyList::new(keys).expect("valid keys"),
         records: Arc::new((0..RECORD_COUNT).map(|_| Some([0; 64])).collect()),
-        versions: vec![Version::Ledger { height: 0, index: 0 }; RECORD_COUNT.into()],
+        versions: vec![Version::Ledger { height: Height(0), index: 0 }; RECORD_COUNT.into()],
     })
 }
 
@@ -171,7 +171,7 @@ fn start_harness(match_count: usize) -> Harness {
     let mut harness = Harness {
         engine: Engine::new(config),
         now: Time::ZERO,
-        height: 0,
+        height: Height(0),
         feed_id: 0,
         events: vec![LeaseEvent::OwnerKeys { owner: PrincipalId(0), keys: vec![signer] }],
         task_time: Duration::ZERO,

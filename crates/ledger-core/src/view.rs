@@ -80,7 +80,7 @@ impl View {
     /// Returns `None` for a future height, and `Error::Gap` for one that is no longer retained.
     pub fn find_block(&self, height: Height) -> Result<Option<&Arc<BlockRecord>>, Error> {
         let oldest = self.get_height() + 1 - self.blocks.len() as u64;
-        let offset = height.checked_sub(oldest).ok_or(Error::Gap { oldest })?;
+        let offset = height.0.checked_sub(oldest.0).ok_or(Error::Gap { oldest: oldest.0 })?;
         Ok(usize::try_from(offset).ok().and_then(|offset| self.blocks.get(offset)))
     }
 

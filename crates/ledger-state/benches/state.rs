@@ -124,7 +124,7 @@ impl Bench {
         }
         let rank = HolderRank { delegation: number, epoch: 0 };
         let new_epochs = (sequence == 0).then(|| (vec![0], rank));
-        let slots = vec![SlotUpdate { slot: 0, count: sequence + 1, new_epochs }];
+        let slots = vec![SlotUpdate { slot: 0, count: (sequence + 1).0, new_epochs }];
         Checkpoint { slots, ..create_checkpoint(number, sequence, (&base, &records), None) }
     }
 

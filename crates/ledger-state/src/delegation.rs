@@ -131,7 +131,7 @@ impl Delegation {
     /// Returns the delegation's entry in `Maps::revocations`, if it was revoked.
     pub fn get_revocation_entry(&self) -> Option<[u64; 4]> {
         let [lease, owner, number] = self.get_lease_entry();
-        Some([lease, owner, self.revoke_height?, number])
+        Some([lease, owner, self.revoke_height?.0, number])
     }
 
     pub fn to_info(&self, with_keys: bool) -> DelegationInfo {

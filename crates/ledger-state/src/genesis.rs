@@ -3,7 +3,7 @@
 use std::io::{self, BufReader, Read};
 
 use leasehold_protocol::import::read_records;
-use leasehold_protocol::{Error, FileHash, Genesis, Permission, PrincipalChange};
+use leasehold_protocol::{Error, FileHash, Genesis, Height, Permission, PrincipalChange};
 
 use crate::State;
 use crate::records::{encode_value_header, pack_version};
@@ -34,10 +34,10 @@ impl State {
 fn create_state(genesis: &Genesis) -> Result<State, Error> {
     genesis.parameters.validate()?;
     let mut state = State::new(
-        Chain { id: genesis.chain_id, start_height: 0 },
+        Chain { id: genesis.chain_id, start_height: Height(0) },
         Header {
             parameters: genesis.parameters,
-            height: 0,
+            height: Height(0),
             last_delegation_number: 0,
             last_lease_id: 0,
             last_outcome_cursor: 0,
@@ -70,7 +70,7 @@ pub fn check_import(input: impl Read) -> io::Result<()> {
 
 fn load_records(input: impl Read) -> io::Result<Loader> {
     let mut loader = Loader::Ascending(Vec::new());
-    let header = encode_value_header(pack_version(0, 0));
+    let header = encode_value_header(pack_version(Height(0), 0));
     read_records(BufReader::with_capacity(READ_BUFFER_BYTES, input), |key, value| {
         match loader.add_entry(key.as_bytes(), &header, value) {
             true => Ok(()),

@@ -21,12 +21,15 @@ pub const MAX_BLOCK_TRANSACTIONS: u32 = 1 << INDEX_BITS;
 pub type PackedVersion = [u8; 8];
 
 pub fn pack_version(height: Height, index: u32) -> PackedVersion {
-    (height << INDEX_BITS | u64::from(index)).to_le_bytes()
+    (height.0 << INDEX_BITS | u64::from(index)).to_le_bytes()
 }
 
 pub fn unpack_version(version: &PackedVersion) -> Version {
     let bits = u64::from_le_bytes(*version);
-    Version::Ledger { height: bits >> INDEX_BITS, index: bits as u32 % MAX_BLOCK_TRANSACTIONS }
+    Version::Ledger {
+        height: Height(bits >> INDEX_BITS),
+        index: bits as u32 % MAX_BLOCK_TRANSACTIONS,
+    }
 }
 
 /// Returns what precedes the value in the entry of an unlocked record.

@@ -177,7 +177,7 @@ impl State {
     pub fn to_empty(&self) -> Self {
         let header = Header {
             parameters: self.header.parameters,
-            height: 0,
+            height: Height(0),
             last_delegation_number: 0,
             last_lease_id: 0,
             last_outcome_cursor: 0,

@@ -133,7 +133,7 @@ fn load_checked_state(
     };
     let (height, duration) = (state.get_height(), start_time.elapsed());
     let state_hash = state.get_hash();
-    tracing::info!(height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
+    tracing::info!(%height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
     if position == LogPosition::default() {
         first_state_hash = Some(check_first_state(config, first_state_hash, state_hash)?);
     }

@@ -125,7 +125,7 @@ impl SequencerThread {
             Input::Event(event, _handled) => {
                 if let Event::Leading { .. } | Event::Following { .. } | Event::Recovered = event {
                     let height = self.sequencer.get_view().get_height();
-                    tracing::info!(?event, height, "the node's role changed");
+                    tracing::info!(?event, %height, "the node's role changed");
                 }
                 let is_block = matches!(&event, Event::Appended(entry) if !entry.data.is_empty());
                 let now = Time::read_clock();
@@ -216,7 +216,7 @@ impl SequencerThread {
             let duration = Time::read_clock() - start_time;
             sender.send_input(match result.context("cannot write a snapshot") {
                 Ok(snapshot) => {
-                    tracing::info!(height = state.get_height(), ?duration, "wrote a snapshot");
+                    tracing::info!(height = %state.get_height(), ?duration, "wrote a snapshot");
                     Input::SnapshotWritten(position, snapshot)
                 }
                 Err(error) => Input::Failure(error),

@@ -22,7 +22,7 @@ impl Block {
             self.transactions.iter().map(|transaction| transaction.len() + 3).sum::<usize>();
         let mut output = Vec::with_capacity(capacity + 21);
         output.push(BLOCK_VERSION);
-        write_varint(&mut output, self.height);
+        write_varint(&mut output, self.height.0);
         write_varint(&mut output, self.sealed_unix_ms);
         self.transactions.iter().for_each(|transaction| write_bytes(&mut output, transaction));
         output.into()
@@ -37,7 +37,7 @@ impl Block {
         };
         let mut reader = Reader(fields);
         let mut block = Self {
-            height: reader.read_varint()?,
+            height: Height(reader.read_varint()?),
             sealed_unix_ms: reader.read_varint()?,
             transactions: Vec::new(),
         };

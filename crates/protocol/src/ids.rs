@@ -1,14 +1,12 @@
 //! Identifiers and counters.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::ops::{Add, AddAssign, Sub};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// The position of a block in the chain. Genesis is 0.
-pub type Height = u64;
-/// The number of transactions applied to a delegation and its predecessors.
-pub type Sequence = u64;
 /// A ledger node's position in the deployment: the voters first, then the read replicas.
 pub type NodeIndex = u16;
 /// A key's position in the key list of a delegation or of a direct write.
@@ -34,6 +32,83 @@ macro_rules! define_number {
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 text.parse().map(Self)
+            }
+        }
+    };
+}
+
+/// Defines a position on a counter. A distance between two positions is a plain `u64`, and
+/// positions of different counters neither compare nor combine.
+macro_rules! define_position {
+    ($(#[$attribute:meta])* $name:ident) => {
+        define_number! {
+            $(#[$attribute])*
+            #[derive(Default)]
+            $name(u64)
+        }
+
+        impl $name {
+            pub const ZERO: Self = Self(0);
+            pub const MAX: Self = Self(u64::MAX);
+
+            pub const fn saturating_add(self, distance: u64) -> Self {
+                Self(self.0.saturating_add(distance))
+            }
+
+            pub const fn saturating_sub(self, distance: u64) -> Self {
+                Self(self.0.saturating_sub(distance))
+            }
+
+            /// Returns the distance from `earlier`, or 0 if that is not earlier.
+            pub const fn count_since(self, earlier: Self) -> u64 {
+                self.0.saturating_sub(earlier.0)
+            }
+
+            /// Iterates from this position through `last`.
+            pub fn iterate_through(self, last: Self) -> impl DoubleEndedIterator<Item = Self> {
+                (self.0..=last.0).map(Self)
+            }
+        }
+
+        impl Add<u64> for $name {
+            type Output = Self;
+
+            fn add(self, distance: u64) -> Self {
+                Self(self.0 + distance)
+            }
+        }
+
+        impl AddAssign<u64> for $name {
+            fn add_assign(&mut self, distance: u64) {
+                self.0 += distance;
+            }
+        }
+
+        impl Sub<u64> for $name {
+            type Output = Self;
+
+            fn sub(self, distance: u64) -> Self {
+                Self(self.0 - distance)
+            }
+        }
+
+        impl Sub for $name {
+            type Output = u64;
+
+            fn sub(self, earlier: Self) -> u64 {
+                self.0 - earlier.0
+            }
+        }
+
+        impl PartialEq<u64> for $name {
+            fn eq(&self, number: &u64) -> bool {
+                self.0 == *number
+            }
+        }
+
+        impl PartialOrd<u64> for $name {
+            fn partial_cmp(&self, number: &u64) -> Option<Ordering> {
+                self.0.partial_cmp(number)
             }
         }
     };
@@ -88,6 +163,14 @@ macro_rules! define_byte_array {
     };
 }
 
+define_position! {
+    /// The position of a block in the chain. Genesis is 0.
+    Height
+}
+define_position! {
+    /// The number of transactions applied to a delegation and its predecessors.
+    Sequence
+}
 define_number! {
     /// Starts at 1 and is never reused.
     DelegationNumber(u64)

@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Height;
+use crate::Sequence;
 use crate::varint::{DecodeError, Reader, write_bytes, write_varint};
 use crate::{DelegationNumber, RecordIndex, Version};
 
@@ -119,10 +121,10 @@ impl<'a> Operation<'a> {
                 write_fields(&[offset.into(), target.into(), target_offset.into(), amount]);
             }
             Self::ExpectVersion { version: Version::Ledger { height, index }, .. } => {
-                write_fields(&[0, height, index.into()])
+                write_fields(&[0, height.0, index.into()])
             }
             Self::ExpectVersion { version: Version::Executor { delegation, sequence }, .. } => {
-                write_fields(&[1, delegation.0, sequence]);
+                write_fields(&[1, delegation.0, sequence.0]);
             }
         }
     }
@@ -158,10 +160,13 @@ impl<'a> Operation<'a> {
 
 fn decode_version(reader: &mut Reader<'_>) -> Result<Version, DecodeError> {
     match reader.read_varint::<u8>()? {
-        0 => Ok(Version::Ledger { height: reader.read_varint()?, index: reader.read_varint()? }),
+        0 => Ok(Version::Ledger {
+            height: Height(reader.read_varint()?),
+            index: reader.read_varint()?,
+        }),
         1 => Ok(Version::Executor {
             delegation: DelegationNumber(reader.read_varint()?),
-            sequence: reader.read_varint()?,
+            sequence: Sequence(reader.read_varint()?),
         }),
         _ => Err(DecodeError),
     }

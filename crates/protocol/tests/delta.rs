@@ -140,7 +140,7 @@ fn refuses_a_checkpoint_that_was_made_from_another_base() {
         (create_records(b"aaaaaaaaaaaaaaaa"), create_records(b"aaaaaaaaaaaaaaab"));
     let checkpoint = Checkpoint {
         delegation: DelegationNumber(1),
-        base_sequence: 0,
+        base_sequence: Sequence(0),
         transaction_count: 1,
         slots: Vec::new(),
         checksum: truncate_checksum(current.compute_checksum()),

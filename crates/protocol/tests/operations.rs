@@ -6,7 +6,7 @@ use proptest::prelude::*;
 
 const RECORD_COUNT: RecordIndex = 4;
 const MAX_VALUE_BYTES: usize = 56;
-const VERSION: Version = Version::Ledger { height: 3, index: 1 };
+const VERSION: Version = Version::Ledger { height: Height(3), index: 1 };
 
 type Values = Vec<Option<Vec<u8>>>;
 
@@ -82,7 +82,7 @@ fn generate_operation() -> impl Strategy<Value = Operation<'static>> {
         Just(VERSION),
         any::<(u64, u64)>().prop_map(|(number, sequence)| Version::Executor {
             delegation: DelegationNumber(number),
-            sequence
+            sequence: Sequence(sequence)
         })
     ];
     prop_oneof![

@@ -21,7 +21,7 @@ fn refuses_a_transaction_with_any_bit_changed() {
     let signed = Transaction {
         chain_id: CHAIN_ID,
         signer: key.get_public_key(),
-        valid_until_height: 9,
+        valid_until_height: Height(9),
         nonce: 1,
         body,
     }
@@ -46,8 +46,12 @@ fn refuses_a_token_with_any_bit_changed_or_from_another_chain() {
         slot: 2,
         scope: Scope::new(Some(&[9]), None, false),
     };
-    let token =
-        Token { chain_id: CHAIN_ID, signer: key.get_public_key(), valid_until_height: 9, access };
+    let token = Token {
+        chain_id: CHAIN_ID,
+        signer: key.get_public_key(),
+        valid_until_height: Height(9),
+        access,
+    };
     let encoding = token.sign(&key);
     assert_eq!(Token::verify(&encoding, CHAIN_ID), Ok(token));
     assert!(Token::verify(&encoding, ChainId([2; 8])).is_err());

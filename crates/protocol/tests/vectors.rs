@@ -16,11 +16,11 @@ const ASSIGNMENT: Assignment = Assignment {
     number: NUMBER,
     origin: DelegationNumber(2),
     lease: LeaseId(3),
-    start_height: 1 << 40,
+    start_height: Height(1 << 40),
 };
 const RANK: HolderRank = HolderRank { delegation: NUMBER, epoch: 1 };
-const WATERMARK: Watermark = Watermark { sequence: 5, height: 6, count: 4 };
-const VERSION: Version = Version::Ledger { height: 1000, index: 7 };
+const WATERMARK: Watermark = Watermark { sequence: Sequence(5), height: Height(6), count: 4 };
+const VERSION: Version = Version::Ledger { height: Height(1000), index: 7 };
 
 fn create_keys() -> KeyList {
     KeyList::new(["a", "é/😀"]).unwrap()
@@ -31,7 +31,7 @@ fn create_values() -> RecordSet {
 }
 
 fn create_end(continuation: Continuation) -> End {
-    End { height: 9, is_reverted: true, reason: EndReason::LeaseExpired, continuation }
+    End { height: Height(9), is_reverted: true, reason: EndReason::LeaseExpired, continuation }
 }
 
 fn create_info() -> DelegationInfo {
@@ -41,14 +41,14 @@ fn create_info() -> DelegationInfo {
         owner: PrincipalId(1),
         executor: "e".into(),
         terms: Terms {
-            end_height: 8,
+            end_height: Height(8),
             checkpoint_interval_ms: 1000,
             weight: 2,
             closed_slots: 1 << 63,
         },
-        revoke_height: Some(7),
-        committed_sequence: 5,
-        committed_height: 6,
+        revoke_height: Some(Height(7)),
+        committed_sequence: Sequence(5),
+        committed_height: Height(6),
         slots: vec![SlotState { slot: 1, count: 4, epoch_starts: vec![0, 2], rank: RANK }],
         end: Some(create_end(Continuation::Successor(ASSIGNMENT))),
         keys: Some(create_keys()),
@@ -71,7 +71,7 @@ fn encode_operations() -> Vec<u8> {
         Operation::ExpectVersion { record: 0, version: VERSION },
         Operation::ExpectVersion {
             record: 0,
-            version: Version::Executor { delegation: NUMBER, sequence: 5 },
+            version: Version::Executor { delegation: NUMBER, sequence: Sequence(5) },
         },
         Operation::ExpectAbsent { record: 1 },
     ] {
@@ -101,7 +101,7 @@ fn create_signed_vectors() -> Vectors {
     let bodies = [
         Body::Write { keys: create_keys(), operations: encode_operations().into() },
         Body::Delegate(delegate),
-        Body::Extend(vec![(NUMBER, 8)]),
+        Body::Extend(vec![(NUMBER, Height(8))]),
         Body::Revoke(vec![NUMBER]),
         Body::RevokeLease(LeaseId(3)),
         Body::Resume { delegations: vec![NUMBER], placement },
@@ -111,8 +111,14 @@ fn create_signed_vectors() -> Vectors {
         Body::Cordon { executor: "e".into(), is_cordoned: true },
     ];
     let signed = bodies.map(|body| {
-        Transaction { chain_id: CHAIN_ID, signer, valid_until_height: 9, nonce: u64::MAX, body }
-            .sign(&key)
+        Transaction {
+            chain_id: CHAIN_ID,
+            signer,
+            valid_until_height: Height(9),
+            nonce: u64::MAX,
+            body,
+        }
+        .sign(&key)
     });
     let scope = Scope::new(Some(&[9]), Some(&[OperationKind::Add]), true);
     let accesses = [
@@ -121,7 +127,7 @@ fn create_signed_vectors() -> Vectors {
         Access::Observer { origin: NUMBER },
     ];
     let tokens = accesses.map(|access| {
-        Token { chain_id: CHAIN_ID, signer, valid_until_height: 9, access }.sign(&key)
+        Token { chain_id: CHAIN_ID, signer, valid_until_height: Height(9), access }.sign(&key)
     });
     vec![
         (
@@ -157,7 +163,7 @@ fn encode_errors() -> Vec<u8> {
         Error::Overloaded { reason: text(), retry_after_ms: 400 },
         Error::Unavailable(text()),
         Error::NotLeader { leader: Some(4) },
-        Error::Expired { valid_until_height: 1, height: 2 },
+        Error::Expired { valid_until_height: Height(1), height: Height(2) },
         Error::LeaseEnded(LeaseId(3)),
         Error::NameConflict { name: text(), delegation },
         Error::ResumeConflict { delegation, keys: vec![text()] },
@@ -199,12 +205,20 @@ fn encode_ledger_requests() -> Vec<u8> {
         },
         LedgerRequest::Submit { id, transaction: Bytes::from_static(b"xy") },
         LedgerRequest::Watch { id, filter: WatchFilter::Prefix("a".into()), after_height: None },
-        LedgerRequest::Watch { id, filter: WatchFilter::Delegation(NUMBER), after_height: Some(9) },
+        LedgerRequest::Watch {
+            id,
+            filter: WatchFilter::Delegation(NUMBER),
+            after_height: Some(Height(9)),
+        },
         LedgerRequest::Cancel { id },
     ];
     concatenate(
         queries
-            .map(|query| LedgerRequest::Query { id, consistency: Consistency::MinHeight(9), query })
+            .map(|query| LedgerRequest::Query {
+                id,
+                consistency: Consistency::MinHeight(Height(9)),
+                query,
+            })
             .into_iter()
             .chain(others),
     )
@@ -213,7 +227,7 @@ fn encode_ledger_requests() -> Vec<u8> {
 fn encode_ledger_responses() -> Vec<u8> {
     let (id, owner) = (1, PrincipalId(1));
     let metadata = vec![
-        RecordMetadata { version: Some(VERSION), delegation: Some((NUMBER, 5)) },
+        RecordMetadata { version: Some(VERSION), delegation: Some((NUMBER, Sequence(5))) },
         RecordMetadata::default(),
     ];
     let records = Records { values: create_values(), metadata };
@@ -226,11 +240,11 @@ fn encode_ledger_responses() -> Vec<u8> {
     ];
     let entries = outcomes.map(|outcome| OutcomeEntry {
         cursor: 2,
-        height: 9,
+        height: Height(9),
         owner,
         name: "m".into(),
         number: NUMBER,
-        committed_sequence: 5,
+        committed_sequence: Sequence(5),
         outcome,
     });
     let lease = LeaseInfo {
@@ -239,8 +253,8 @@ fn encode_ledger_responses() -> Vec<u8> {
         address: "h:1".into(),
         capacity: 10,
         delegation_count: 2,
-        renewal_height: 8,
-        expiry_height: 9,
+        renewal_height: Height(8),
+        expiry_height: Height(9),
         is_draining: true,
         is_cordoned: false,
     };
@@ -255,13 +269,17 @@ fn encode_ledger_responses() -> Vec<u8> {
         Answer::Delegations(vec![Some(create_info()), None]),
         Answer::DelegationPage { delegations: vec![create_info()], has_more: true },
         Answer::Checkpoint(Some(CommittedState {
-            sequence: 5,
+            sequence: Sequence(5),
             keys: create_keys(),
             records: Arc::new(create_values()),
         })),
         Answer::Outcomes { entries: entries.into(), next_cursor: 3 },
         Answer::Leases(vec![lease]),
-        Answer::Receipt(Some(Receipt { height: 9, index: 7, result: Err(Error::Suspended) })),
+        Answer::Receipt(Some(Receipt {
+            height: Height(9),
+            index: 7,
+            result: Err(Error::Suspended),
+        })),
         Answer::Principals(vec![PrincipalInfo { id: owner, principal }]),
         Answer::Parameters(Parameters::default()),
     ];
@@ -277,7 +295,7 @@ fn encode_ledger_responses() -> Vec<u8> {
         LedgerResponse::WatchBlock {
             id,
             block: WatchBlock {
-                height: 9,
+                height: Height(9),
                 keys: vec!["a".into(), "b".into()],
                 records,
                 delegations: vec![create_info()],
@@ -285,10 +303,10 @@ fn encode_ledger_responses() -> Vec<u8> {
         },
         LedgerResponse::Disconnect(Error::Suspended),
     ];
-    let answers = answers.map(|answer| LedgerResponse::Answer { id, height: 9, answer });
+    let answers = answers.map(|answer| LedgerResponse::Answer { id, height: Height(9), answer });
     let receipts = effects.map(|effect| LedgerResponse::Receipt {
         id,
-        receipt: Receipt { height: 9, index: 7, result: Ok(effect) },
+        receipt: Receipt { height: Height(9), index: 7, result: Ok(effect) },
     });
     concatenate(answers.into_iter().chain(receipts).chain(others))
 }
@@ -309,23 +327,28 @@ fn create_executor_vectors() -> Vectors {
         ExecutorRequest::Release { channel },
         ExecutorRequest::OpenIfVacant(open),
     ];
-    let snapshot = Snapshot { sequence: 5, records: create_values(), versions: vec![VERSION; 2] };
-    let writer = Some(SlotGrant { epoch: 1, rank: RANK, count: 4, last_sequence: 5 });
+    let snapshot =
+        Snapshot { sequence: Sequence(5), records: create_values(), versions: vec![VERSION; 2] };
+    let writer = Some(SlotGrant { epoch: 1, rank: RANK, count: 4, last_sequence: Sequence(5) });
     let opened =
         Opened { keys: create_keys(), snapshot: snapshot.clone(), watermark: WATERMARK, writer };
     let close = |reason| ExecutorResponse::Closed { channel, reason: Box::new(reason) };
     let responses = [
-        ExecutorResponse::Applied { channel, number, sequence: 5, run_length: 2 },
+        ExecutorResponse::Applied { channel, number, sequence: Sequence(5), run_length: 2 },
         ExecutorResponse::Committed { channel, watermark: WATERMARK },
         ExecutorResponse::Rejected { channel, number, error: Box::new(Error::Suspended) },
-        ExecutorResponse::Update { channel, sequence: 5, operations },
+        ExecutorResponse::Update { channel, sequence: Sequence(5), operations },
         ExecutorResponse::Opened { channel, opened: Box::new(opened) },
         ExecutorResponse::Snapshot { channel, snapshot: Box::new(snapshot) },
         close(CloseReason::Requested),
         close(CloseReason::Ended(create_end(Continuation::Resumable))),
         close(CloseReason::Ended(create_end(Continuation::Terminal(Outcome::TimedOut)))),
         close(CloseReason::Error(Error::Suspended)),
-        ExecutorResponse::Heartbeat { lease: Some(LeaseId(3)), height: 9, is_suspended: true },
+        ExecutorResponse::Heartbeat {
+            lease: Some(LeaseId(3)),
+            height: Height(9),
+            is_suspended: true,
+        },
         ExecutorResponse::Disconnect(Box::new(Error::Suspended)),
     ];
     vec![

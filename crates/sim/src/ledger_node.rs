@@ -10,7 +10,7 @@ use leasehold_consensus::{
 use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::LedgerResponse;
-use leasehold_protocol::{Error, NodeIndex, Time};
+use leasehold_protocol::{Error, Height, NodeIndex, Time};
 use rand::Rng;
 
 use crate::context::{Context, Input, ProcessIndex};
@@ -94,7 +94,7 @@ impl LedgerNode {
                 context.increment_counter("ledger.restart_from_snapshot");
                 (snapshot.position, snapshot.read_state())
             }
-            None => (LogPosition::default(), context.checker.get_state_at(0).clone()),
+            None => (LogPosition::default(), context.checker.get_state_at(Height(0)).clone()),
         };
         context.checker.record_start(process, position);
         Self {

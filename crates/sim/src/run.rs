@@ -13,7 +13,7 @@ use crate::faults::Faults;
 use crate::genesis::create_genesis_state;
 use crate::world::{Program, World};
 
-pub const FAULT_PHASE_BLOCKS: Height = 150;
+pub const FAULT_PHASE_BLOCKS: Height = Height(150);
 /// After the faults stop, all work must be finished within this time.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(90);
 /// Three connected, recovered voters must commit a block within this time. It covers two elections
@@ -44,12 +44,12 @@ pub fn run_simulation(seed: u64, is_tracing: bool) -> RunSummary {
         world,
         sample_time: Time::ZERO,
         was_available: false,
-        sampled_height: 0,
+        sampled_height: Height(0),
         stall: Duration::ZERO,
     };
     while run.world.context.checker.get_height() < FAULT_PHASE_BLOCKS {
         // Faults that never let the ledger recover would make the run endless.
-        if run.sample_time - Time::ZERO < Duration::from_secs(60 + run.sampled_height * 2) {
+        if run.sample_time - Time::ZERO < Duration::from_secs(60 + run.sampled_height.0 * 2) {
             run.faults.start_due_fault(&mut run.world);
         }
         run.take_step();
@@ -152,7 +152,7 @@ impl Run {
         EXECUTORS.for_each(|index| self.world.stop_process(index));
         let Context { mut counters, checker, event_count, .. } = self.world.context;
         checker.check_outcome_feed();
-        counters.extend([("run.blocks", checker.get_height()), ("run.events", event_count)]);
+        counters.extend([("run.blocks", checker.get_height().0), ("run.events", event_count)]);
         RunSummary { counters, state_hash: checker.get_state().get_hash() }
     }
 }

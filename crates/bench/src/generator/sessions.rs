@@ -249,7 +249,11 @@ impl Generator<'_> {
                 }
                 let is_interrupted = game.interruption.is_some();
                 let (transactions, delegation) = (to_transactions(first, last), delegation.0);
-                self.record_event(Event::Applied { transactions, delegation, first_sequence });
+                self.record_event(Event::Applied {
+                    transactions,
+                    delegation,
+                    first_sequence: first_sequence.map(|sequence| sequence.0),
+                });
                 if is_interrupted {
                     self.continue_match(id, delegation);
                 }
@@ -257,7 +261,10 @@ impl Generator<'_> {
             client::Event::Committed { through, checkpoint } => {
                 let (sequence, height) = (checkpoint.sequence, checkpoint.height);
                 let transactions = to_transactions(1, through);
-                self.record_session_event(id, Event::Committed { transactions, sequence, height });
+                self.record_session_event(
+                    id,
+                    Event::Committed { transactions, sequence: sequence.0, height: height.0 },
+                );
             }
             client::Event::Rejected { number, error } => {
                 writer.answered_count = writer.answered_count.max(number);
@@ -276,7 +283,7 @@ impl Generator<'_> {
                 let sequence = rollback.state.sequence;
                 if first <= last {
                     let transactions = to_transactions(first, last);
-                    self.record_event(Event::RolledBack { transactions, sequence });
+                    self.record_event(Event::RolledBack { transactions, sequence: sequence.0 });
                 }
                 if writer_index == 0 {
                     self.record_snapshot(id, lineage, &rollback.state);
@@ -325,7 +332,7 @@ impl Generator<'_> {
         let values = Box::new(Values::new(state.values.iter()));
         self.record_session_event(
             id,
-            Event::Snapshot { lineage, sequence: state.sequence, values },
+            Event::Snapshot { lineage, sequence: state.sequence.0, values },
         );
     }
 
@@ -340,7 +347,7 @@ impl Generator<'_> {
         (session.delegation, session.is_active) = (delegation, true);
         session.executor = started.executor.as_str().into();
         let lineage = session.lineage;
-        self.record_session_event(id, Event::Resumed { lineage, delegation, height });
+        self.record_session_event(id, Event::Resumed { lineage, delegation, height: height.0 });
         self.set_deferred_resume(id, false);
         self.interrupt_if_faulted(id);
     }
@@ -350,7 +357,7 @@ impl Generator<'_> {
         let Some(session) = &mut game.session else { return };
         let lineage = session.lineage;
         let Some(early_events) = session.early_events.take() else {
-            if session.kept_sequence.take() == Some(state.sequence) {
+            if session.kept_sequence.take() == Some(state.sequence.0) {
                 self.record_snapshot(id, lineage, state);
             }
             return;
@@ -380,11 +387,11 @@ impl Generator<'_> {
             self.handle_unplanned_end(id, end.is_reverted);
         }
         if let Some(session) = self.get_session_mut(id) {
-            (session.is_active, session.kept_sequence) = (false, Some(sequence));
+            (session.is_active, session.kept_sequence) = (false, Some(sequence.0));
         }
         self.record_session_event(
             id,
-            Event::Ended { lineage, delegation, height: end.height, sequence },
+            Event::Ended { lineage, delegation, height: end.height.0, sequence: sequence.0 },
         );
     }
 

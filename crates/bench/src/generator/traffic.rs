@@ -160,14 +160,14 @@ pub fn to_read_event(
     is_final: bool,
 ) -> Event {
     let to_lock = |metadata: &protocol::RecordMetadata| {
-        metadata.delegation.map(|(number, sequence)| (number.0, sequence))
+        metadata.delegation.map(|(number, sequence)| (number.0, sequence.0))
     };
     let values = Values::new(answer.records.values.iter());
     let locks = answer.records.metadata.iter().map(to_lock).collect();
     Event::Read(Box::new(Read {
         started_at,
         node,
-        height: answer.height,
+        height: answer.height.0,
         records,
         values,
         locks,
@@ -305,7 +305,7 @@ impl<'a> Generator<'a> {
             let outcome = match result {
                 Ok(Version::Ledger { height, index }) => {
                     this.output.increment_counter(&format!("{name}_accepted"));
-                    this.record_event(Event::Written { record, write_id, height, index });
+                    this.record_event(Event::Written { record, write_id, height: height.0, index });
                     WriteOutcome::Accepted
                 }
                 Err(Error::Refused(protocol::Error::Delegated { .. })) => {

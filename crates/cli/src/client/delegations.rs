@@ -6,7 +6,7 @@ use clap::Args;
 use leasehold_api::{Delegation, DelegationResponse, DelegationState};
 use leasehold_client::ReadOptions;
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Placement, Query};
+use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Height, Placement, Query};
 use serde_json::json;
 
 use super::output::{Failure, Result, format_outcome, format_rows, format_table, format_variant};
@@ -123,7 +123,7 @@ async fn print_result_when(
             if is_complete(&response.delegation) {
                 return Ok(response);
             }
-            consistency = Consistency::MinHeight(response.height + 1);
+            consistency = Consistency::MinHeight(Height(response.height + 1));
         }
     };
     // Any other code would tell a script that nothing has changed.
@@ -145,7 +145,7 @@ async fn read_delegation(
     if let (height, Answer::Delegations(found)) = context.client.query(query, options).await?
         && let [Some(info)] = &found[..]
     {
-        return Ok(DelegationResponse { height, delegation: info.into() });
+        return Ok(DelegationResponse { height: height.0, delegation: info.into() });
     }
     Err(Error::NotFound(format!("delegation {number}")).into())
 }

@@ -3,7 +3,9 @@
 use clap::Args;
 use leasehold_api::{OutcomeEntry, OutcomePage, WatchEvent};
 use leasehold_client::ReadOptions;
-use leasehold_protocol::{Answer, DelegationNumber, Error, PrincipalId, Query, WatchFilter};
+use leasehold_protocol::{
+    Answer, DelegationNumber, Error, Height, PrincipalId, Query, WatchFilter,
+};
 
 use super::Context;
 use super::delegations::format_delegations;
@@ -60,7 +62,7 @@ pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArgument
             unreachable!("each query has one kind of answer")
         };
         page.outcomes.extend(entries.iter().map(OutcomeEntry::from));
-        (page.height, page.next_cursor) = (height, next_cursor);
+        (page.height, page.next_cursor) = (height.0, next_cursor);
         if next_cursor <= after_cursor {
             break;
         }
@@ -91,7 +93,7 @@ pub(super) async fn watch_changes(context: &Context, arguments: WatchArguments) 
         }
         None => WatchFilter::Prefix(arguments.prefix),
     };
-    let mut watch = context.client.watch(filter, arguments.after).await?;
+    let mut watch = context.client.watch(filter, arguments.after.map(Height)).await?;
     loop {
         let event = WatchEvent::from(&watch.next_block().await?);
         if !event.records.is_empty() || !event.delegations.is_empty() {

@@ -9,7 +9,7 @@ use clap::Args;
 use leasehold_api::{Record, RecordPage, RecordsResponse, convert_records};
 use leasehold_client::{ReadOptions, Records, Transaction};
 use leasehold_protocol::limits::MAX_RECORDS;
-use leasehold_protocol::{Consistency, KeyList, Version};
+use leasehold_protocol::{Consistency, Height, KeyList, Version};
 use serde::Serialize;
 use serde_json::json;
 
@@ -133,10 +133,10 @@ pub(super) async fn put_records(context: &Context, arguments: PutArguments) -> R
 
 pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> Result {
     let consistency =
-        arguments.min_height.map_or_else(Consistency::default, Consistency::MinHeight);
+        arguments.min_height.map(Height).map_or_else(Consistency::default, Consistency::MinHeight);
     let options = ReadOptions { consistency, ..ReadOptions::default() };
     let records = context.client.read_with_options(KeyList::new(arguments.keys)?, options).await?;
-    let response = RecordsResponse { height: records.height, records: to_json_records(&records) };
+    let response = RecordsResponse { height: records.height.0, records: to_json_records(&records) };
     context.output.print_value(&response, |response| {
         format!("{}\n(at height {})", format_records(&response.records), response.height)
     })
@@ -150,7 +150,7 @@ pub(super) async fn list_records(context: &Context, arguments: ListArguments) ->
         let page_length = (limit - listing.records.len() as u32).min(MAX_RECORDS as u32);
         let page = context.client.list_records(&prefix, after.as_deref(), page_length).await?;
         listing.records.extend(to_json_records(&page.records));
-        (listing.height, listing.has_more) = (page.records.height, page.next_after.is_some());
+        (listing.height, listing.has_more) = (page.records.height.0, page.next_after.is_some());
         first_height.get_or_insert(listing.height);
         after = page.next_after;
     }

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use leasehold_api::{Lease, Status};
 use leasehold_client::{NodeChoice, ReadOptions};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
-use leasehold_protocol::{Answer, Consistency, NodeIndex, NodeRole, Query};
+use leasehold_protocol::{Answer, Consistency, Height, NodeIndex, NodeRole, Query};
 use serde::Serialize;
 
 use super::Context;
@@ -90,7 +90,8 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let mut leases = Vec::new();
     if let Some(latest) = latest {
         // A local read also works without a quorum, when this command matters most.
-        let (consistency, node) = (Consistency::MinHeight(0), NodeChoice::Only(latest.index));
+        let (consistency, node) =
+            (Consistency::MinHeight(Height(0)), NodeChoice::Only(latest.index));
         let answer = client.query(Query::Leases(None), ReadOptions { consistency, node }).await?;
         if let (_, Answer::Leases(infos)) = answer {
             leases = infos.iter().map(Lease::from).collect();

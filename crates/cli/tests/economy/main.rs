@@ -102,7 +102,7 @@ async fn check_payouts(
     while !unseen.is_empty() {
         let entry = feed.next_outcome().await?;
         let expected = unseen.remove(&entry.name);
-        ensure!(expected == Some(entry.committed_sequence), "{entry:?}, expected {expected:?}");
+        ensure!(expected == Some(entry.committed_sequence.0), "{entry:?}, expected {expected:?}");
         names.push(entry.name);
     }
     services::pay_matches(run, client, match_count).await?;

@@ -128,7 +128,7 @@ pub async fn run_auditor(run: Arc<Run>) -> Result<()> {
             height >= last_height,
             "a read at height {height} followed one at {last_height}"
         );
-        last_height = height;
+        last_height = height.0;
         run.count_event("audits");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

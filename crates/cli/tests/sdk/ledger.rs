@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_client::protocol::{
-    Permission, PrincipalChange, SigningKey, Version, WatchFilter, limits,
+    Height, Permission, PrincipalChange, SigningKey, Version, WatchFilter, limits,
 };
 use leasehold_client::{Client, Error, Transaction};
 
@@ -67,7 +67,7 @@ async fn applies_each_write_once_and_watches_without_gaps_across_leader_failures
             _ => tokio::time::sleep(Duration::from_millis(25)).await,
         }
     }
-    let mut last_version = Version::Ledger { height: 0, index: 0 };
+    let mut last_version = Version::Ledger { height: Height(0), index: 0 };
     for write in writes {
         last_version = last_version.max(write.await??);
     }

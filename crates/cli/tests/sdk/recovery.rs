@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use leasehold_client::protocol::EndReason;
+use leasehold_client::protocol::{EndReason, Sequence};
 use leasehold_client::{Error, Event, TokenOptions, Transaction, TransactionBuffer};
 use leasehold_cluster::{Endpoint, NodeId};
 use tokio::task::JoinSet;
@@ -40,7 +40,7 @@ async fn rolls_back_to_the_checkpoint_and_continues_or_reports_a_conflict() -> R
             panic!("an uncommitted transaction must be rolled back");
         };
         let state = &rollback.state;
-        assert_eq!((rollback.delegation, state.sequence), (first_number, 1));
+        assert_eq!((rollback.delegation, state.sequence), (first_number, Sequence(1)));
         assert_eq!((state.get_integer("count"), state.get_value("score")), (Some(1), None));
     }
 

@@ -5,7 +5,7 @@ use leasehold_cluster::NodeConnection;
 use leasehold_net::{FrameReader, write_frame};
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{Hello, LedgerRequest, encode_value};
-use leasehold_protocol::{Body, Consistency, KeyList, Query, WatchFilter};
+use leasehold_protocol::{Body, Consistency, Height, KeyList, Query, WatchFilter};
 use tokio::task::JoinSet;
 
 use crate::fixture::{Fixture, TIMEOUT, encode_increment};
@@ -28,7 +28,7 @@ async fn an_anonymous_flood_costs_no_lease_and_no_election() -> Result<()> {
     let query = Query::Records(KeyList::new(keys.iter().map(String::as_str))?);
     let requests = [
         LedgerRequest::Submit { id: 1, transaction: forged.encoding },
-        LedgerRequest::Query { id: 1, consistency: Consistency::MinHeight(0), query },
+        LedgerRequest::Query { id: 1, consistency: Consistency::MinHeight(Height(0)), query },
     ];
     let mut watcher = fixture.connect_to_leader().await?;
     let (address, chain_id) = (&fixture.cluster.get_node(leader).address, fixture.chain_id);

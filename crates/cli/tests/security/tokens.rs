@@ -8,7 +8,7 @@ use leasehold_protocol::wire::{
     encode_value,
 };
 use leasehold_protocol::{
-    Access, Assignment, ChainId, Operation, OperationKind, Scope, Sequence, Token,
+    Access, Assignment, ChainId, Height, Operation, OperationKind, Scope, Sequence, Token,
 };
 
 use crate::fixture::{EXECUTOR, Fixture, TIMEOUT, assert_refused, encode_increment};
@@ -35,7 +35,7 @@ impl Channel {
         reader.read_frame().await?;
         let writer = Some(SlotClaim { slot, holder_id: rand::random(), attempt: 1, rank: None });
         let open = Open { channel: 0, assignment, token, writer, is_subscribed: false };
-        let mut channel = Self { reader, sequence: 0 };
+        let mut channel = Self { reader, sequence: Sequence(0) };
         channel.sequence = channel.send_request(ExecutorRequest::Open(open.into())).await?;
         Ok(channel)
     }
@@ -81,7 +81,7 @@ async fn refuses_a_token_that_is_forged_expired_or_used_beyond_its_scope() -> Re
     let valid = Token {
         chain_id: fixture.chain_id,
         signer: game.get_public_key(),
-        valid_until_height: u64::MAX,
+        valid_until_height: Height(u64::MAX),
         access: Access::Writer { origin, slot: 1, scope },
     };
     let rival_owner = Token { signer: rival.get_public_key(), access: Access::Owner, ..valid };
@@ -89,7 +89,12 @@ async fn refuses_a_token_that_is_forged_expired_or_used_beyond_its_scope() -> Re
         (valid.sign(&rival), assignment, 1, "signature"),
         (rival_owner.sign(&rival), assignment, 1, "owner"),
         (Token { chain_id: ChainId([7; 8]), ..valid.clone() }.sign(&game), assignment, 1, "chain"),
-        (Token { valid_until_height: 1, ..valid.clone() }.sign(&game), assignment, 1, "height"),
+        (
+            Token { valid_until_height: Height(1), ..valid.clone() }.sign(&game),
+            assignment,
+            1,
+            "height",
+        ),
         (
             Token { access: Access::Observer { origin }, ..valid }.sign(&game),
             assignment,

@@ -5,7 +5,7 @@ use leasehold_config::generate_signing_key;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
 use leasehold_protocol::{
     Body, ChainId, Checkpoint, Commit, Effect, Ending, KeyList, Permission, PrincipalChange,
-    RecordSet, SignaturePurpose, SigningKey, Transaction, truncate_checksum,
+    RecordSet, Sequence, SignaturePurpose, SigningKey, Transaction, truncate_checksum,
 };
 
 use crate::fixture::{Fixture, TIMEOUT, assert_refused, encode_increment};
@@ -81,7 +81,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
     leasehold_protocol::DeltaEncoder::default().encode_delta(&records, &records, &mut delta);
     let checkpoint = Checkpoint {
         delegation: assignment.number,
-        base_sequence: 0,
+        base_sequence: Sequence(0),
         transaction_count: 0,
         slots: Vec::new(),
         checksum: truncate_checksum(records.compute_checksum()),

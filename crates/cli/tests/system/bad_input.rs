@@ -7,7 +7,9 @@ use leasehold_client::Transaction;
 use leasehold_cluster::NodeId;
 use leasehold_protocol::limits::{MAX_RECORD_BYTES, MAX_TRANSACTION_BYTES};
 use leasehold_protocol::wire::{LedgerResponse, decode_value};
-use leasehold_protocol::{self as protocol, Body, ChainId, Error, KeyList, Permission, SigningKey};
+use leasehold_protocol::{
+    self as protocol, Body, ChainId, Error, Height, KeyList, Permission, SigningKey,
+};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -35,7 +37,7 @@ fn refuses_transactions_with_a_wrong_size_key_signature_chain_or_height() {
             ..valid.clone()
         };
         let foreign = protocol::Transaction { chain_id: ChainId([9; 8]), ..valid.clone() };
-        let expired = protocol::Transaction { valid_until_height: 0, ..valid.clone() };
+        let expired = protocol::Transaction { valid_until_height: Height(0), ..valid.clone() };
         let cases = [
             (oversized.sign(&key), 400, "too_large", "65537, above the limit of 65536"),
             (sign_as(SigningKey::from_seed([7; 32])), 403, "unauthorized", "key"),

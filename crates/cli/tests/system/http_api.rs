@@ -29,7 +29,7 @@ fn serves_records_delegations_and_blocks_on_every_node() {
                 let read = http.get_json(
                     "/v1/records?key=a+%26b%3D%3Cc%3E%2F%C3%BC%0A&key=absent&key=other",
                 )?;
-                assert!(read["height"].as_u64().unwrap() >= committed.height);
+                assert!(read["height"].as_u64().unwrap() >= committed.height.0);
                 let version = &read["records"][0]["version"];
                 let expected = json!([
                     {"key": key, "value": "AP8=", "version": version, "delegation": 1, "sequence": 1},

@@ -7,7 +7,7 @@ use futures_util::future::{join_all, try_join_all};
 use leasehold_api::Block;
 use leasehold_client::{Delegation, Transaction};
 use leasehold_cluster::ClusterOptions;
-use leasehold_protocol::{Budget, Permission};
+use leasehold_protocol::{Budget, Permission, Sequence};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
@@ -74,7 +74,7 @@ fn reverts_a_mass_of_delegations_in_one_write_of_a_saturated_ledger() {
             assert_eq!(expiries.map(|entry| entry.write_count).sum::<u32>(), 1);
             for (index, result) in results.iter().enumerate() {
                 let records = system.client.read(list_keys(index)).await?;
-                let holder = result.as_ref().ok().map(|info| (info.assignment.number, 0));
+                let holder = result.as_ref().ok().map(|info| (info.assignment.number, Sequence(0)));
                 assert!(records.iter().all(|record| record.delegation == holder), "{records:?}");
                 assert_eq!(records.get_integer(&format!("{index}/0")), Some(index as u64));
             }

@@ -8,7 +8,7 @@ use leasehold_client::{Committed, Transaction};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
     Assignment, Body, Checkpoint, Commit, DelegationNumber, DeltaEncoder, Effect, Error, LeaseId,
-    Placement, RecordSet, SignedTransaction, truncate_checksum,
+    Placement, RecordSet, Sequence, SignedTransaction, truncate_checksum,
 };
 use tokio::task::JoinHandle;
 
@@ -209,7 +209,7 @@ async fn sign_commit(
     DeltaEncoder::default().encode_delta(&base, &records, &mut delta);
     let checkpoints = numbers.iter().map(|&delegation| Checkpoint {
         delegation,
-        base_sequence: 0,
+        base_sequence: Sequence(0),
         transaction_count: 1,
         slots: Vec::new(),
         checksum: truncate_checksum(records.compute_checksum()),

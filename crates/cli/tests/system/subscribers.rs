@@ -4,7 +4,7 @@ use leasehold_client::{Event, Transaction};
 use leasehold_cluster::NodeId;
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
 use leasehold_protocol::wire::ExecutorResponse;
-use leasehold_protocol::{Error, WatchFilter};
+use leasehold_protocol::{Error, Sequence, WatchFilter};
 
 use crate::support::*;
 
@@ -71,7 +71,7 @@ fn disconnects_a_slow_subscriber_with_a_reason_and_serves_the_fast_one() {
         let kept = system.client.get_checkpoint(assignment.number).await?;
         assert_eq!(
             (kept.sequence, kept.get_value("state").unwrap()[0]),
-            (UPDATE_COUNT, UPDATE_COUNT as u8)
+            (Sequence(UPDATE_COUNT), UPDATE_COUNT as u8)
         );
         Ok(())
     });
@@ -95,7 +95,12 @@ fn ends_a_watch_that_is_behind_the_retained_history_with_a_gap() {
         for _ in 0..5 {
             blocks.push(fast.next_block().await?);
         }
-        assert!(blocks.iter().map(|block| block.height).eq(start_height + 1..=fast.get_height()));
+        assert!(
+            blocks
+                .iter()
+                .map(|block| block.height)
+                .eq((start_height + 1).iterate_through(fast.get_height()))
+        );
 
         for expected in &blocks {
             match slow.next_block().await {

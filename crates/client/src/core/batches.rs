@@ -224,7 +224,7 @@ impl Core {
     fn handle_polls(&mut self, members: Members, answer: Option<(Height, Answer)>) {
         let (height, infos) = match answer {
             Some((height, Answer::Delegations(infos))) => (height, infos),
-            _ => (0, Vec::new()),
+            _ => (Height::ZERO, Vec::new()),
         };
         let mut answers = infos.into_iter().map(|info| (height, info));
         for (id, number) in members {

@@ -362,7 +362,7 @@ impl Lease {
         self.silence.take_if(|silence| {
             has_contact || now - silence.last_answer_time > MAX_LEDGER_ANSWER_AGE
         });
-        let renewal_height = self.info.as_ref().map_or(0, |info| info.renewal_height);
+        let renewal_height = self.info.as_ref().map_or(Height::ZERO, |info| info.renewal_height);
         self.is_revocable = !self.is_ended
             && now - self.contact_at >= REVOKE_DELAY
             && self.silence.as_ref().is_some_and(|silence| {

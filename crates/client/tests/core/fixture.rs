@@ -75,7 +75,7 @@ impl Fixture {
     }
 
     pub fn get_height(&self) -> Height {
-        self.now.as_nanos() / BLOCK_TIME.as_nanos() as u64
+        Height(self.now.as_nanos() / BLOCK_TIME.as_nanos() as u64)
     }
 
     pub fn advance_time(&mut self, duration: Duration) {

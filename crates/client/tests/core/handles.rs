@@ -11,8 +11,8 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{
     AbandonCause, Assignment, Body, Budget, Continuation, DelegationInfo, DelegationNumber, Effect,
-    End, EndReason, Error, HolderRank, KeyList, LeaseId, Outcome, PrincipalId, Receipt, Sequence,
-    SlotState, Terms, Version,
+    End, EndReason, Error, Height, HolderRank, KeyList, LeaseId, Outcome, PrincipalId, Receipt,
+    Sequence, SlotState, Terms, Version,
 };
 
 use crate::fixture::Fixture;
@@ -29,14 +29,14 @@ fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assignme
         owner: PrincipalId(0),
         executor: "executor".to_owned(),
         terms: Terms {
-            end_height: u64::MAX,
+            end_height: Height(u64::MAX),
             checkpoint_interval_ms: 1000,
             weight: 1,
             closed_slots: 0,
         },
         revoke_height: None,
-        committed_sequence: 0,
-        committed_height: 0,
+        committed_sequence: Sequence(0),
+        committed_height: Height(0),
         slots: Vec::new(),
         end: None,
         keys: None,
@@ -56,7 +56,7 @@ fn take_opens(fixture: &mut Fixture) -> Vec<Open> {
 fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
     let opens = take_opens(fixture);
     for open in &opens {
-        let versions = vec![Version::Ledger { height: 0, index: 0 }];
+        let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
         let opened = Opened {
             keys: KeyList::new(["count"]).unwrap(),
             snapshot: Snapshot {
@@ -64,11 +64,11 @@ fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
                 records: [Some([0; 8])].into_iter().collect(),
                 versions,
             },
-            watermark: Watermark { sequence: 0, height: 0, count: 0 },
+            watermark: Watermark { sequence: Sequence(0), height: Height(0), count: 0 },
             writer: open.writer.map(|_| SlotGrant {
                 epoch: 0,
                 rank: RANK,
-                count: sequence,
+                count: sequence.0,
                 last_sequence: sequence,
             }),
         };
@@ -99,7 +99,7 @@ fn open_handles(
         )
     };
     let handles: Vec<_> = (1..=handle_count).map(open_handle).collect();
-    grant_opens(&mut fixture, 0);
+    grant_opens(&mut fixture, Sequence(0));
     for &handle in &handles {
         for _ in 0..transaction_count {
             fixture
@@ -141,7 +141,7 @@ fn acknowledge_run(fixture: &mut Fixture, channel: u32, number: u64, run_length:
     fixture.send_from_executor(ExecutorResponse::Applied {
         channel,
         number,
-        sequence: number,
+        sequence: Sequence(number),
         run_length,
     });
 }
@@ -180,7 +180,7 @@ fn revert_and_resume(fixture: &mut Fixture) -> usize {
 fn resends_only_what_the_executor_did_not_apply_before_a_connection_ended() {
     let (mut fixture, _) = open_handles(1, 5, false);
     fixture.disconnect_executor();
-    grant_opens(&mut fixture, 3);
+    grant_opens(&mut fixture, Sequence(3));
     assert_eq!(take_outcomes(&mut fixture), ["applied 1..=3"]);
     assert_eq!(take_slot_numbers(&mut fixture), [4, 5]);
 }
@@ -192,13 +192,13 @@ fn classifies_unacknowledged_transactions_of_a_holder_that_was_displaced_while_d
     let (channel, reason) =
         (take_opens(&mut fixture)[0].channel, Box::new(CloseReason::Error(Error::Displaced)));
     fixture.send_from_executor(ExecutorResponse::Closed { channel, reason });
-    grant_opens(&mut fixture, 2);
+    grant_opens(&mut fixture, Sequence(2));
     fixture.advance_time(5 * BLOCK_TIME);
     assert_eq!(take_outcomes(&mut fixture), [""; 0]);
 
     // The new holder is idle, so no checkpoint has its epoch.
     let info = fixture.delegations.get_mut(&1).unwrap();
-    info.committed_sequence = 2;
+    info.committed_sequence = Sequence(2);
     info.slots = vec![SlotState { slot: 0, count: 2, epoch_starts: vec![0], rank: RANK }];
     fixture.advance_time(BLOCK_TIME);
     let expected =
@@ -211,11 +211,11 @@ fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
     let (mut fixture, handles) = open_handles(1, 4, true);
     acknowledge_run(&mut fixture, 0, 3, 3);
     revert_and_resume(&mut fixture);
-    grant_opens(&mut fixture, 0);
+    grant_opens(&mut fixture, Sequence(0));
     acknowledge_run(&mut fixture, 0, 1, 1);
     let error = Box::new(Error::Unauthorized(String::new()));
     fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 2, error });
-    grant_opens(&mut fixture, 1);
+    grant_opens(&mut fixture, Sequence(1));
     let expected = ["applied 1..=3", "replayed 1..=3", "applied 1..=1", "rolled back 2..=4"];
     assert_eq!(take_outcomes(&mut fixture), expected);
     assert_eq!(fixture.core.acknowledge_rollback(handles[0]).unwrap().state.sequence, 1);
@@ -226,7 +226,7 @@ fn reports_no_state_for_a_rollback_whose_checkpoint_the_ledger_has_dropped() {
     let (mut fixture, handles) = open_handles(1, 4, false);
     acknowledge_run(&mut fixture, 0, 3, 3);
     let info = fixture.delegations.get_mut(&1).unwrap();
-    info.committed_sequence = 1;
+    info.committed_sequence = Sequence(1);
     info.slots = vec![SlotState { slot: 0, count: 1, epoch_starts: vec![0], rank: RANK }];
     let outcome = Outcome::Abandoned(AbandonCause::NotResumed);
     revert_delegations(&mut fixture, Continuation::Terminal(outcome));
@@ -240,7 +240,10 @@ fn reports_no_state_for_a_rollback_whose_checkpoint_the_ledger_has_dropped() {
     ];
     assert_eq!(take_outcomes(&mut fixture), expected);
     let reason = fixture.core.get_close_reason(handles[0]);
-    assert!(matches!(reason, Some(leasehold_client::Error::CheckpointExpired { sequence: 1, .. })));
+    assert!(matches!(
+        reason,
+        Some(leasehold_client::Error::CheckpointExpired { sequence: Sequence(1), .. })
+    ));
     assert!(fixture.core.acknowledge_rollback(handles[0]).is_none());
 }
 
@@ -256,13 +259,14 @@ fn rejects_nothing_when_the_ledger_has_dropped_the_outcomes() {
 #[test]
 fn replays_after_a_committed_transaction_of_another_slot() {
     let (mut fixture, _) = open_handles(1, 1, true);
-    let applied = ExecutorResponse::Applied { channel: 0, number: 1, sequence: 2, run_length: 1 };
+    let applied =
+        ExecutorResponse::Applied { channel: 0, number: 1, sequence: Sequence(2), run_length: 1 };
     fixture.send_from_executor(applied);
     let info = fixture.delegations.get_mut(&1).unwrap();
-    info.committed_sequence = 1;
+    info.committed_sequence = Sequence(1);
     info.slots = vec![SlotState { slot: 63, count: 1, epoch_starts: vec![0], rank: RANK }];
     revert_and_resume(&mut fixture);
-    grant_opens(&mut fixture, 1);
+    grant_opens(&mut fixture, Sequence(1));
     assert_eq!(take_outcomes(&mut fixture), ["applied 1..=1", "committed ..=0", "replayed 1..=1"]);
 }
 
@@ -276,7 +280,7 @@ fn counts_only_its_own_transactions_after_releasing_its_slot() {
         |request: ExecutorRequest<'_>| Some(request == ExecutorRequest::Release { channel: 0 });
     assert_eq!(fixture.take_executor_requests(is_release), [true]);
     let info = fixture.delegations.get_mut(&1).unwrap();
-    info.committed_sequence = 7;
+    info.committed_sequence = Sequence(7);
     info.slots = vec![SlotState { slot: 0, count: 7, epoch_starts: vec![0], rank: RANK }];
     fixture.advance_time(2 * BLOCK_TIME);
     assert_eq!(take_outcomes(&mut fixture), ["applied 1..=2", "committed ..=2", "closed: invalid"]);
@@ -304,7 +308,7 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
     acknowledge_run(&mut fixture, 0, 1, 1);
     fixture.core.request_read(handles[0]).unwrap();
     revert_and_resume(&mut fixture);
-    grant_opens(&mut fixture, 0);
+    grant_opens(&mut fixture, Sequence(0));
     let send_snapshot = |fixture: &mut Fixture, sequence| {
         let snapshot =
             Box::new(Snapshot { sequence, records: Default::default(), versions: Vec::new() });
@@ -312,14 +316,14 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
     };
     let error = Box::new(Error::Suspended);
     fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 1, error });
-    send_snapshot(&mut fixture, 0);
+    send_snapshot(&mut fixture, Sequence(0));
     fixture.advance_time(BLOCK_TIME);
     assert_eq!(take_slot_numbers(&mut fixture), [1, 1]);
     acknowledge_run(&mut fixture, 0, 1, 1);
     let is_read =
         |request: ExecutorRequest<'_>| Some(request == ExecutorRequest::Read { channel: 0 });
     assert_eq!(fixture.take_executor_requests(is_read), [true]);
-    send_snapshot(&mut fixture, 1);
+    send_snapshot(&mut fixture, Sequence(1));
     let sequences = fixture.core.drain_events().filter_map(|(_, event)| match event {
         Event::Snapshot(state) => Some(state.sequence),
         _ => None,
@@ -331,7 +335,7 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
 fn paces_a_backlog_and_widens_its_window_until_all_of_it_is_sent() {
     let (mut fixture, _) = open_handles(1, 1000, true);
     revert_and_resume(&mut fixture);
-    grant_opens(&mut fixture, 0);
+    grant_opens(&mut fixture, Sequence(0));
     let first_count = take_slot_numbers(&mut fixture).len();
     assert!((1..100).contains(&first_count), "{first_count} transactions were sent at once");
     acknowledge_run(&mut fixture, 0, 1, 1);
@@ -345,7 +349,7 @@ fn resumes_5000_handles_in_full_batches_without_waiting_for_a_timer() {
     let (mut fixture, _) = open_handles(5000, 1, true);
     fixture.query_count = 0;
     assert_eq!(revert_and_resume(&mut fixture), 5000_usize.div_ceil(64));
-    assert_eq!(grant_opens(&mut fixture, 0), 5000);
+    assert_eq!(grant_opens(&mut fixture, Sequence(0)), 5000);
     assert_eq!(take_slot_numbers(&mut fixture), [1; 5000]);
     assert!(fixture.query_count < 20, "the handles sent {} queries", fixture.query_count);
 }

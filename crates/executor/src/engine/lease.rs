@@ -38,7 +38,7 @@ pub(super) struct Lease {
 impl Lease {
     /// The including block was sealed after `send_time`, and blocks are a block time apart.
     pub fn extend_fence(&mut self, send_time: Time, inclusion_height: Height, expiry: Height) {
-        let block_count = expiry.saturating_sub(inclusion_height) as u32;
+        let block_count = expiry.count_since(inclusion_height) as u32;
         self.fence = self.fence.max(send_time + SAFE_BLOCK_TIME * block_count);
     }
 }
@@ -128,7 +128,7 @@ impl Engine {
     fn count_unrenewed_blocks(&self) -> u64 {
         let included = self.lease.as_ref().map(|lease| lease.reference_height);
         let pending = self.checkpointer.get_pending_reference(self.feed.height);
-        included.max(pending).map_or(0, |reference| self.feed.height.saturating_sub(reference))
+        included.max(pending).map_or(0, |reference| self.feed.height.count_since(reference))
     }
 
     /// Decides, after a block, when the next renewal goes out.
@@ -206,7 +206,7 @@ impl Engine {
             && registration.request_id.take_if(|awaited| *awaited == id).is_some()
             && let Some((_, send_time)) = registration.transaction.take()
         {
-            tracing::info!(lease = %lease_id, height = receipt.height, "registered a lease");
+            tracing::info!(lease = %lease_id, height = %receipt.height, "registered a lease");
             let mut lease = Lease {
                 id: lease_id,
                 fence: Time::ZERO,

@@ -71,7 +71,7 @@ mod tests {
     /// Loses a checkpoint of `LARGE` from each of `send_heights`, while those of `SMALL` commit.
     fn run_blocks(send_heights: &[Height], last_height: Height) -> UploadMonitor {
         let mut monitor = UploadMonitor::default();
-        for height in 4..=last_height {
+        for height in Height(4).iterate_through(last_height) {
             monitor.record_answer(SMALL);
             if send_heights.contains(&(height - 4)) {
                 monitor.record_loss(LARGE, height - 4, height);
@@ -83,12 +83,16 @@ mod tests {
 
     #[test]
     fn stalls_only_during_an_unbroken_run_of_losses() {
-        let send_heights = [0, 20, 40, 44, 48];
+        let send_heights = [0, 20, 40, 44, 48].map(Height);
         for height in 4..70 {
             let is_expected = (52..52 + RETRY_BLOCKS).contains(&height);
-            assert_eq!(run_blocks(&send_heights, height).is_stalled(), is_expected, "{height}");
+            assert_eq!(
+                run_blocks(&send_heights, Height(height)).is_stalled(),
+                is_expected,
+                "{height}"
+            );
         }
-        let mut monitor = run_blocks(&send_heights, 52);
+        let mut monitor = run_blocks(&send_heights, Height(52));
         assert!(monitor.permits_checkpoint(LARGE) && !monitor.permits_checkpoint(SMALL));
         monitor.record_answer(LARGE);
         assert!(!monitor.is_stalled() && monitor.permits_checkpoint(SMALL));

@@ -1,6 +1,6 @@
 //! A record's version in 8 bytes, because a delegation keeps one per record.
 
-use leasehold_protocol::{DelegationNumber, Sequence, Version};
+use leasehold_protocol::{DelegationNumber, Height, Sequence, Version};
 
 const LEDGER_FLAG: u64 = 1 << 63;
 const INDEX_BITS: u32 = 24;
@@ -15,14 +15,14 @@ impl CompactVersion {
 
     #[inline]
     pub fn from_sequence(sequence: Sequence) -> Self {
-        Self(sequence)
+        Self(sequence.0)
     }
 
     /// The ledger has at most 2^24 transactions per block, and 2^39 blocks take 7,000 years.
     pub fn from_grant(version: Version) -> Self {
         match version {
             Version::Ledger { height, index } => {
-                Self(LEDGER_FLAG | height << INDEX_BITS | u64::from(index))
+                Self(LEDGER_FLAG | height.0 << INDEX_BITS | u64::from(index))
             }
             Version::Executor { .. } => panic!("the ledger granted a record at version {version}"),
         }
@@ -30,10 +30,10 @@ impl CompactVersion {
 
     pub fn to_version(self, delegation: DelegationNumber) -> Version {
         if self.0 & LEDGER_FLAG == 0 {
-            return Version::Executor { delegation, sequence: self.0 };
+            return Version::Executor { delegation, sequence: Sequence(self.0) };
         }
         let index = (self.0 % (1 << INDEX_BITS)) as u32;
-        Version::Ledger { height: (self.0 ^ LEDGER_FLAG) >> INDEX_BITS, index }
+        Version::Ledger { height: Height((self.0 ^ LEDGER_FLAG) >> INDEX_BITS), index }
     }
 }
 
@@ -44,7 +44,7 @@ mod tests {
     #[test]
     fn restores_ledger_versions_at_the_limits() {
         for (height, index) in [(0, 0), (1, 799), ((1 << 39) - 1, (1 << 24) - 1)] {
-            let version = Version::Ledger { height, index };
+            let version = Version::Ledger { height: Height(height), index };
             assert_ne!(CompactVersion::from_grant(version), CompactVersion::ABSENT);
             assert_eq!(
                 CompactVersion::from_grant(version).to_version(DelegationNumber(1)),

@@ -77,7 +77,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
     let totals = &status.counters;
     let gauges = [
         ("lease", "The lease's ID, or 0", status.lease.map_or(0, |lease| lease.0) as f64),
-        ("height", "The last block of the lease's feed", status.height as f64),
+        ("height", "The last block of the lease's feed", status.height.0 as f64),
         ("lease_margin_seconds", "The time until the self-fence", status.lease_margin.as_secs_f64()),
         ("commit_lag_seconds", "The age of the oldest uncommitted transaction", status.commit_lag.as_secs_f64()),
         ("draining", "1 after SIGTERM", status.is_draining.into()),

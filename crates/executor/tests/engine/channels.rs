@@ -26,7 +26,7 @@ fn acknowledges_a_pipeline_in_one_run_and_rejects_what_follows_a_failure() {
     let responses = fixture.receive_responses(writer.connection);
     assert_eq!(
         responses[0],
-        Response::Applied { channel: 0, number: 2, sequence: 2, run_length: 2 }
+        Response::Applied { channel: 0, number: 2, sequence: Sequence(2), run_length: 2 }
     );
     assert!(matches!(&responses[1], Response::Rejected { number: 3, error, .. }
         if matches!(**error, Error::OperationFailed { operation_index: 1, .. })));
@@ -34,7 +34,8 @@ fn acknowledges_a_pipeline_in_one_run_and_rejects_what_follows_a_failure() {
     assert_eq!(responses[2..], [Response::Rejected { channel: 0, number: 4, error }]);
 
     fixture.run_blocks(1);
-    let watermark = Watermark { sequence: 2, height: fixture.state.get_height(), count: 2 };
+    let watermark =
+        Watermark { sequence: Sequence(2), height: fixture.state.get_height(), count: 2 };
     let committed = Response::Committed { channel: 0, watermark };
     assert_eq!(fixture.receive_responses(writer.connection), [committed]);
     assert_eq!([fixture.read_value("m/0"), fixture.read_value("m/1")], [Some(b"a".to_vec()), None]);
@@ -56,8 +57,9 @@ fn matches_a_version_only_while_the_record_has_it() {
     let put = Operation::Put { record: 0, value: b"b" };
     assert!(apply_guarded(opened.snapshot.versions[0], put));
     assert!(!apply_guarded(opened.snapshot.versions[0], put));
-    assert!(apply_guarded(get_version(1), Operation::Delete { record: 0 }));
-    for version in [opened.snapshot.versions[0], get_version(1), get_version(2)] {
+    assert!(apply_guarded(get_version(Sequence(1)), Operation::Delete { record: 0 }));
+    for version in [opened.snapshot.versions[0], get_version(Sequence(1)), get_version(Sequence(2))]
+    {
         assert!(!apply_guarded(version, put));
     }
 }
@@ -74,7 +76,7 @@ fn continues_the_epoch_of_a_returning_holder_and_fences_a_displaced_one() {
     let (mut first, _) = open_slot(&mut fixture, 1, 1).unwrap();
     fixture.apply(&mut first, &encode_put(0, b"a")).unwrap();
     let (mut returned, grant) = open_slot(&mut fixture, 1, 3).unwrap();
-    assert_eq!((grant.epoch, grant.count, grant.last_sequence), (0, 1, 1));
+    assert_eq!((grant.epoch, grant.count, grant.last_sequence), (0, 1, Sequence(1)));
     assert!(matches!(open_slot(&mut fixture, 1, 2), Err(Error::Invalid(_))));
     fixture.apply(&mut returned, &encode_put(0, b"b")).unwrap();
 
@@ -87,7 +89,7 @@ fn continues_the_epoch_of_a_returning_holder_and_fences_a_displaced_one() {
         returned.connection,
         &[ExecutorRequest::Apply { channel: 0, number: 3, operations }],
     );
-    assert_eq!(fixture.apply(&mut second, &encode_put(0, b"c")), Ok(3));
+    assert_eq!(fixture.apply(&mut second, &encode_put(0, b"c")), Ok(Sequence(3)));
     fixture.run_blocks(1);
     let slot = &fixture.get_info(assignment).slots[0];
     assert_eq!((slot.count, slot.epoch_starts.as_slice()), (3, &[0, 2][..]));
@@ -148,7 +150,7 @@ fn refuses_a_conditional_open_while_another_holder_is_connected() {
     fixture.send_requests(connection, &request);
     let reason = fixture.expect_close(&Writer { connection, count: 0 });
     assert!(matches!(reason, CloseReason::Error(Error::Unavailable(_))));
-    assert_eq!(fixture.apply(&mut holder, &encode_put(0, b"a")), Ok(1));
+    assert_eq!(fixture.apply(&mut holder, &encode_put(0, b"a")), Ok(Sequence(1)));
     fixture.engine.close_connection(holder.connection);
     fixture.send_requests(connection, &request);
     assert!(matches!(fixture.receive_responses(connection)[..], [Response::Opened { .. }]));
@@ -160,16 +162,16 @@ fn refuses_tokens_beyond_their_scope() {
     let (assignment, other) = (fixture.delegate("m", 2), fixture.delegate("n", 1));
     let scope = Scope::new(Some(&[1]), Some(&[OperationKind::Put]), false);
     let create_access = |origin, slot| Access::Writer { origin, slot, scope: scope.clone() };
-    let valid = sign_token(&get_owner_key(), create_access(assignment.origin, 0), 100);
+    let valid = sign_token(&get_owner_key(), create_access(assignment.origin, 0), Height(100));
     let mut forged = valid.to_vec();
     *forged.last_mut().unwrap() ^= 1;
     for token in [
         forged.into(),
-        sign_token(&create_key(9), Access::Owner, 100),
-        sign_token(&get_owner_key(), Access::Owner, 1),
-        sign_token(&get_owner_key(), create_access(other.origin, 0), 100),
-        sign_token(&get_owner_key(), create_access(assignment.origin, 1), 100),
-        sign_token(&get_owner_key(), Access::Observer { origin: assignment.origin }, 100),
+        sign_token(&create_key(9), Access::Owner, Height(100)),
+        sign_token(&get_owner_key(), Access::Owner, Height(1)),
+        sign_token(&get_owner_key(), create_access(other.origin, 0), Height(100)),
+        sign_token(&get_owner_key(), create_access(assignment.origin, 1), Height(100)),
+        sign_token(&get_owner_key(), Access::Observer { origin: assignment.origin }, Height(100)),
     ] {
         let result = fixture.open_channel(Open { token, ..create_open(assignment) });
         assert!(matches!(result, Err(Error::Unauthorized(_))));
@@ -181,7 +183,7 @@ fn refuses_tokens_beyond_their_scope() {
         Err(Error::Unauthorized(_))
     ));
     assert!(matches!(fixture.finish(&mut writer, &[]), Err(Error::Unauthorized(_))));
-    assert_eq!(fixture.apply(&mut writer, &encode_put(1, b"a")), Ok(1));
+    assert_eq!(fixture.apply(&mut writer, &encode_put(1, b"a")), Ok(Sequence(1)));
 }
 
 #[test]
@@ -192,7 +194,7 @@ fn closes_open_channels_whose_tokens_become_invalid() {
     fixture.submit(administer(PrincipalChange::AddKey(second_key.get_public_key()))).unwrap();
     let assignment = fixture.delegate("m", 1);
     let height = fixture.state.get_height();
-    let tokens = [(0, 1, height), (1, 1, 1000), (2, 3, 1000), (3, 1, 1000)];
+    let tokens = [(0, 1, height), (1, 1, Height(1000)), (2, 3, Height(1000)), (3, 1, Height(1000))];
     let [expiring, closed, withdrawn, mut kept] = tokens.map(|(slot, key_seed, valid_until)| {
         let scope = Scope::new(None, None, true);
         let access = Access::Writer { origin: assignment.origin, slot, scope };
@@ -206,7 +208,7 @@ fn closes_open_channels_whose_tokens_become_invalid() {
     assert!(is_unauthorized(&fixture.expect_close(&closed)));
     fixture.submit(administer(PrincipalChange::RemoveKey(second_key.get_public_key()))).unwrap();
     assert!(is_unauthorized(&fixture.expect_close(&withdrawn)));
-    assert_eq!(fixture.apply(&mut kept, &encode_put(0, b"a")), Ok(1));
+    assert_eq!(fixture.apply(&mut kept, &encode_put(0, b"a")), Ok(Sequence(1)));
 }
 
 #[test]
@@ -237,7 +239,7 @@ fn refuses_a_transaction_that_waited_too_long_and_accepts_its_retry() {
     );
     assert!(matches!(&fixture.receive_responses(writer.connection)[..],
         [Response::Rejected { error, .. }] if error.get_code() == "overloaded"));
-    assert_eq!(fixture.apply(&mut writer, operations), Ok(1));
+    assert_eq!(fixture.apply(&mut writer, operations), Ok(Sequence(1)));
 }
 
 #[test]
@@ -267,8 +269,12 @@ fn disconnects_a_slow_subscriber_with_a_reason_and_no_gap() {
     let [fast, slow] = [(); 2].map(|()| fixture.open_channel(open.clone()).unwrap().0.connection);
     let operations = encode_put(0, &[1; 60_000]);
     for sequence in 1..=400 {
-        assert_eq!(fixture.apply(&mut writer, &operations), Ok(sequence));
-        let update = ExecutorResponse::Update { channel: 0, sequence, operations: &operations };
+        assert_eq!(fixture.apply(&mut writer, &operations), Ok(Sequence(sequence)));
+        let update = ExecutorResponse::Update {
+            channel: 0,
+            sequence: Sequence(sequence),
+            operations: &operations,
+        };
         assert_eq!(fixture.receive_responses(fast), [update]);
     }
     assert!(fixture.engine.get_buffered_bytes(slow) <= 16 << 20);

@@ -77,7 +77,7 @@ impl Fixture {
             holds_commits: false,
             holds_feed: false,
             is_paused: false,
-            min_feed_height: 0,
+            min_feed_height: Height(0),
             held_commits: Vec::new(),
             sent_commits: Vec::new(),
             demand: Demand::default(),
@@ -199,7 +199,7 @@ impl Fixture {
         while !self.is_partitioned
             && !self.holds_feed
             && let Some((node, id, lease, height)) = self.feed
-            && let Some(effects) = self.blocks.get(height as usize)
+            && let Some(effects) = self.blocks.get(height.0 as usize)
         {
             self.feed = Some((node, id, lease, height + 1));
             let (block, leader) = (effects.to_feed_block(lease), Some(self.leader));
@@ -232,7 +232,7 @@ impl Fixture {
             {
                 LedgerResponse::Refused {
                     id,
-                    error: Error::Gap { oldest: self.min_feed_height + 1 },
+                    error: Error::Gap { oldest: (self.min_feed_height + 1).0 },
                 }
             }
             LedgerRequest::FollowLease { id, lease, after_height, proof } => {

@@ -44,7 +44,7 @@ fn renews_an_idle_lease_every_third_block_without_credit() {
     let heights: Vec<_> = fixture.sent_commits[first..].iter().map(|sent| sent.0).collect();
     assert_eq!(heights.len(), 20);
     assert!(heights.windows(2).all(|pair| pair[1] - pair[0] == RENEWAL_BLOCKS));
-    assert_eq!(fixture.apply(&mut writer, &encode_put(0, b"b")), Ok(2));
+    assert_eq!(fixture.apply(&mut writer, &encode_put(0, b"b")), Ok(Sequence(2)));
     fixture.run_blocks(RENEWAL_BLOCKS + 1);
     assert_eq!(fixture.get_info(assignment).committed_sequence, 2);
 }
@@ -75,9 +75,9 @@ fn suspends_during_a_ledger_outage_and_continues_without_a_rollback() {
     fixture.is_partitioned = false;
     fixture.elect_leader(0);
     fixture.run_blocks(6);
-    assert_eq!(fixture.apply(&mut writer, &[]), Ok(3));
+    assert_eq!(fixture.apply(&mut writer, &[]), Ok(Sequence(3)));
     let info = fixture.get_info(assignment);
-    assert_eq!((info.committed_sequence, info.end), (2, None));
+    assert_eq!((info.committed_sequence, info.end), (Sequence(2), None));
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn learns_of_an_expiry_whose_feed_is_no_longer_retained() {
     let (mut fixture, assignment, writer) = start_match();
     fixture.is_partitioned = true;
     fixture.run_blocks(60);
-    (fixture.is_partitioned, fixture.min_feed_height) = (false, 30);
+    (fixture.is_partitioned, fixture.min_feed_height) = (false, Height(30));
     fixture.run_blocks(8);
     assert!(matches!(fixture.expect_close(&writer), CloseReason::Error(Error::LeaseEnded(_))));
     assert!(fixture.get_lease().unwrap() > assignment.lease);
@@ -140,7 +140,7 @@ fn serves_a_delegation_that_was_granted_during_a_short_partition() {
     fixture.run_blocks(4);
     assert!(matches!(fixture.expect_close(&writer), CloseReason::Ended(end) if !end.is_reverted));
     let mut next_writer = fixture.open_writer(next);
-    assert_eq!(fixture.apply(&mut next_writer, &[]), Ok(1));
+    assert_eq!(fixture.apply(&mut next_writer, &[]), Ok(Sequence(1)));
     assert_eq!(next.lease, assignment.lease);
 }
 

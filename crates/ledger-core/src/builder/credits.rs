@@ -96,7 +96,7 @@ impl Credits {
             credit: 0,
             overcommitted: 0,
             covers_first_checkpoint: false,
-            credited_height: 0,
+            credited_height: Height(0),
             has_unused_credit: false,
         });
         (account.connection, account.demand) = (connection, demand);
@@ -193,7 +193,7 @@ impl Credits {
                 (account.credited_height, account.has_unused_credit) = (height, true);
             }
             // The remainder rotates, because there may be more executors than spare writes.
-            let position = (index as u64 + height.wrapping_mul(spare_writes)) % account_count;
+            let position = (index as u64 + height.0.wrapping_mul(spare_writes)) % account_count;
             account.credit += ((spare_writes + position) / account_count) as u32;
             account.covered_milliwrites = account.get_covered_milliwrites();
             if account.credit > 0 {
@@ -234,7 +234,7 @@ mod tests {
     fn plan_block(credits: &mut Credits, write_count: u32, may_skip: bool) -> Vec<(u64, u32)> {
         credits.begin_block(NOW, |_| true);
         credits.grant_demand(NOW, Purpose::Periodic, Allowance { write_count, may_skip });
-        credits.issue_credits(1, 0)
+        credits.issue_credits(Height(1), 0)
     }
 
     #[test]
@@ -273,7 +273,7 @@ mod tests {
         (1..=7).for_each(|lease| report(&mut credits, lease, 0, &[]));
         for (height, spare_writes) in [(1, 3), (2, 7), (3, 100)] {
             credits.begin_block(NOW, |_| true);
-            let issued = credits.issue_credits(height, spare_writes);
+            let issued = credits.issue_credits(Height(height), spare_writes);
             assert_eq!(issued.iter().map(|(_, count)| count).sum::<u32>(), spare_writes);
         }
     }

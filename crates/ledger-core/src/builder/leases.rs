@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
-use leasehold_protocol::{Body, Expiry, LeaseId};
+use leasehold_protocol::{Body, Expiry, Height, LeaseId};
 
 use super::{Builder, OpenBlock};
 
@@ -15,7 +15,10 @@ impl Builder {
         for commit in self.commits.iterate_commits() {
             if commit.is_renewal && !block.renewed_leases.contains(&commit.lease) {
                 let expiry = state.find_lease(commit.lease).map(|lease| lease.info.expiry_height);
-                renewals.insert((expiry.unwrap_or(u64::MAX), commit.lease), commit.transaction.id);
+                renewals.insert(
+                    (expiry.unwrap_or(Height(u64::MAX)), commit.lease),
+                    commit.transaction.id,
+                );
             }
         }
         let allowance = block.allow_free_writes();

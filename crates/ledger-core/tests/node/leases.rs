@@ -2,7 +2,7 @@
 
 use leasehold_consensus::Event;
 use leasehold_protocol::wire::LedgerResponse;
-use leasehold_protocol::{LeaseEvent, LeaseId};
+use leasehold_protocol::{Height, LeaseEvent, LeaseId};
 
 use crate::fixture::*;
 
@@ -17,7 +17,7 @@ fn run_to_expiry(node: &mut Node, lease: LeaseId) -> u64 {
     while !node.get_view().state.has_lease_ended(lease) {
         assert!(node.run_block().height < 100, "lease {lease} did not expire");
     }
-    node.get_view().get_height()
+    node.get_view().get_height().0
 }
 
 #[test]
@@ -63,11 +63,11 @@ fn replays_the_feed_of_an_ended_lease_only_for_its_key() {
     let mut node = Node::start_leading();
     let lease = node.register_lease();
     run_to_height(&mut node, 20);
-    node.follow_lease(BOB, lease, 13);
+    node.follow_lease(BOB, lease, Height(13));
     assert_eq!(node.take_kinds(BOB), ["unauthorized"]);
-    node.follow_lease(EXECUTOR, lease, 13);
+    node.follow_lease(EXECUTOR, lease, Height(13));
     assert_eq!(node.take_kinds(EXECUTOR), ["feed_block"; 3]);
-    node.follow_lease(EXECUTOR, lease, 17);
+    node.follow_lease(EXECUTOR, lease, Height(17));
     assert_eq!(node.take_kinds(EXECUTOR), ["lease_ended"]);
 }
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use leasehold_consensus::Event;
-use leasehold_protocol::Operation;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::{Height, Operation};
 
 use crate::fixture::*;
 
@@ -30,7 +30,7 @@ fn withholds_receipts_and_refusals_until_the_block_commits() {
     node.submit_body(ALICE, create_write("a", b"1"));
     node.submit_body(ALICE, create_body("a", &FAILING_GUARD));
     node.seal_block();
-    assert_eq!((node.take_kinds(ALICE), node.get_view().get_height()), (vec![], 0));
+    assert_eq!((node.take_kinds(ALICE), node.get_view().get_height()), (vec![], Height(0)));
     node.commit_log();
     assert_eq!(node.take_kinds(ALICE), ["receipt", "operation_failed"]);
     assert_eq!(node.get_view().blocks[0].write_count, 1);

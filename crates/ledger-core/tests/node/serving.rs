@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::wire::LedgerRequest;
-use leasehold_protocol::{Consistency, Query, WatchFilter};
+use leasehold_protocol::{Consistency, Height, Query, WatchFilter};
 
 use crate::fixture::*;
 
@@ -15,7 +15,7 @@ fn send_query(node: &mut Node, consistency: Consistency) {
 #[test]
 fn a_recovering_node_answers_only_status() {
     let mut node = Node::start_recovering();
-    send_query(&mut node, Consistency::MinHeight(0));
+    send_query(&mut node, Consistency::MinHeight(Height(0)));
     node.submit_body(ALICE, create_write("a", b"1"));
     node.send_request(ALICE, LedgerRequest::Status { id: 2 });
     assert_eq!(node.take_kinds(ALICE), ["unavailable", "unavailable", "status"]);
@@ -40,8 +40,8 @@ fn a_read_waits_until_a_read_index_requested_after_it_is_published() {
 #[test]
 fn a_long_poll_ends_at_its_height_or_at_its_deadline() {
     let mut node = Node::start_leading();
-    send_query(&mut node, Consistency::MinHeight(1000));
-    send_query(&mut node, Consistency::MinHeight(1));
+    send_query(&mut node, Consistency::MinHeight(Height(1000)));
+    send_query(&mut node, Consistency::MinHeight(Height(1)));
     assert_eq!(node.take_responses(ALICE), []);
     node.run_block();
     assert_eq!(node.take_kinds(ALICE), ["answer"]);
@@ -53,7 +53,7 @@ fn a_long_poll_ends_at_its_height_or_at_its_deadline() {
 #[test]
 fn refuses_queries_beyond_the_connections_limit() {
     let mut node = Node::start_leading();
-    (0..20_000).for_each(|_| send_query(&mut node, Consistency::MinHeight(1)));
+    (0..20_000).for_each(|_| send_query(&mut node, Consistency::MinHeight(Height(1))));
     let refusals = node.take_kinds(ALICE);
     assert!(!refusals.is_empty() && refusals.iter().all(|kind| *kind == "overloaded"));
     node.run_block();
@@ -89,7 +89,7 @@ fn refuses_a_wrong_signature_and_a_truncated_transaction_at_once() {
 #[test]
 fn holds_no_state_and_answers_no_read_during_a_restore() {
     let mut node = Node::start_leading();
-    let (consistency, query) = (Consistency::MinHeight(0), Query::Parameters);
+    let (consistency, query) = (Consistency::MinHeight(Height(0)), Query::Parameters);
     let request = LedgerRequest::Query { id: 1, consistency, query };
     node.send_request(BOB, request.clone());
     node.submit_body(ALICE, create_write("a", b"1"));

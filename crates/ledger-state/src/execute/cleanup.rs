@@ -57,7 +57,7 @@ pub(super) fn count_release_work(row: &Delegation) -> usize {
 
 impl PendingBlock {
     pub(super) fn schedule_task(&mut self, task: Task, due_height: Height, subject: &[u8]) {
-        let mut key = encode_tuple(&[task as u64, due_height]);
+        let mut key = encode_tuple(&[task as u64, due_height.0]);
         key.extend_from_slice(subject);
         self.state.maps.tasks.insert(&key, &[]);
     }
@@ -66,7 +66,7 @@ impl PendingBlock {
         let mut quota = BASE_QUOTA + self.created_work;
         for task in Task::ALL {
             let start = encode_tuple(&[task as u64]);
-            let end = encode_tuple(&[task as u64, self.get_height() + 1]);
+            let end = encode_tuple(&[task as u64, (self.get_height() + 1).0]);
             while quota > 0 {
                 let first = self.state.maps.tasks.iterate_from(&start).next();
                 let Some((key, _)) = first.filter(|&(key, _)| key < &end[..]) else { break };

@@ -31,8 +31,9 @@ impl State {
             start = [lease, owner + 1];
             let (lease, owner) = (LeaseId(lease), PrincipalId(owner as u32));
             let deadline = revoke_height + self.get_parameters().lease_ttl_blocks;
-            if deadline <= height && self.find_lease(lease).is_some_and(|l| !is_overdue(&l.info)) {
-                due.push((deadline, Expiry::Revoked { lease, owner }));
+            if deadline <= height.0 && self.find_lease(lease).is_some_and(|l| !is_overdue(&l.info))
+            {
+                due.push((Height(deadline), Expiry::Revoked { lease, owner }));
             }
         }
         due.sort_by_key(|&(deadline, _)| deadline);
@@ -163,7 +164,7 @@ impl PendingBlock {
         let ttl_blocks = self.state.get_parameters().lease_ttl_blocks;
         let entries = self.state.maps.revocations.iterate_tuples::<4>(&prefix);
         let overdue = entries.take_while(|entry @ &[_, _, revoke_height, _]| {
-            entry.starts_with(&prefix) && revoke_height + ttl_blocks <= self.get_height()
+            entry.starts_with(&prefix) && revoke_height + ttl_blocks <= self.get_height().0
         });
         let numbers: Vec<_> = overdue.map(|[.., number]| DelegationNumber(number)).collect();
         if numbers.is_empty() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leasehold_protocol::{
     AbandonCause, Constraints, Delegate, DelegationNumber, Effect, Error, KeyList, Operation,
-    Principal, PrincipalId, RecordIndex, RecordSet, Terms, Transition, decode_operations,
+    Principal, PrincipalId, RecordIndex, RecordSet, Sequence, Terms, Transition, decode_operations,
 };
 
 use super::PendingBlock;
@@ -82,7 +82,7 @@ impl PendingBlock {
                 closed_slots: 0,
             },
             revoke_height: None,
-            sequence: 0,
+            sequence: Sequence(0),
             committed_height: assignment.start_height,
             slots: Arc::default(),
             contents: (values, versions.into()).into(),

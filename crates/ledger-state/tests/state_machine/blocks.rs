@@ -37,11 +37,11 @@ fn follower_refuses_a_block_that_no_leader_builds() {
         let result = ledger.state.apply_block(&Block { height, sealed_unix_ms: 0, transactions });
         result.err().map(|error| error.to_string()).unwrap_or_default()
     };
-    assert_eq!(apply(1, &puts[..10]), "");
-    assert!(apply(1, &puts).contains("transaction 10 of block 1 fails: overloaded"));
-    assert!(apply(2, &[]).contains("does not follow"));
-    assert!(apply(1, &[puts[0].clone(), puts[0].clone()]).contains("repeats"));
-    assert!(apply(1, &[unauthorized]).contains("unauthorized"));
+    assert_eq!(apply(Height(1), &puts[..10]), "");
+    assert!(apply(Height(1), &puts).contains("transaction 10 of block 1 fails: overloaded"));
+    assert!(apply(Height(2), &[]).contains("does not follow"));
+    assert!(apply(Height(1), &[puts[0].clone(), puts[0].clone()]).contains("repeats"));
+    assert!(apply(Height(1), &[unauthorized]).contains("unauthorized"));
 }
 
 #[test]
@@ -52,13 +52,16 @@ fn transaction_takes_effect_once_and_only_while_it_is_valid() {
     let vary = |chain_id, valid_until_height| {
         Transaction { chain_id, valid_until_height, ..signed.transaction.clone() }.leave_unsigned()
     };
-    let variants =
-        [vary(ChainId([0; 8]), 1), vary(CHAIN_ID, 0), vary(CHAIN_ID, 2 + MAX_VALIDITY_BLOCKS)];
+    let variants = [
+        vary(ChainId([0; 8]), Height(1)),
+        vary(CHAIN_ID, Height(0)),
+        vary(CHAIN_ID, Height(2 + MAX_VALIDITY_BLOCKS)),
+    ];
     assert_matches!(
         &ledger.run_block(&variants)[..],
         [Err(Error::Unauthorized(_)), Err(Error::Expired { .. }), Err(Error::Invalid(_))]
     );
-    let receipt = Receipt { height: 2, index: 0, result: Ok(Effect::Done) };
+    let receipt = Receipt { height: Height(2), index: 0, result: Ok(Effect::Done) };
     let repeated = [signed.clone(), signed.clone()];
     assert_eq!(ledger.run_block(&repeated), [Ok(receipt.clone()), Ok(receipt.clone())]);
     let last_height = signed.transaction.valid_until_height + RECEIPT_RETENTION_BLOCKS;
@@ -126,7 +129,7 @@ fn batch_has_the_results_of_single_transactions() {
     let [old, new] = ["1", "2"].map(|digit| digit.repeat(MAX_RECORD_BYTES));
     let updates = [first, second].map(|each| ledger.create_update(each.number, &old, None));
     let [base, records] = [&old, &new].map(|value| [Some(value), None].into_iter().collect());
-    let following = create_checkpoint(first.number, 1, (&base, &records), None);
+    let following = create_checkpoint(first.number, Sequence(1), (&base, &records), None);
     let requests = [
         (EXECUTOR, ledger.create_commit(first.lease, vec![updates[0].clone()])),
         (OWNER, Body::Revoke(vec![second.number])),

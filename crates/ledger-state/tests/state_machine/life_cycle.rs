@@ -91,7 +91,7 @@ fn end_height_only_requests_the_final_checkpoint() {
     let early = ledger.commit_checkpoint(first.lease, timed_out.clone());
     assert_matches!(early, Err(Error::Invalid(_)));
     ledger.advance_blocks(end_height - 1 - ledger.get_height());
-    assert_eq!(ledger.submit_batch(OWNER, extend(999)), Err(Error::Ending(first.number)));
+    assert_eq!(ledger.submit_batch(OWNER, extend(Height(999))), Err(Error::Ending(first.number)));
     ledger.advance_blocks(2 * TTL);
     ledger.assert_record("a", "0", Some(first.number));
     ledger.commit_checkpoint(first.lease, timed_out).unwrap();
@@ -123,7 +123,7 @@ fn move_starts_a_successor_that_inherits_terms_and_slot_ranks() {
         [SlotState { slot: 3, count: 7, epoch_starts: vec![0, 2], rank }]
     );
     assert_eq!(grant.slots, [SlotState { slot: 3, count: 0, epoch_starts: vec![], rank }]);
-    assert_eq!((grant.sequence, grant.terms), (2, predecessor.terms));
+    assert_eq!((grant.sequence, grant.terms), (Sequence(2), predecessor.terms));
 
     ledger.submit(OWNER, Body::CloseSlots { delegation: first.number, slots: 0b01 }).unwrap();
     assert_eq!(ledger.find_info(successor.number).unwrap().terms.closed_slots, 0b11);
@@ -149,7 +149,7 @@ fn final_checkpoint_after_a_revoke_is_resumable() {
         ledger.register_lease("second");
         ledger.submit_batch(OWNER, Body::Revoke(vec![first.number])).unwrap();
         assert_eq!(ledger.get_events(first.lease), [LeaseEvent::Revoked(first.number)]);
-        let extend = Body::Extend(vec![(first.number, 99_999)]);
+        let extend = Body::Extend(vec![(first.number, Height(99_999))]);
         assert_eq!(ledger.submit_batch(OWNER, extend), Err(Error::Ending(first.number)));
         ledger.commit_value(first, "last", Some(ending));
         ledger.advance_blocks(2 * TTL);
@@ -197,7 +197,7 @@ fn resume_after_an_expiry_starts_from_the_last_checkpoint() {
     let successor = ledger.resume_delegation(first.number).unwrap();
     assert_eq!(ledger.resume_delegation(first.number), Ok(successor));
     assert_matches!(ledger.resume_delegation(successor.number), Err(Error::NotResumable { .. }));
-    let expected = RecordMetadata { version, delegation: Some((successor.number, 1)) };
+    let expected = RecordMetadata { version, delegation: Some((successor.number, Sequence(1))) };
     assert_eq!(ledger.read_records(&["a"]).metadata, [expected]);
     ledger.commit_value(successor, "later", None);
     assert_eq!(
@@ -287,7 +287,8 @@ fn cleanup_keeps_up_with_full_blocks_of_delegations() {
     let absent: RecordSet = [None::<&[u8]>; 64].into_iter().collect();
     let mut previous: Vec<DelegationNumber> = Vec::new();
     for round in 0..8 {
-        let finish = |&number| create_checkpoint(number, 0, (&absent, &absent), create_finish(""));
+        let finish =
+            |&number| create_checkpoint(number, Sequence(0), (&absent, &absent), create_finish(""));
         let commit = ledger.create_commit(lease, previous.iter().map(finish).collect());
         let delegates = (0..780).map(|index| {
             let keys: Vec<_> = (0..64).map(|key| format!("{round}/{index}/{key}")).collect();

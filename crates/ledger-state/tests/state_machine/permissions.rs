@@ -21,7 +21,7 @@ fn each_transaction_needs_its_permission() {
         (OTHER_OWNER, create_write(&["other/a", "c"], &[transfer])),
         (OTHER_OWNER, Body::Delegate(create_delegate("name", &["other/a", "otherwise"]))),
         (OTHER_OWNER, Body::Revoke(vec![first.number])),
-        (OTHER_OWNER, Body::Extend(vec![(first.number, 1)])),
+        (OTHER_OWNER, Body::Extend(vec![(first.number, Height(1))])),
         (OTHER_OWNER, Body::Close(vec![first.number])),
         (OTHER_OWNER, Body::CloseSlots { delegation: first.number, slots: 1 }),
         (OWNER, create_register("name", 1)),
@@ -73,7 +73,7 @@ fn withdrawn_prefix_can_be_handed_back_but_not_kept() {
         PrincipalChange::Grant(Permission::Write("a".to_owned())),
     ];
     ledger.submit(ADMINISTRATOR, create_administer("owner", &changes)).unwrap();
-    let extend = Body::Extend(vec![(first.number, 99_999)]);
+    let extend = Body::Extend(vec![(first.number, Height(99_999))]);
     assert_matches!(ledger.submit_batch(OWNER, extend), Err(Error::Unauthorized(_)));
     ledger.submit_batch(OWNER, Body::Revoke(vec![first.number])).unwrap();
     ledger.commit_value(first, "1", Some(Ending::Revoked));

@@ -45,8 +45,12 @@ fn skips_draining_cordoned_and_late_leases() {
     let [draining, cordoned, usable, late] =
         ["draining", "cordoned", "usable", "late"].map(|name| ledger.register_lease(name));
     ledger.healthy_leases.retain(|&lease| lease != late);
-    let drain =
-        Commit { lease: draining, reference_height: 1, is_draining: true, checkpoints: vec![] };
+    let drain = Commit {
+        lease: draining,
+        reference_height: Height(1),
+        is_draining: true,
+        checkpoints: vec![],
+    };
     ledger.submit(EXECUTOR, Body::Commit(drain)).unwrap();
     ledger.advance_blocks(3);
     for name in ["late", "draining", "cordoned"] {

@@ -148,8 +148,14 @@ impl History {
                 keys.iter().for_each(|key| self.model.take_key(key));
                 self.model.set_value(&keys[0], Some(b"fee"), index);
                 let (lease, status) = (assignment.lease, Status::Active);
-                let template =
-                    ModelDelegation { name, keys, lease, sequence: 0, revoke_height: None, status };
+                let template = ModelDelegation {
+                    name,
+                    keys,
+                    lease,
+                    sequence: Sequence(0),
+                    revoke_height: None,
+                    status,
+                };
                 self.model.start_delegation(assignment, template);
             }
             unexpected => panic!("{unexpected:?}"),

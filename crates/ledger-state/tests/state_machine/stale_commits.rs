@@ -95,13 +95,13 @@ fn each_invalid_checkpoint_fails_alone() {
     };
     let long_result = Some(Ending::Finished { result: vec![0; MAX_RESULT_BYTES + 1].into() });
     let cases = [
-        (Checkpoint { base_sequence: 1, ..base.clone() }, "base sequence 1"),
+        (Checkpoint { base_sequence: Sequence(1), ..base.clone() }, "base sequence 1"),
         (Checkpoint { transaction_count: 0, ..base.clone() }, "no transaction"),
         (Checkpoint { checksum: [0; 4], ..base.clone() }, "checksum"),
         (Checkpoint { delta: vec![255].into(), ..base.clone() }, "malformed"),
         (Checkpoint { ending: Some(Ending::Revoked), ..base.clone() }, "revoke"),
         (Checkpoint { ending: long_result, ..base.clone() }, "result's size"),
-        (create_checkpoint(number, 0, (&absent, &oversized), None), "524289"),
+        (create_checkpoint(number, Sequence(0), (&absent, &oversized), None), "524289"),
         (with_slot(64, 1, Some(vec![0])), "slot index"),
         (with_slot(0, 1, None), "no epoch"),
         (with_slot(0, 1, Some(vec![2])), "decrease"),

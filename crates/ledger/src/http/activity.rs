@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use leasehold_api::{BlockSummary, CheckpointGap, ClassWrites, RecentActivity, Revert};
 use leasehold_ledger_core::{BlockRecord, Class};
+use leasehold_protocol::Height;
 use leasehold_protocol::limits::BLOCK_TIME;
 
 use super::server::Server;
@@ -22,25 +23,25 @@ pub(super) struct Activity {
 pub(super) async fn record_activity(server: Arc<Server>) {
     let mut height = 0;
     loop {
-        server.node.wait_for_height(height + 1).await;
+        server.node.wait_for_height(Height(height + 1)).await;
         // A snapshot raises the height without blocks.
         let latest_height = server.node.get_status().height;
         let blocks = server.node.get_recent_blocks();
-        let new_heights = height + 1..=latest_height;
-        for block in blocks.iter().filter(|block| new_heights.contains(&block.height)) {
+        let new_heights = height + 1..=latest_height.0;
+        for block in blocks.iter().filter(|block| new_heights.contains(&block.height.0)) {
             let gaps_ms = list_checkpoint_gaps_ms(block);
             server.metrics.count_block(block, &gaps_ms);
             let mut activity = server.activity.lock().expect("no holder of the lock panics");
             activity.append_block(block, &gaps_ms);
         }
-        height = latest_height;
+        height = latest_height.0;
     }
 }
 
 /// Returns the time since each checkpoint's predecessor, in ascending order.
 fn list_checkpoint_gaps_ms(block: &BlockRecord) -> Vec<u64> {
     let mut gaps_ms: Vec<_> = (block.effects.get_previous_committed_heights().iter())
-        .map(|previous| (block.height - previous) * BLOCK_TIME.as_millis() as u64)
+        .map(|&previous| (block.height - previous) * BLOCK_TIME.as_millis() as u64)
         .collect();
     gaps_ms.sort_unstable();
     gaps_ms
@@ -57,7 +58,7 @@ impl Activity {
             .map(|(class, write_count)| ClassWrites { name: class.get_name().into(), write_count });
         let get_percentile = |percent: usize| gaps_ms[(gaps_ms.len() * percent).div_ceil(100) - 1];
         self.blocks.push_back(BlockSummary {
-            height,
+            height: height.0,
             sealed_unix_ms,
             write_count,
             classes: classes.collect(),
@@ -70,7 +71,7 @@ impl Activity {
         let reverts = block.effects.get_reverts().iter();
         self.reverts.extend(reverts.filter(|revert| revert.delegation_count > 0).map(|revert| {
             Revert {
-                height,
+                height: height.0,
                 sealed_unix_ms,
                 executor: revert.executor.clone(),
                 reason: revert.reason,

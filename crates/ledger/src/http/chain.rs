@@ -40,7 +40,7 @@ pub(super) async fn get_block(State(server): Shared, Path(height): Path<Height>)
         raw: api::Base64(transaction.encoding.clone()),
     });
     server.respond_with(&api::Block {
-        height,
+        height: height.0,
         sealed_unix_ms: record.sealed_unix_ms,
         write_count: record.write_count,
         transactions: transactions.collect(),
@@ -63,8 +63,11 @@ pub(super) async fn list_leases(
     Query(ReadParameters { min_height }): Query<ReadParameters>,
 ) -> ApiResult {
     let query = protocol::Query::Leases(None);
-    read_answer!(let (height, Answer::Leases(leases)) = server, min_height, query);
-    server.respond_with(&LeasesResponse { height, leases: leases.iter().map(Into::into).collect() })
+    read_answer!(let (height, Answer::Leases(leases)) = server, min_height.map(Height), query);
+    server.respond_with(&LeasesResponse {
+        height: height.0,
+        leases: leases.iter().map(Into::into).collect(),
+    })
 }
 
 /// Lists the principals and their permissions
@@ -75,9 +78,9 @@ pub(super) async fn list_principals(
     Query(PrincipalParameters { key, min_height }): Query<PrincipalParameters>,
 ) -> ApiResult {
     let query = protocol::Query::Principals(key);
-    read_answer!(let (height, Answer::Principals(principals)) = server, min_height, query);
+    read_answer!(let (height, Answer::Principals(principals)) = server, min_height.map(Height), query);
     let principals = principals.iter().map(Into::into).collect();
-    server.respond_with(&PrincipalsResponse { height, principals })
+    server.respond_with(&PrincipalsResponse { height: height.0, principals })
 }
 
 /// Gets the chain's ID and its fixed settings

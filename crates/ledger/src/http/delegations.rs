@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use leasehold_api::{CheckpointResponse, DelegationPage, DelegationResponse, OutcomePage};
-use leasehold_protocol::{self as protocol, Answer, DelegationNumber, Error, PrincipalId};
+use leasehold_protocol::{self as protocol, Answer, DelegationNumber, Error, Height, PrincipalId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -83,9 +83,9 @@ pub(super) async fn read_delegation(
     query: protocol::Query,
     subject: String,
 ) -> ApiResult<DelegationResponse> {
-    read_answer!(let (height, Answer::Delegations(delegations)) = server, min_height, query);
+    read_answer!(let (height, Answer::Delegations(delegations)) = server, min_height.map(Height), query);
     let info = delegations.iter().flatten().next().ok_or(Error::NotFound(subject))?;
-    Ok(DelegationResponse { height, delegation: info.into() })
+    Ok(DelegationResponse { height: height.0, delegation: info.into() })
 }
 
 /// Lists an owner's active and resumable delegations
@@ -97,9 +97,9 @@ pub(super) async fn list_delegations(
 ) -> ApiResult {
     let (owner, after) = (PrincipalId(owner), after.map(DelegationNumber));
     let query = protocol::Query::ListDelegations { owner, after, limit: check_page_length(limit)? };
-    read_answer!(let (height, Answer::DelegationPage { delegations, has_more }) = server, min_height, query);
+    read_answer!(let (height, Answer::DelegationPage { delegations, has_more }) = server, min_height.map(Height), query);
     let delegations = delegations.iter().map(Into::into).collect();
-    server.respond_with(&DelegationPage { height, delegations, has_more })
+    server.respond_with(&DelegationPage { height: height.0, delegations, has_more })
 }
 
 /// Gets the last committed values of a delegation
@@ -115,10 +115,10 @@ pub(super) async fn get_checkpoint(
     Query(ReadParameters { min_height }): Query<ReadParameters>,
 ) -> ApiResult {
     let query = protocol::Query::Checkpoint(number);
-    read_answer!(let (height, Answer::Checkpoint(state)) = server, min_height, query);
+    read_answer!(let (height, Answer::Checkpoint(state)) = server, min_height.map(Height), query);
     let state =
         state.ok_or_else(|| Error::NotFound(format!("a checkpoint of delegation {number}")))?;
-    server.respond_with(&CheckpointResponse::new(height, &state))
+    server.respond_with(&CheckpointResponse::new(height.0, &state))
 }
 
 /// Reads a page of the outcome feed
@@ -142,6 +142,10 @@ pub(super) async fn read_outcomes(
     limit: u32,
 ) -> ApiResult<OutcomePage> {
     let query = protocol::Query::Outcomes { owner: owner.map(PrincipalId), after_cursor, limit };
-    read_answer!(let (height, Answer::Outcomes { entries, next_cursor }) = server, min_height, query);
-    Ok(OutcomePage { height, outcomes: entries.iter().map(Into::into).collect(), next_cursor })
+    read_answer!(let (height, Answer::Outcomes { entries, next_cursor }) = server, min_height.map(Height), query);
+    Ok(OutcomePage {
+        height: height.0,
+        outcomes: entries.iter().map(Into::into).collect(),
+        next_cursor,
+    })
 }

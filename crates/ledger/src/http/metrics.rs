@@ -110,10 +110,10 @@ impl Gauges {
         let margin_blocks = state.and_then(|state| {
             let expiry_height =
                 state.iterate_leases().map(|lease| lease.info.expiry_height).min()?;
-            Some(expiry_height.saturating_sub(state.get_height()))
+            Some(expiry_height.count_since(state.get_height()))
         });
         let values = vec![
-            ("height", "Height of the last committed block", Some(status.height as f64)),
+            ("height", "Height of the last committed block", Some(status.height.0 as f64)),
             ("term", "Consensus term", Some(status.term as f64)),
             ("has_leader", "1 if the node knows a leader", Some(status.leader.is_some().into())),
             (

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use leasehold_api::{RecordPage, RecordsResponse, convert_records};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
-use leasehold_protocol::{self as protocol, Answer, Error, KeyList};
+use leasehold_protocol::{self as protocol, Answer, Error, Height, KeyList};
 use serde::Deserialize;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
@@ -129,16 +129,16 @@ async fn serve_records(server: &Server, keys: Vec<Key>, min_height: Option<u64>)
         server.respond_within(max_bytes, create_body)
     };
     if keys.len() <= MAX_SMALL_READ_KEYS {
-        let (height, answer) = server.run_query(min_height, query).await?;
-        return respond(height, answer);
+        let (height, answer) = server.run_query(min_height.map(Height), query).await?;
+        return respond(height.0, answer);
     }
     // The node's state is at least as new as this answer from now on.
-    server.run_query(min_height, protocol::Query::Parameters).await?;
+    server.run_query(min_height.map(Height), protocol::Query::Parameters).await?;
     let read_state = || {
         let state = server.node.get_state();
         let state =
             state.ok_or_else(|| Error::Unavailable("this node is recovering".to_owned()))?;
-        respond(state.get_height(), state.answer_query(&query)?)
+        respond(state.get_height().0, state.answer_query(&query)?)
     };
     server.run_large_read(read_state).await
 }
@@ -152,7 +152,7 @@ pub(super) async fn list_records(
 ) -> ApiResult {
     let (prefix, limit) = (prefix.unwrap_or_default(), check_page_length(limit)?);
     let query = protocol::Query::ListRecords { prefix, after, limit };
-    read_answer!(let (height, Answer::Listing { keys, records, has_more }) = server, min_height, query);
+    read_answer!(let (height, Answer::Listing { keys, records, has_more }) = server, min_height.map(Height), query);
     let records = convert_records(keys.iter(), &records);
-    server.respond_with(&RecordPage { height, records, has_more })
+    server.respond_with(&RecordPage { height: height.0, records, has_more })
 }

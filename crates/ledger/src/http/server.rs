@@ -106,7 +106,7 @@ impl Server {
     /// Refuses at once a height that would only time out.
     pub fn check_reachable(&self, height: Height) -> ApiResult<()> {
         let own_height = self.get_recovered_height()?;
-        if height.saturating_sub(own_height) <= MAX_WAIT_BLOCKS {
+        if height.count_since(own_height) <= MAX_WAIT_BLOCKS {
             return Ok(());
         }
         let message = format!("this node is at height {own_height}, far below {height}");

@@ -15,7 +15,9 @@ use futures_util::stream::{self, Stream};
 use futures_util::{FutureExt, StreamExt};
 use leasehold_api::{ErrorResponse, WatchEvent};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
-use leasehold_protocol::{self as protocol, DelegationNumber, Error, WatchFilter, check_limit};
+use leasehold_protocol::{
+    self as protocol, DelegationNumber, Error, Height, WatchFilter, check_limit,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -103,16 +105,17 @@ pub(super) async fn watch_delegation(
 }
 
 fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64>) -> ApiResult {
-    let after = after.unwrap_or(server.get_recovered_height()?);
-    server.check_reachable(after)?;
-    let events = stream::unfold(server.node.watch(filter, Some(after)), async |mut watch| {
-        let event = watch.next_block().await.map_err(ApiError::from).map(|block| {
-            let mut event = Vec::new();
-            append_event(&mut event, "block", Some(block.height), &WatchEvent::from(&block));
-            event
+    let after = after.unwrap_or(server.get_recovered_height()?.0);
+    server.check_reachable(Height(after))?;
+    let events =
+        stream::unfold(server.node.watch(filter, Some(Height(after))), async |mut watch| {
+            let event = watch.next_block().await.map_err(ApiError::from).map(|block| {
+                let mut event = Vec::new();
+                append_event(&mut event, "block", Some(block.height.0), &WatchEvent::from(&block));
+                event
+            });
+            Some((event, watch))
         });
-        Some((event, watch))
-    });
     respond_with_events(server, after, events)
 }
 
@@ -133,7 +136,7 @@ pub(super) async fn watch_outcomes(
     read_outcomes(&server, None, owner, after, 1).await?;
     let events = stream::try_unfold((server.clone(), after, 0), move |state| async move {
         let (server, cursor, min_height) = state;
-        server.node.wait_for_height(min_height).await;
+        server.node.wait_for_height(Height(min_height)).await;
         let page = read_outcomes(&server, Some(0), owner, cursor, OUTCOMES_PER_READ).await?;
         let mut events = Vec::new();
         for entry in &page.outcomes {

@@ -13,7 +13,7 @@ use leasehold_protocol::wire::{
     Hello, LedgerRequest, LedgerResponse, decode_messages, encode_value,
 };
 use leasehold_protocol::{
-    self as protocol, Answer, Error, NodeIndex, Receipt, SignedTransaction, TransactionId,
+    self as protocol, Answer, Error, Height, NodeIndex, Receipt, SignedTransaction, TransactionId,
 };
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -135,7 +135,7 @@ pub(super) async fn get_receipt(
     Query(ReadParameters { min_height }): Query<ReadParameters>,
 ) -> ApiResult {
     let query = protocol::Query::Receipt(id);
-    read_answer!(let (height, Answer::Receipt(receipt)) = server, min_height, query);
+    read_answer!(let (height, Answer::Receipt(receipt)) = server, min_height.map(Height), query);
     let receipt = receipt.map(|receipt| api::Receipt::new(id, &receipt));
-    server.respond_with(&ReceiptResponse { height, receipt })
+    server.respond_with(&ReceiptResponse { height: height.0, receipt })
 }

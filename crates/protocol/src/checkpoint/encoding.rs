@@ -39,7 +39,7 @@ impl From<Checkpoint> for EncodedCheckpoint {
         let Checkpoint { delegation, base_sequence, transaction_count, checksum, delta, .. } =
             checkpoint;
         let progress = match (&checkpoint.slots[..], &checkpoint.ending) {
-            (&[SlotUpdate { slot: 0, count, new_epochs: None }], None) if count == sequence => {
+            (&[SlotUpdate { slot: 0, count, new_epochs: None }], None) if sequence == count => {
                 Progress::SoleWriter
             }
             (&[SlotUpdate { slot, count, new_epochs: None }], None) => {
@@ -58,7 +58,9 @@ impl From<EncodedCheckpoint> for Checkpoint {
         } = encoded;
         let update_slot = |slot, count| (vec![SlotUpdate { slot, count, new_epochs: None }], None);
         let (slots, ending) = match encoded.progress {
-            Progress::SoleWriter => update_slot(0, base_sequence.saturating_add(transaction_count)),
+            Progress::SoleWriter => {
+                update_slot(0, base_sequence.saturating_add(transaction_count).0)
+            }
             Progress::OneSlot { slot, count } => update_slot(slot, count),
             Progress::General { slots, ending } => (slots, ending),
         };
@@ -78,7 +80,7 @@ mod tests {
         for (slot, count, ending, expected_length) in cases {
             let checkpoint = Checkpoint {
                 delegation: DelegationNumber(1),
-                base_sequence: 5,
+                base_sequence: Sequence(5),
                 transaction_count: 2,
                 slots: vec![SlotUpdate { slot, count, new_epochs: None }],
                 checksum: [1; 4],

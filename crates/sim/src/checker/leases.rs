@@ -102,7 +102,7 @@ impl Checker {
             let delay_blocks = max_delay_blocks + REGISTER_VALIDITY_BLOCKS * u64::from(!is_held);
             let fault_height = self.leases.fault_heights.get(&delegation.executor);
             assert!(
-                fault_height.is_some_and(|height| end.height <= height + delay_blocks),
+                fault_height.is_some_and(|&height| end.height <= height + delay_blocks),
                 "P5: delegation {number} of healthy {} reverts at height {} (last fault at \
                  {fault_height:?}, lease {lease}, held: {is_held})",
                 delegation.executor,

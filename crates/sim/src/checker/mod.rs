@@ -37,12 +37,12 @@ impl Checker {
 
     /// The greatest height that any node has published.
     pub fn get_height(&self) -> Height {
-        self.blocks.len() as Height
+        Height(self.blocks.len() as u64)
     }
 
     fn get_block(&self, height: Height) -> &BlockRecord {
         assert!(height <= self.get_height(), "P1: height {height} is visible before its commit");
-        &self.blocks[height as usize - 1]
+        &self.blocks[height.0 as usize - 1]
     }
 
     pub fn get_state_at(&self, height: Height) -> &State {
@@ -65,9 +65,9 @@ impl Checker {
             self.model.check_block(&previous_state, &block);
         }
         // A live lease's executor may need any of these blocks, from any node.
-        let base_height = view.get_height() - view.blocks.len() as Height;
+        let base_height = view.get_height() - view.blocks.len() as u64;
         assert!(
-            base_height <= self.get_height().saturating_sub(FEED_RETENTION_BLOCKS),
+            base_height <= self.get_height().saturating_sub(FEED_RETENTION_BLOCKS).0,
             "P5: node {} cannot replay a feed from height {base_height}",
             view.node
         );

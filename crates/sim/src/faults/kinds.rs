@@ -19,7 +19,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An executor is still healthy after one such pause, counting the harness's own granularity.
 const MAX_HEALTHY_PAUSE: Duration = Duration::from_millis(2_800);
-const PAUSE_RECOVERY_BLOCKS: Height = 15;
+const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
 
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
@@ -98,7 +98,7 @@ impl Faults {
         world.pause_process(index);
         let height = world.context.checker.get_height();
         let is_repeated = (self.pause_heights.insert(index, height))
-            .is_some_and(|previous| height < previous + PAUSE_RECOVERY_BLOCKS);
+            .is_some_and(|previous| height < previous + PAUSE_RECOVERY_BLOCKS.0);
         if is_repeated || self.end_time - world.context.now > MAX_HEALTHY_PAUSE {
             self.mark_executor(index);
         }

@@ -186,7 +186,7 @@ impl Workload {
                 None => Access::Observer { origin },
             };
             let key = get_key(target.owner);
-            let lifetime = if context.rng.random_ratio(1, 4) { 20 } else { Height::MAX / 2 };
+            let lifetime = if context.rng.random_ratio(1, 4) { 20 } else { u64::MAX / 2 };
             let valid_until_height = context.checker.get_height() + lifetime;
             let token = Token {
                 chain_id: CHAIN_ID,

@@ -27,7 +27,7 @@ impl System {
         let http = self.create_http(self.find_leader(TIMEOUT)?);
         let fetch =
             |height| Ok(serde_json::from_value(http.get_json(&format!("/v1/blocks/{height}"))?)?);
-        heights.map(fetch).collect()
+        heights.start().iterate_through(*heights.end()).map(fetch).collect()
     }
 }
 

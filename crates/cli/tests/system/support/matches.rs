@@ -161,12 +161,12 @@ impl Match {
         let (&tick_count, balances) = integers.as_ref().unwrap().split_first().unwrap();
         let total: u64 = balances.iter().sum();
         assert_eq!(total, INITIAL_BALANCE * balances.len() as u64, "a torn read: {records:?}");
-        assert!(tick_count >= floor, "{node:?} returned tick {tick_count} after tick {floor}");
+        assert!(tick_count >= floor.0, "{node:?} returned tick {tick_count} after tick {floor}");
         for (_, sequence) in records.iter().filter_map(|record| record.delegation) {
             assert_eq!(sequence, tick_count, "the values are not those of the reported sequence");
         }
         let mut progress = self.progress.lock().unwrap();
-        progress.visible_sequence = progress.visible_sequence.max(tick_count);
+        progress.visible_sequence = progress.visible_sequence.max(Sequence(tick_count));
         Ok(tick_count)
     }
 }

@@ -10,8 +10,8 @@ use leasehold_protocol::wire::{
     encode_value,
 };
 use leasehold_protocol::{
-    Access, Assignment, Body, Error, LeaseId, Operation, SignaturePurpose, SignedTransaction,
-    SigningKey, Token, Transaction, wire::SlotClaim,
+    Access, Assignment, Body, Error, Height, LeaseId, Operation, SignaturePurpose,
+    SignedTransaction, SigningKey, Token, Transaction, wire::SlotClaim,
 };
 use tokio::time::timeout;
 
@@ -105,7 +105,7 @@ impl RawChannel {
         let token = Token {
             chain_id: system.get_profile().chain_id,
             signer: key.get_public_key(),
-            valid_until_height: u64::MAX,
+            valid_until_height: Height(u64::MAX),
             access: Access::Owner,
         };
         let writer =

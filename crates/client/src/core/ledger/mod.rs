@@ -93,7 +93,7 @@ impl Ledger {
         Self {
             network,
             now,
-            height: 0,
+            height: Height(0),
             height_time: None,
             replies: VecDeque::new(),
             nodes: (0..node_count).map(|_| Node::default()).collect(),
