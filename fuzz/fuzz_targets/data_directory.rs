@@ -1,4 +1,4 @@
-//! A damaged log segment or snapshot file is repaired or refused.
+//! A corrupt log segment or snapshot file is repaired or refused.
 #![no_main]
 
 use std::fs;

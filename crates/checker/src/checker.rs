@@ -18,7 +18,7 @@ use crate::heights::HeightLog;
 use crate::holdings::{Holdings, Position, Source};
 use crate::lineage::{End, Lineage};
 use crate::transactions::{Notice, TickObserver};
-use crate::violation::Objection;
+use crate::violation::CheckFailure;
 use crate::{
     Contents, Event, Grant, LineageId, Nanos, Observation, ObservationKind, Read, RecordId, Tick,
     Transactions, Values, ViolationKind, Violations,
@@ -177,11 +177,11 @@ impl Checker {
         for (at, check) in std::mem::take(&mut self.overdue_checks) {
             match self.compare_with_model(at, &check) {
                 Ok(()) => self.late_explanation_count += 1,
-                Err((_, Objection::Undetermined)) => self.unjudged_count += 1,
-                Err((_, Objection::Definite(kind, problem))) => {
+                Err((_, CheckFailure::Undetermined)) => self.unjudged_count += 1,
+                Err((_, CheckFailure::Definite(kind, problem))) => {
                     self.report_violation(at, &check, kind, &problem)
                 }
-                Err((kind, Objection::Mismatch(problem))) => {
+                Err((kind, CheckFailure::Mismatch(problem))) => {
                     self.report_mismatch(at, &check, kind, &problem)
                 }
             }
@@ -285,15 +285,15 @@ impl Checker {
     }
 
     fn attempt_check(&mut self, at: Nanos, check: Check, attempt: Attempt) {
-        let Err((kind, objection)) = self.compare_with_model(at, &check) else { return };
-        match (objection, attempt) {
-            (Objection::Definite(kind, problem), _) => {
+        let Err((kind, failure)) = self.compare_with_model(at, &check) else { return };
+        match (failure, attempt) {
+            (CheckFailure::Definite(kind, problem), _) => {
                 self.report_violation(at, &check, kind, &problem)
             }
             (_, Attempt::Early) => self.deferred_checks.push_back((at, check)),
-            (Objection::Undetermined, _) => self.undetermined_count += 1,
-            (Objection::Mismatch(_), Attempt::AtTimeout) => self.keep_overdue_check(at, check),
-            (Objection::Mismatch(problem), Attempt::Final) => {
+            (CheckFailure::Undetermined, _) => self.undetermined_count += 1,
+            (CheckFailure::Mismatch(_), Attempt::AtTimeout) => self.keep_overdue_check(at, check),
+            (CheckFailure::Mismatch(problem), Attempt::Final) => {
                 self.report_mismatch(at, &check, kind, &problem);
             }
         }
@@ -323,7 +323,7 @@ impl Checker {
         &mut self,
         at: Nanos,
         check: &Check,
-    ) -> Result<(), (ViolationKind, Objection)> {
+    ) -> Result<(), (ViolationKind, CheckFailure)> {
         let mut kind = check.get_violation_kind();
         let result = match check {
             Check::Read(read) => self.check_read(at, read),
@@ -338,11 +338,11 @@ impl Checker {
                 self.check_snapshot(*lineage, *sequence, values)
             }
         };
-        result.map_err(|objection| (kind, objection))
+        result.map_err(|failure| (kind, failure))
     }
 
     /// P2: the last delegation of the record's previous lineage must have ended.
-    fn check_free(&self, record: RecordId, position: Position) -> Result<(), Objection> {
+    fn check_free(&self, record: RecordId, position: Position) -> Result<(), CheckFailure> {
         let Some(Source::Lineage { lineage, .. }) =
             self.holdings.find_source_before(record, position)
         else {
@@ -350,13 +350,17 @@ impl Checker {
         };
         match self.lineages.get(lineage).and_then(Lineage::get_end) {
             Some(end) if end.height <= position.height => Ok(()),
-            end => Err(Objection::Mismatch(format!(
+            end => Err(CheckFailure::Mismatch(format!(
                 "record {record} belongs to lineage {lineage}, whose end is {end:?}"
             ))),
         }
     }
 
-    fn check_grant_values(&mut self, grant: &Grant, position: Position) -> Result<(), Objection> {
+    fn check_grant_values(
+        &mut self,
+        grant: &Grant,
+        position: Position,
+    ) -> Result<(), CheckFailure> {
         let locks = vec![None; grant.records.len()];
         self.check_values(position, 0, &grant.records, &grant.values, &locks).map(drop)
     }
@@ -366,15 +370,15 @@ impl Checker {
         id: LineageId,
         sequence: u64,
         values: &Values,
-    ) -> Result<(), Objection> {
-        let lineage = self.lineages.get_mut(&id).ok_or(Objection::Undetermined)?;
+    ) -> Result<(), CheckFailure> {
+        let lineage = self.lineages.get_mut(&id).ok_or(CheckFailure::Undetermined)?;
         if lineage.compute_state(sequence, &mut self.tick, &mut Values::default())? == values {
             return Ok(());
         }
-        Err(Objection::Mismatch("the values differ from the model".to_owned()))
+        Err(CheckFailure::Mismatch("the values differ from the model".to_owned()))
     }
 
-    fn check_read(&mut self, at: Nanos, read: &Read) -> Result<(), Objection> {
+    fn check_read(&mut self, at: Nanos, read: &Read) -> Result<(), CheckFailure> {
         let position = Position::after_block(read.height);
         let sequences =
             self.check_values(position, read.started_at, &read.records, &read.values, &read.locks)?;
@@ -407,10 +411,10 @@ impl Checker {
         records: &[RecordId],
         values: &Values,
         locks: &[Option<crate::Lock>],
-    ) -> Result<Sequences, Objection> {
+    ) -> Result<Sequences, CheckFailure> {
         if values.count() != records.len() || locks.len() != records.len() {
             let problem = format!("{} keys have {} values", records.len(), values.count());
-            return Err(Objection::Mismatch(problem));
+            return Err(CheckFailure::Mismatch(problem));
         }
         let mut members: SmallVec<[(LineageId, usize, u16); 64]> = SmallVec::new();
         for (index, &record) in records.iter().enumerate() {
@@ -430,7 +434,9 @@ impl Checker {
                 }
             };
             if let Some(lock) = locks[index] {
-                return Err(Objection::Mismatch(format!("free record {record} has lock {lock:?}")));
+                return Err(CheckFailure::Mismatch(format!(
+                    "free record {record} has lock {lock:?}"
+                )));
             }
             if values.get(index) != Some(expected) {
                 check_undecided(
@@ -447,9 +453,9 @@ impl Checker {
         for group in members.chunk_by(|left, right| left.0 == right.0) {
             let (id, lock) = (group[0].0, locks[group[0].1]);
             if group.iter().any(|&(_, index, _)| locks[index] != lock) {
-                return Err(Objection::Mismatch(format!("lineage {id} has different locks")));
+                return Err(CheckFailure::Mismatch(format!("lineage {id} has different locks")));
             }
-            let lineage = self.lineages.get_mut(&id).ok_or(Objection::Undetermined)?;
+            let lineage = self.lineages.get_mut(&id).ok_or(CheckFailure::Undetermined)?;
             let sequence = lineage.resolve_lock(position.height, lock)?;
             lineage.check_freshness(sequence, started_at)?;
             let mut uncached = Values::default();
@@ -532,7 +538,7 @@ fn check_undecided(
     record: RecordId,
     actual: Option<&[u8]>,
     expected: &[u8],
-) -> Result<(), Objection> {
+) -> Result<(), CheckFailure> {
     let mut value = Vec::new();
     for &write_id in holdings.get_undecided_writes(record) {
         contents.fill_written_value(record, write_id, &mut value);
@@ -542,5 +548,5 @@ fn check_undecided(
     }
     let abbreviate = |value: &[u8]| hex::encode(&value[..value.len().min(128)]);
     let (actual, expected) = (actual.map(abbreviate), abbreviate(expected));
-    Err(Objection::Mismatch(format!("record {record} is {actual:?}, expected {expected:?}")))
+    Err(CheckFailure::Mismatch(format!("record {record} is {actual:?}, expected {expected:?}")))
 }

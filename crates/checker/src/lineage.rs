@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::transactions::{Notice, TickObserver, TransactionLog};
-use crate::violation::Objection;
+use crate::violation::CheckFailure;
 use crate::{Grant, Lock, Nanos, RecordId, Tick, TickSource, Transactions, Values, ViolationKind};
 
 #[derive(Clone, Copy, Debug)]
@@ -187,7 +187,7 @@ impl Lineage {
     }
 
     /// Returns the sequence of the values that a read with `lock` must show at `height`.
-    pub fn resolve_lock(&self, height: u64, lock: Option<Lock>) -> Result<u64, Objection> {
+    pub fn resolve_lock(&self, height: u64, lock: Option<Lock>) -> Result<u64, CheckFailure> {
         let index = self.spans.iter().rposition(|span| span.start_height <= height).unwrap_or(0);
         let span = &self.spans[index];
         let previous_end = index.checked_sub(1).and_then(|previous| self.spans[previous].end);
@@ -200,14 +200,14 @@ impl Lineage {
             {
                 Ok(sequence)
             }
-            _ => Err(Objection::Mismatch(format!(
+            _ => Err(CheckFailure::Mismatch(format!(
                 "the lock is {lock:?}, but the model has {span:?}"
             ))),
         }
     }
 
     /// P3: no newer checkpoint may have been observed before the read began.
-    pub fn check_freshness(&self, sequence: u64, started_at: Nanos) -> Result<(), Objection> {
+    pub fn check_freshness(&self, sequence: u64, started_at: Nanos) -> Result<(), CheckFailure> {
         let is_newer = |checkpoint: &&Checkpoint| {
             checkpoint.sequence > sequence && checkpoint.observed_at < started_at
         };
@@ -216,7 +216,7 @@ impl Lineage {
                 "the sequence is {sequence}, but {} was observed at {} ns",
                 newer.sequence, newer.observed_at
             );
-            Err(Objection::Definite(ViolationKind::StaleRead, message))
+            Err(CheckFailure::Definite(ViolationKind::StaleRead, message))
         })
     }
 
@@ -227,15 +227,15 @@ impl Lineage {
         sequence: u64,
         tick: &mut Tick,
         uncached: &'a mut Values,
-    ) -> Result<&'a Values, Objection> {
+    ) -> Result<&'a Values, CheckFailure> {
         let is_base = |c: &Checkpoint| c.sequence <= sequence && c.state.is_some();
         let Some(base_index) = self.checkpoints.iter().rposition(is_base) else {
             let oldest = self.checkpoints[0].sequence;
-            return Err(Objection::Mismatch(format!("sequence {sequence} precedes {oldest}")));
+            return Err(CheckFailure::Mismatch(format!("sequence {sequence} precedes {oldest}")));
         };
         let base = &self.checkpoints[base_index];
         if base.sequence == sequence {
-            return self.checkpoints[base_index].state.as_ref().ok_or(Objection::Undetermined);
+            return self.checkpoints[base_index].state.as_ref().ok_or(CheckFailure::Undetermined);
         }
         let mut state = base.state.clone().unwrap_or_default();
         if !self.log.apply_range(base.sequence, sequence, &mut state, tick) {

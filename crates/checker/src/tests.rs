@@ -1,4 +1,4 @@
-//! Each test makes one mistake in an otherwise correct history, and expects that violation alone.
+//! Each test makes one error in an otherwise correct history, and expects that violation alone.
 
 use std::ops::Range;
 
@@ -345,7 +345,7 @@ fn detects_a_revert_below_a_checkpoint_that_a_read_showed() {
 
 #[test]
 fn detects_wrong_missing_and_repeated_outcomes() {
-    let mistakes: [fn(&mut Fixture); 6] = [
+    let errors: [fn(&mut Fixture); 6] = [
         |_| {},
         |fixture| fixture.commit(0, 4, 3),
         |fixture| fixture.roll_back(3..4, 4),
@@ -356,10 +356,10 @@ fn detects_wrong_missing_and_repeated_outcomes() {
             fixture.roll_back(3..4, 3);
         },
     ];
-    for make_mistake in mistakes {
+    for inject_error in errors {
         let mut fixture = create_committed_match();
         fixture.play_ticks(1);
-        make_mistake(&mut fixture);
+        inject_error(&mut fixture);
         fixture.expect_violations(&[WrongOutcome]);
     }
 }
@@ -392,7 +392,7 @@ fn detects_a_snapshot_that_differs_from_the_ledger() {
 
 #[test]
 fn detects_a_second_writer() {
-    let mistakes: [fn(&mut Fixture); 3] = [
+    let errors: [fn(&mut Fixture); 3] = [
         Fixture::write_first_record,
         |fixture| {
             fixture.height += 1;
@@ -404,9 +404,9 @@ fn detects_a_second_writer() {
             fixture.resume();
         },
     ];
-    for make_mistake in mistakes {
+    for inject_error in errors {
         let mut fixture = create_committed_match();
-        make_mistake(&mut fixture);
+        inject_error(&mut fixture);
         fixture.expect_violations(&[SecondWriter]);
     }
 }

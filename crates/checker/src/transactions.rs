@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::violation::Objection;
+use crate::violation::CheckFailure;
 use crate::{ClientShape, Nanos, ObservationKind, Tick, TickOutcome, TickSource, Values};
 
 /// Receives a tick's scheduled time and what happened to it.
@@ -336,11 +336,11 @@ impl TransactionLog {
     }
 
     /// Says why `apply_range` failed for the target `sequence`.
-    pub fn explain_missing_sequence(&self, sequence: u64) -> Objection {
+    pub fn explain_missing_sequence(&self, sequence: u64) -> CheckFailure {
         if self.has_lost_acks && sequence <= self.live_count {
-            return Objection::Undetermined;
+            return CheckFailure::Undetermined;
         }
-        Objection::Mismatch(format!("the client knows no {sequence} applied transactions"))
+        CheckFailure::Mismatch(format!("the client knows no {sequence} applied transactions"))
     }
 
     /// Returns the ack time of the oldest acknowledged tick that the checkpoint lacks, among

@@ -69,7 +69,7 @@ impl Violations {
 
 /// Why a result does not agree with the model.
 #[derive(Clone, Debug)]
-pub(crate) enum Objection {
+pub(crate) enum CheckFailure {
     /// No later event can explain the result.
     Definite(ViolationKind, String),
     /// An answer that is still in flight may explain the result.

@@ -41,7 +41,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
             .with_context(|| format!("cannot import {}", path.display()))?;
     }
     let mut deployment = generate_deployment(&hosts, directory)?;
-    // After a first pass, so that a mistake in the host list cannot skip a step.
+    // After a first pass, so that an error in the host list cannot skip a step.
     if arguments.rotate_authority {
         let step = advance_authority_rotation(directory)?;
         deployment.unlisted_nodes = generate_deployment(&hosts, directory)?.unlisted_nodes;

@@ -1,4 +1,4 @@
-//! Reads TOML files. Every mistake is reported with its file, line and key.
+//! Reads TOML files. Every error is reported with its file, line and key.
 
 use std::fmt;
 use std::fs;

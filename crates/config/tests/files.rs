@@ -41,7 +41,7 @@ fn accepts_a_byte_order_mark_and_crlf() {
 }
 
 #[test]
-fn names_the_file_line_and_key_of_each_mistake() {
+fn names_the_file_line_and_key_of_each_error() {
     let cases = [
         ("max_connections", "max_conections", 15, "limits.max_conections", "unknown field"),
         ("= 10", "= \"ten\"", 15, "limits.max_connections", "invalid type"),

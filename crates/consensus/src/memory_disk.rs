@@ -10,7 +10,7 @@ pub struct MemoryDisk {
     hard_state: HardState,
     restart_point: SnapshotMetadata,
     entries: BTreeMap<LogIndex, Entry>,
-    pub is_damaged: bool,
+    pub is_corrupt: bool,
 }
 
 impl MemoryDisk {
@@ -30,7 +30,7 @@ impl MemoryDisk {
         if let Some(index) = write.compact_through {
             self.entries = self.entries.split_off(&(index + 1));
         }
-        self.is_damaged &= !write.is_recovered;
+        self.is_corrupt &= !write.is_recovered;
         for entry in write.entries.iter().take(entry_count) {
             self.entries.split_off(&entry.position.index);
             self.entries.insert(entry.position.index, entry.clone());
@@ -60,7 +60,7 @@ impl MemoryDisk {
             hard_state: self.hard_state,
             restart_point: self.restart_point,
             entries,
-            is_damaged: self.is_damaged,
+            is_corrupt: self.is_corrupt,
         }
     }
 }

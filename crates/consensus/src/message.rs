@@ -64,7 +64,7 @@ pub enum Body {
         index: LogIndex,
     },
     /// Replaces `PollAnswer` while the sender knows that it has lost data.
-    DamagedPollAnswer {
+    CorruptPollAnswer {
         round: u64,
         term: Term,
         last_position: LogPosition,

@@ -91,7 +91,7 @@ impl Consensus {
             next_tick: now,
             commit_deadline: Time::MAX,
             peers: BTreeMap::new(),
-            recovery: Recovery::new(stored.is_damaged),
+            recovery: Recovery::new(stored.is_corrupt),
             writes: Writes::new(stored.hard_state),
             delivery: Delivery::new(first.index),
             read_client: ReadClient::default(),
@@ -137,11 +137,11 @@ impl Consensus {
         match message.body {
             Body::Poll { round, needs_minimum } => self.handle_poll(from, round, needs_minimum),
             Body::PollAnswer { round, term, last_position, leads } if is_for_this_process => {
-                let answer = Answer { process_id, term, last_position, is_damaged: false };
+                let answer = Answer { process_id, term, last_position, is_corrupt: false };
                 self.handle_poll_answer(from, round, answer, leads);
             }
-            Body::DamagedPollAnswer { round, term, last_position } if is_for_this_process => {
-                let answer = Answer { process_id, term, last_position, is_damaged: true };
+            Body::CorruptPollAnswer { round, term, last_position } if is_for_this_process => {
+                let answer = Answer { process_id, term, last_position, is_corrupt: true };
                 self.handle_poll_answer(from, round, answer, false);
             }
             Body::Minimum(position) if is_for_this_process => self.handle_minimum(position),
@@ -383,7 +383,7 @@ impl Consensus {
             restart_point: self.get_log().restart_point,
             log_bytes: self.get_log().count_all_bytes(),
             silent_voters: self.list_silent_voters(),
-            damaged_voters: self.list_damaged_voters(),
+            corrupt_voters: self.list_corrupt_voters(),
             peers: self.list_peers(),
         }
     }

@@ -19,13 +19,13 @@ pub(crate) struct Answer {
     pub(crate) process_id: ProcessId,
     pub(crate) term: Term,
     pub(crate) last_position: LogPosition,
-    pub(crate) is_damaged: bool,
+    pub(crate) is_corrupt: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Recovery {
-    /// This node discarded damaged data, and its log has not reached `minimum` since.
-    is_damaged: bool,
+    /// This node discarded corrupt data, and its log has not reached `minimum` since.
+    is_corrupt: bool,
     minimum: Option<LogPosition>,
     /// The last index of the log when it reached `minimum`.
     pub(crate) completion_index: Option<LogIndex>,
@@ -39,15 +39,15 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub(crate) fn new(is_damaged: bool) -> Self {
-        Self { is_damaged, ..Self::default() }
+    pub(crate) fn new(is_corrupt: bool) -> Self {
+        Self { is_corrupt, ..Self::default() }
     }
 
     /// Three intact voters include a member of every quorum. With fewer, a committed entry may
-    /// exist only in the damaged files, and to continue without it is an operator's decision.
+    /// exist only in the corrupt files, and to continue without it is an operator's decision.
     fn has_intact_quorum(&self) -> bool {
-        let intact_count = self.answers.values().filter(|answer| !answer.is_damaged).count();
-        intact_count + usize::from(!self.is_damaged) >= QUORUM
+        let intact_count = self.answers.values().filter(|answer| !answer.is_corrupt).count();
+        intact_count + usize::from(!self.is_corrupt) >= QUORUM
     }
 
     pub(crate) fn has_minimum(&self) -> bool {
@@ -65,7 +65,7 @@ impl Recovery {
     pub(crate) fn observe_log(&mut self, last_position: LogPosition) {
         if !self.is_complete() && self.minimum.is_some_and(|minimum| last_position >= minimum) {
             self.completion_index = Some(last_position.index);
-            self.is_damaged = false;
+            self.is_corrupt = false;
         }
     }
 
@@ -107,8 +107,8 @@ impl Consensus {
         let leads = self.is_leader();
         if is_voter(from) {
             let (term, last_position) = (self.raft.term, self.get_log().get_last_position());
-            let answer = if self.recovery.is_damaged {
-                Body::DamagedPollAnswer { round, term, last_position }
+            let answer = if self.recovery.is_corrupt {
+                Body::CorruptPollAnswer { round, term, last_position }
             } else {
                 Body::PollAnswer { round, term, last_position, leads }
             };
@@ -188,18 +188,18 @@ impl Consensus {
         self.recovery.start_round(BTreeMap::new());
     }
 
-    pub(crate) fn list_damaged_voters(&self) -> Vec<NodeIndex> {
+    pub(crate) fn list_corrupt_voters(&self) -> Vec<NodeIndex> {
         let recovery = &self.recovery;
         if recovery.answers.len() < self.config.required_poll_answers
             || recovery.has_intact_quorum()
         {
             return Vec::new();
         }
-        let is_damaged = |voter: &NodeIndex| match recovery.answers.get(voter) {
-            Some(answer) => answer.is_damaged,
-            None => *voter == self.config.node && recovery.is_damaged,
+        let is_corrupt = |voter: &NodeIndex| match recovery.answers.get(voter) {
+            Some(answer) => answer.is_corrupt,
+            None => *voter == self.config.node && recovery.is_corrupt,
         };
-        list_voters().filter(is_damaged).collect()
+        list_voters().filter(is_corrupt).collect()
     }
 
     pub(crate) fn list_silent_voters(&self) -> Vec<NodeIndex> {

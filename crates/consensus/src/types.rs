@@ -91,8 +91,8 @@ pub struct StoredState {
     pub restart_point: SnapshotMetadata,
     /// The consecutive entries that follow `restart_point`.
     pub entries: Vec<EntryMetadata>,
-    /// The node discarded damaged data, and no write with `is_recovered` has followed.
-    pub is_damaged: bool,
+    /// The node discarded corrupt data, and no write with `is_recovered` has followed.
+    pub is_corrupt: bool,
 }
 
 /// A change of the disk. Writes, and the fields of one, take effect in order.
@@ -176,8 +176,8 @@ pub struct Status {
     pub log_bytes: u64,
     /// The voters that a recovering node waits for, because they have not answered its polls.
     pub silent_voters: Vec<NodeIndex>,
-    /// The voters with damaged data, if too few others remain for this node to recover.
-    pub damaged_voters: Vec<NodeIndex>,
+    /// The voters with corrupt data, if too few others remain for this node to recover.
+    pub corrupt_voters: Vec<NodeIndex>,
     /// The other voters and the subscribed replicas. Only a leader knows them.
     pub peers: Vec<PeerStatus>,
 }

@@ -34,7 +34,7 @@ pub fn map_inputs<T: Sync, U: Send>(
 }
 
 /// Runs `background` in the pool while the calling thread runs `foreground`.
-pub fn run_beside<B: Send, F>(
+pub fn run_concurrently<B: Send, F>(
     background: impl FnOnce() -> B + Send,
     foreground: impl FnOnce() -> F,
 ) -> (B, F) {

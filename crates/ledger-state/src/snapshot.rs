@@ -14,7 +14,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::delegation::Delegation;
-use crate::parallel::{map_inputs, run_beside};
+use crate::parallel::{map_inputs, run_concurrently};
 use crate::state::{Chain, Header, Maps};
 use crate::store::{ByteMap, Digest, Page, Row};
 use crate::{Lease, State};
@@ -69,7 +69,7 @@ impl State {
         output.flush()
     }
 
-    /// Reads exactly what `write_snapshot` wrote. A damaged snapshot is an `InvalidData` or an
+    /// Reads exactly what `write_snapshot` wrote. A corrupt snapshot is an `InvalidData` or an
     /// `UnexpectedEof` error.
     pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
         let (chain, header, expected_hash) = read_header(&mut input)?;
@@ -162,7 +162,7 @@ fn read_frames(input: &mut impl Read, mut visit: impl FnMut(Elements)) -> io::Re
     let (mut batch, mut is_last) = read_batch(input)?;
     while !is_last {
         let decode_batch = || map_inputs(&batch, BATCH_BYTES, Frame::decode_elements);
-        let (decoded, next) = run_beside(decode_batch, || read_batch(input));
+        let (decoded, next) = run_concurrently(decode_batch, || read_batch(input));
         decoded
             .into_iter()
             .try_for_each(|elements| elements.map(&mut visit))

@@ -17,7 +17,7 @@ fn get_hash_path(config: &LedgerConfig) -> PathBuf {
     config.data_dir.join("first-state-hash")
 }
 
-/// Without the checksum, a damaged file would look like an edited genesis.
+/// Without the checksum, a corrupt file would look like an edited genesis.
 fn encode_hash(hash: StateHash) -> String {
     format!("{FORMAT_VERSION} {hash} {:08x}\n", crc32fast::hash(&hash.0))
 }
@@ -26,7 +26,7 @@ fn write_hash(path: &Path, hash: StateHash) -> Result<()> {
     Ok(write_durable_file(path, encode_hash(hash).as_bytes(), PUBLIC_FILE_MODE)?)
 }
 
-/// Returns `None` for a damaged file too, which is replaced as a damaged log is fetched again.
+/// Returns `None` for a corrupt file too, which is replaced as a corrupt log is fetched again.
 pub(crate) fn read_first_state_hash(config: &LedgerConfig) -> Result<Option<StateHash>> {
     read_hash(&get_hash_path(config))
 }
@@ -78,9 +78,9 @@ mod tests {
         assert_eq!(read_hash(file.path()).unwrap(), Some(HASH));
         let contents = fs::read(file.path()).unwrap();
         for bit in 0..contents.len() * 8 {
-            let mut damaged = contents.clone();
-            damaged[bit / 8] ^= 1 << (bit % 8);
-            fs::write(file.path(), damaged).unwrap();
+            let mut corrupt = contents.clone();
+            corrupt[bit / 8] ^= 1 << (bit % 8);
+            fs::write(file.path(), corrupt).unwrap();
             assert_eq!(read_hash(file.path()).unwrap(), None, "bit {bit}");
         }
     }

@@ -128,7 +128,7 @@ fn load_checked_state(
     }
     let start_time = Instant::now();
     let (position, state) = match load_state(genesis, snapshot) {
-        Err(_) if storage.quarantine_damaged_snapshot()? => load_state(genesis, None)?,
+        Err(_) if storage.quarantine_corrupt_snapshot()? => load_state(genesis, None)?,
         result => result?,
     };
     let (height, duration) = (state.get_height(), start_time.elapsed());

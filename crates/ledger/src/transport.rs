@@ -4,7 +4,7 @@ use bytes::Bytes;
 use leasehold_net::{FrameReader, Stream, find_protocol_error, write_frame};
 use leasehold_protocol::Error;
 
-/// The connection cannot continue. The error, if any, is the client's mistake and is sent to it.
+/// The connection cannot continue. The error, if any, is the client's error and is sent to it.
 pub(crate) struct Closed(pub Option<Error>);
 
 pub(crate) trait Transport: Send {

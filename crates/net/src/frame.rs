@@ -169,7 +169,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
-/// Returns the peer's mistake, if that is what made `read_frame` fail.
+/// Returns the peer's error, if that is what made `read_frame` fail.
 pub fn find_protocol_error(error: &io::Error) -> Option<&Error> {
     error.get_ref()?.downcast_ref()
 }

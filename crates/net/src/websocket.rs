@@ -67,13 +67,14 @@ impl MessageDecoder {
                 }
             }
             let mut cursor = Cursor::new(*input);
-            let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(report_mistake)?
+            let Some((header, length)) =
+                FrameHeader::parse(&mut cursor).map_err(to_protocol_error)?
             else {
                 return Ok(Decoded::Incomplete);
             };
             let rest = &input[cursor.position() as usize..];
             let mask = (header.mask.filter(|_| !(header.rsv1 || header.rsv2 || header.rsv3)))
-                .ok_or_else(|| report_mistake("a frame has no mask, or sets a reserved bit"))?;
+                .ok_or_else(|| to_protocol_error("a frame has no mask, or sets a reserved bit"))?;
             let control = match header.opcode {
                 OpCode::Control(control) => control,
                 OpCode::Data(kind) => {
@@ -85,7 +86,9 @@ impl MessageDecoder {
                 }
             };
             if !header.is_final || length > MAX_CONTROL_PAYLOAD_BYTES {
-                return Err(report_mistake("a control frame is fragmented, or exceeds 125 bytes"));
+                return Err(to_protocol_error(
+                    "a control frame is fragmented, or exceeds 125 bytes",
+                ));
             }
             let Some((masked, rest)) = rest.split_at_checked(length as usize) else {
                 return Ok(Decoded::Incomplete);
@@ -106,8 +109,8 @@ impl MessageDecoder {
         let received_bytes = match (kind, &self.message) {
             (Data::Binary, None) => 0,
             (Data::Continue, Some(message)) => message.len(),
-            (_, None) => return Err(report_mistake("expected a binary message")),
-            (_, Some(_)) => return Err(report_mistake("expected a continuation frame")),
+            (_, None) => return Err(to_protocol_error("expected a binary message")),
+            (_, Some(_)) => return Err(to_protocol_error("expected a continuation frame")),
         };
         let size = fragment.missing_bytes.saturating_add(received_bytes);
         check_limit("the message's size in bytes", size, MAX_REQUEST_FRAME_BYTES)?;
@@ -135,6 +138,6 @@ fn append_unmasked(output: &mut Vec<u8>, masked: &[u8], mask: [u8; 4]) {
     output.extend(masked.iter().enumerate().map(|(index, byte)| byte ^ mask[index % 4]));
 }
 
-fn report_mistake(cause: impl std::fmt::Display) -> Error {
+fn to_protocol_error(cause: impl std::fmt::Display) -> Error {
     Error::Malformed(format!("WebSocket: {cause}"))
 }

@@ -89,7 +89,7 @@ proptest! {
     }
 
     #[test]
-    fn damaged_delta_changes_only_the_records_that_it_reports(changes in generate_changes(), position in any::<prop::sample::Index>(), byte: u8) {
+    fn corrupt_delta_changes_only_the_records_that_it_reports(changes in generate_changes(), position in any::<prop::sample::Index>(), byte: u8) {
         let base: RecordSet = changes.iter().map(|(old, _)| old.as_ref()).collect();
         let mut delta = encode_delta(&base, &changes.iter().map(|(_, new)| new.as_ref()).collect());
         *position.get_mut(&mut delta) = byte;

@@ -20,7 +20,7 @@ pub(crate) fn encode_header(magic: [u8; 8], chain_id: ChainId, fields: [u64; 2])
     header
 }
 
-/// Returns `None` for a damaged header, and an error for an intact one of another version or chain.
+/// Returns `None` for a corrupt header, and an error for an intact one of another version or chain.
 pub(crate) fn read_header(
     input: &mut impl Read,
     magic: [u8; 8],
@@ -83,7 +83,7 @@ pub(crate) fn describe_corruption(cause: impl Display) -> io::Error {
 }
 
 /// Whether an error of this crate's readers came from `describe_corruption`.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
+pub(crate) fn is_corruption(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }
 

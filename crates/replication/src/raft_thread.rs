@@ -133,10 +133,10 @@ impl RaftThread {
     fn publish_status(&self) {
         let new = self.consensus.get_status();
         let (role, term, leader) = (new.role, new.term, new.leader);
-        let voters = new.damaged_voters.clone();
+        let voters = new.corrupt_voters.clone();
         let old = std::mem::replace(&mut *lock(&self.status), new);
-        if !voters.is_empty() && voters != old.damaged_voters {
-            tracing::error!(?voters, "too many voters have damaged data for a safe recovery");
+        if !voters.is_empty() && voters != old.corrupt_voters {
+            tracing::error!(?voters, "too many voters have corrupt data for a safe recovery");
         }
         if (old.role, old.leader) != (role, leader) {
             tracing::info!(?role, term, ?leader, "the role or the leader changed");

@@ -53,7 +53,7 @@ pub trait Application: Send + 'static {
     fn handle_event(&mut self, event: Event);
     /// Replaces the whole state, uncommitted entries included.
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()>;
-    /// Replication has stopped, as it does on a full disk or damaged file. This is the last call.
+    /// Replication has stopped, as it does on a full disk or corrupt file. This is the last call.
     fn handle_failure(&mut self, error: Error);
 }
 

@@ -50,8 +50,8 @@ impl Record {
         Ok(get_record_bytes(data.len()))
     }
 
-    /// Returns the record and its size, or `None` if it is incomplete or damaged. The input has
-    /// `remaining_bytes`, which keeps a damaged length from causing a large allocation.
+    /// Returns the record and its size, or `None` if it is incomplete or corrupt. The input has
+    /// `remaining_bytes`, which keeps a corrupt length from causing a large allocation.
     pub(crate) fn read_from(
         input: &mut impl Read,
         remaining_bytes: u64,
@@ -106,7 +106,7 @@ impl SegmentFile {
         self.file.read_exact_at(&mut encoding, offset).with_path(&self.path)?;
         match Record::read_from(&mut &encoding[..], encoding.len() as u64)? {
             Some((Record::Entry(entry), _)) => Ok(entry),
-            _ => Err(describe_corruption(format!("the record at offset {offset} is damaged")))
+            _ => Err(describe_corruption(format!("the record at offset {offset} is corrupt")))
                 .with_path(&self.path),
         }
     }

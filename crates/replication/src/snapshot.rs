@@ -51,7 +51,7 @@ impl SnapshotStore {
         let open = || {
             let mut file = File::open(path)?;
             let [term, index] = read_header(&mut file, SNAPSHOT_MAGIC, self.chain_id)?
-                .ok_or_else(|| describe_corruption("the snapshot's header is damaged"))?;
+                .ok_or_else(|| describe_corruption("the snapshot's header is corrupt"))?;
             let position = LogPosition { term, index };
             let metadata = SnapshotMetadata { position, byte_count: file.metadata()?.len() };
             let (path, chunk) = (path.to_owned(), io::Cursor::default());
@@ -187,7 +187,7 @@ impl SnapshotReader {
             && read_if_complete(&mut self.file, &mut chunk)?
             && compute_chunk_checksum(self.chunk_count, &chunk) == header[4..])
         {
-            let cause = format!("chunk {} of the snapshot is damaged", self.chunk_count);
+            let cause = format!("chunk {} of the snapshot is corrupt", self.chunk_count);
             return Err(describe_corruption(cause));
         }
         self.chunk = io::Cursor::new(chunk);

@@ -10,7 +10,7 @@ use leasehold_protocol::NodeIndex;
 use leasehold_protocol::wire::{decode_value, encode_value};
 use tokio::time::timeout;
 
-use crate::files::is_damage;
+use crate::files::is_corruption;
 use crate::raft_thread::Input;
 use crate::snapshot::{SnapshotReader, WrittenSnapshot};
 use crate::transport::{Connection, Lane, Transport, read_frame};
@@ -22,9 +22,9 @@ impl Transport {
             self.bulk_runtime
                 .block_on(async { timeout(Lane::Snapshot.get_timeout(), write).await? })
         };
-        // A node whose own restart point is damaged stops, so that another one leads.
+        // A node whose own restart point is corrupt stops, so that another one leads.
         let report_failure = |error: io::Error| {
-            if is_damage(&error) {
+            if is_corruption(&error) {
                 self.inputs.send(Input::Failure(io::Error::new(error.kind(), error.to_string())));
             }
             error

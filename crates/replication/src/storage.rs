@@ -120,7 +120,7 @@ impl Storage {
             hard_state: self.hard_state,
             restart_point: self.restart_point,
             entries: entries.map(|(_, location)| location.metadata).collect(),
-            is_damaged: self.quarantine.is_active(),
+            is_corrupt: self.quarantine.is_active(),
         }
     }
 

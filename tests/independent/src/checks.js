@@ -327,13 +327,13 @@ function* checkSlotHolders(history) {
   }
 }
 
-function* checkDamagedFiles(history) {
-  for (const damage of history.getEvents("damage")) {
-    const { file, offset, syncedOffset = 0, setAsideFiles } = damage;
+function* checkCorruptFiles(history) {
+  for (const corruption of history.getEvents("corruption")) {
+    const { file, offset, syncedOffset = 0, setAsideFiles } = corruption;
     const isSynced = !file.endsWith(".log") || offset < syncedOffset;
-    if (setAsideFiles.length === 0) yield ["the damage was not set aside", damage];
+    if (setAsideFiles.length === 0) yield ["the corruption was not set aside", corruption];
     else if (isSynced && !setAsideFiles.includes("damaged")) {
-      yield ["damage to synced data was treated as a torn write", damage];
+      yield ["corruption to synced data was treated as a torn write", corruption];
     }
   }
 }
@@ -400,7 +400,7 @@ function summarizeHistory(history) {
     replayedGuardCount: history.transactions.filter(
       (t) => t.guardIndex !== undefined && isCommitted(t) && isInCheckpoint(history, t) === false,
     ).length,
-    damagedFiles: countBy(history.getEvents("damage"), ({ file }) => file.split(".").at(-1)),
+    corruptFiles: countBy(history.getEvents("corruption"), ({ file }) => file.split(".").at(-1)),
     delegates: countBy(history.getEvents("delegate"), ({ code }) => code),
     delegations: countBy(history.delegations, ({ state, reason }) => `${state} ${reason}`),
     counts: Object.fromEntries(
@@ -454,7 +454,7 @@ export const CHECKS = {
   "idempotent delegates": checkIdempotentDelegates,
   fencing: checkFencing,
   "slot holders": checkSlotHolders,
-  "damaged files": checkDamagedFiles,
+  "corrupt files": checkCorruptFiles,
   watches: checkWatches,
   agreement: checkAgreement,
   liveness: checkLiveness,

@@ -117,7 +117,7 @@ export class Cluster {
   }
 
   /** Inverts one bit of the newest file that ends with `suffix`, or of the log if there is no such file. */
-  async damageFile(node, suffix, random) {
+  async corruptFile(node, suffix, random) {
     const names = (await readdir(node.data_dir)).sort();
     const findNewest = (suffix) => names.findLast((name) => name.endsWith(suffix));
     const file = findNewest(suffix) ?? findNewest("log");

@@ -1,7 +1,7 @@
 /** Injects one sequence of faults into the ledger and, concurrently, one into the executors. */
 import { createRandom, sleep, waitUntil } from "./support.js";
 
-/** `count` voters are hit, the leader first unless `sparesLeader`. `disk` and `damage` apply to two. */
+/** `count` voters are hit, the leader first unless `sparesLeader`. `disk` and `corruption` apply to two. */
 const LEDGER_FAULTS = [
   { action: "kill", count: 1 },
   { action: "kill", count: 2, sparesLeader: true },
@@ -11,10 +11,10 @@ const LEDGER_FAULTS = [
   { action: "kill", count: 2, disk: "old" },
   { action: "kill", count: 5, disk: "empty" },
   { action: "kill", count: 5, disk: "old" },
-  { action: "kill", count: 2, damage: "log" },
-  { action: "kill", count: 2, damage: "snapshot" },
-  { action: "kill", count: 5, damage: "log" },
-  { action: "kill", count: 5, damage: "snapshot" },
+  { action: "kill", count: 2, corruption: "log" },
+  { action: "kill", count: 2, corruption: "snapshot" },
+  { action: "kill", count: 5, corruption: "log" },
+  { action: "kill", count: 5, corruption: "snapshot" },
   { action: "drain", count: 1 },
   { action: "pause", count: 1 },
   { action: "pause", count: 3, sparesLeader: true },
@@ -51,16 +51,16 @@ async function cutFromLeader(cluster, executor, durationMs) {
   cluster.setCutVoters(executor, []);
 }
 
-async function injectFault(context, nodes, { action, disk, damage, durationMs }, random) {
+async function injectFault(context, nodes, { action, disk, corruption, durationMs }, random) {
   const { cluster, recordEvent } = context;
-  const damagedFiles = new Map();
+  const corruptFiles = new Map();
   const changeDisk = async (node) => {
-    if (damage) damagedFiles.set(node, await cluster.damageFile(node, damage, random));
+    if (corruption) corruptFiles.set(node, await cluster.corruptFile(node, corruption, random));
     else await (disk ? cluster.replaceDisk(node, disk) : cluster.saveDisk(node));
   };
   const names = nodes.map((node) => node.name);
-  const start = recordEvent("fault_start", { action, disk, damage, nodes: names, durationMs }).at;
-  const description = `${action} ${names} ${durationMs} ms ${disk ?? damage ?? ""}`;
+  const start = recordEvent("fault_start", { action, disk, corruption, nodes: names, durationMs }).at;
+  const description = `${action} ${names} ${durationMs} ms ${disk ?? corruption ?? ""}`;
   console.error(`${(start / 1000).toFixed(1)} s: ${description}`);
   if (action === "pause") {
     nodes.forEach((node) => node.child.kill("SIGSTOP"));
@@ -88,9 +88,9 @@ async function injectFault(context, nodes, { action, disk, damage, durationMs },
   }
   recordEvent("fault", { action, disk, nodes: names, start });
   await cluster.waitUntilReady(nodes);
-  for (const [node, fields] of damagedFiles) {
+  for (const [node, fields] of corruptFiles) {
     const setAsideFiles = await cluster.listSetAsideFiles(node);
-    recordEvent("damage", { node: node.name, ...fields, setAsideFiles });
+    recordEvent("corruption", { node: node.name, ...fields, setAsideFiles });
   }
 }
 

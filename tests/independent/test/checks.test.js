@@ -87,7 +87,7 @@ function createHistory() {
   add("second", "delegation", 11001, { ...delegation, number: 2, startHeight: 4, endedHeight: 6 });
   Object.assign(events.second, { state: "returned", reason: "finished", sequence: 3 });
   addSlotHolders(add);
-  add("damage", "damage", 9000, {
+  add("corruption", "corruption", 9000, {
     file: "0.log",
     offset: 90,
     syncedOffset: 90,
@@ -173,9 +173,9 @@ const ALTERATIONS = [
   ["slot holders", "disagrees", (e) => (e.holder0.code = "rolled_back")],
   ["slot holders", "disagrees", (e) => (e.holder0.code = "outcome_unknown")],
   ["slot holders", "slot epochs", (e) => (e.holder1.code = "too_large")],
-  ["damaged files", "not set aside", (e) => (e.damage.setAsideFiles = [])],
-  ["damaged files", "torn write", (e) => e.damage.offset--],
-  ["damaged files", "torn write", (e) => (e.damage.file = "0.snapshot")],
+  ["corrupt files", "not set aside", (e) => (e.corruption.setAsideFiles = [])],
+  ["corrupt files", "torn write", (e) => e.corruption.offset--],
+  ["corrupt files", "torn write", (e) => (e.corruption.file = "0.snapshot")],
   ["watches", "silent gap", (e) => delete e.watch4],
   ["watches", "differs", (e) => (e.watch7.changes = {})],
   ["agreement", "hashes differ", (e) => (e["ledger-3"].hash = "b")],

@@ -2,10 +2,10 @@
 
 mod final_state;
 mod interruptions;
+mod interval;
 mod matches;
 mod output;
 mod population;
-mod pulse;
 mod sessions;
 mod ticks;
 mod traffic;
@@ -33,10 +33,10 @@ use crate::meter::Batch;
 use crate::run::{PendingWork, Run};
 use crate::sampling::{Purpose, create_generator};
 use interruptions::FaultTracker;
+use interval::IntervalTimer;
 use matches::{Match, MatchId, parse_tag};
 use output::Output;
 use population::Population;
-use pulse::Pulse;
 use ticks::TickSchedule;
 use traffic::Traffic;
 
@@ -79,14 +79,14 @@ pub fn run_generator<'a>(
     sender: SyncSender<Batch>,
     pending_work: PendingWork<'a>,
 ) -> Result<()> {
-    let (pulse, runtime) = Pulse::start(shard, run.plan.shard_count)?;
-    runtime.block_on(run_shard(run, shard, pulse, sender, pending_work))
+    let (timer, runtime) = IntervalTimer::start(shard, run.plan.shard_count)?;
+    runtime.block_on(run_shard(run, shard, timer, sender, pending_work))
 }
 
 async fn run_shard<'a>(
     run: &'a Run,
     shard: u32,
-    pulse: Pulse,
+    timer: IntervalTimer,
     sender: SyncSender<Batch>,
     pending_work: PendingWork<'a>,
 ) -> Result<()> {
@@ -117,7 +117,7 @@ async fn run_shard<'a>(
     while !run.clock.get_time_until(0).is_zero() && !run.is_over() {
         tokio::time::sleep(run.clock.get_time_until(0).min(Duration::from_millis(100))).await;
     }
-    generator.generate_load(pulse).await?;
+    generator.generate_load(timer).await?;
     if !run.is_over() {
         generator.compare_final_state().await?;
     }
@@ -128,7 +128,7 @@ async fn run_shard<'a>(
 
 impl<'a> Generator<'a> {
     /// Returns once the drain has ended and every match has handed its records back.
-    async fn generate_load(&mut self, mut pulse: Pulse) -> Result<()> {
+    async fn generate_load(&mut self, mut timer: IntervalTimer) -> Result<()> {
         let mut events = VecDeque::new();
         // Each turn serves all three sources and then yields, so that none can starve another. They
         // become ready only while the runtime polls its sockets, so each loop ends.
@@ -141,7 +141,7 @@ impl<'a> Generator<'a> {
                     events.drain(..count).for_each(|(tag, event)| self.handle_event(tag, event));
                 }
             }
-            while pulse.poll_wait(context)?.is_ready() {
+            while timer.poll_wait(context)?.is_ready() {
                 self.now = self.run.clock.read();
                 self.send_due_requests();
             }

@@ -13,7 +13,7 @@ use crate::meter::Entry;
 use crate::report::Metric;
 
 /// A generator that has fallen behind still reads its sockets this often.
-const MAX_TICKS_PER_PULSE: usize = 1024;
+const MAX_TICKS_PER_INTERVAL: usize = 1024;
 /// A match without an ack for this long is interrupted, whether or not a fault was announced.
 const STALL_TIMEOUT: Nanos = SECOND;
 
@@ -105,7 +105,7 @@ fn submit_transaction(
 impl Generator<'_> {
     pub(super) fn send_due_ticks(&mut self) {
         let (due_at, mut due_ticks) = (self.now, std::mem::take(&mut self.ticks.due_ticks));
-        for _ in 0..MAX_TICKS_PER_PULSE / PREFETCH_MATCH_COUNT {
+        for _ in 0..MAX_TICKS_PER_INTERVAL / PREFETCH_MATCH_COUNT {
             let ticks = std::iter::from_fn(|| self.ticks.pop_due_tick(due_at));
             due_ticks.extend(ticks.take(PREFETCH_MATCH_COUNT));
             if due_ticks.is_empty() {

@@ -27,7 +27,7 @@ use crate::scenario::Action;
 /// Bounds the memory during a ledger outage. A request beyond it has an infinite latency.
 const MAX_REQUESTS_IN_FLIGHT: usize = 250_000;
 /// A generator that has fallen behind still reads its sockets this often.
-const MAX_REQUESTS_PER_PULSE: usize = 512;
+const MAX_REQUESTS_PER_INTERVAL: usize = 512;
 /// A match this close to its end counts as ending.
 const ENDING_MARGIN: Nanos = 3 * SECOND;
 /// The resolution at which the start times of requests in flight are kept.
@@ -179,7 +179,7 @@ impl<'a> Generator<'a> {
     pub(super) fn send_due_traffic(&mut self) {
         for index in 0..self.traffic.processes.len() {
             let mut request_count = 0;
-            while request_count < MAX_REQUESTS_PER_PULSE
+            while request_count < MAX_REQUESTS_PER_INTERVAL
                 && let Some((kind, scheduled_at, rank)) = self.draw_due_request(index)
             {
                 let Some(rank) = rank else { continue };

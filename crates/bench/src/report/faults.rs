@@ -120,7 +120,7 @@ impl<'a> Exclusions<'a> {
 }
 
 impl Fault {
-    pub(super) fn excuses_reverts(&self) -> bool {
+    pub(super) fn permits_reverts(&self) -> bool {
         self.action != Action::Pause || self.end - self.start >= HARMLESS_PAUSE
     }
 }

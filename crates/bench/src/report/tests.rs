@@ -124,7 +124,7 @@ fn a_partial_report_survives_json_and_merges() {
 }
 
 #[test]
-fn a_mistake_in_a_scenario_names_its_key() {
+fn an_error_in_a_scenario_names_its_key() {
     for (extra, expected) in [
         ("[readers]\nreads_per_sec = 1", "reads_per_sec"),
         ("[expect]\nmax_lag = 1", "line 7, key `expect.max_lag`"),

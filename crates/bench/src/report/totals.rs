@@ -96,7 +96,7 @@ impl Totals {
         self.reverts += revert_count;
         self.reverted_ticks += interruption.reverted_ticks;
         let cause = exclusions.find_cause(executor, began_at, revert_count > 0);
-        if !cause.is_some_and(Fault::excuses_reverts) {
+        if !cause.is_some_and(Fault::permits_reverts) {
             self.healthy_reverts += revert_count;
         }
         if let Some(fault) = cause {

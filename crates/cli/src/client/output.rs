@@ -75,7 +75,7 @@ impl Output {
     }
 }
 
-/// Prints a mistake in the arguments, as JSON if they ask for it, or the requested help.
+/// Prints an error in the arguments, as JSON if they ask for it, or the requested help.
 pub fn report_usage_error(error: clap::Error) -> ExitCode {
     if !error.use_stderr() || std::env::args_os().all(|argument| argument != "--json") {
         error.exit();

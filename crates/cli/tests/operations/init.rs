@@ -104,7 +104,7 @@ fn refuses_an_import_with_which_no_node_could_start() -> anyhow::Result<()> {
 }
 
 #[test]
-fn names_the_line_and_key_of_a_mistake_and_writes_nothing() {
+fn names_the_line_and_key_of_an_error_and_writes_nothing() {
     let cases = [
         ("\"a.example\", ", "", "line 2, key `voters`: expected 5 hosts"),
         ("b.example", "A.example", "line 2, key `voters[1]`: \"A.example\" is listed twice"),

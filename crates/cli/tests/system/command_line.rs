@@ -252,7 +252,7 @@ fn reports_a_rollback_an_unknown_outcome_and_an_unavailable_ledger() {
 }
 
 #[test]
-fn names_the_cause_of_a_mistake_and_escapes_control_characters() {
+fn names_the_cause_of_an_error_and_escapes_control_characters() {
     run_system(keep_defaults, async |system| {
         let cli = Cli::new(system);
         cli.assert_fails("put a 1 b", "invalid", "\"b\" has no value");

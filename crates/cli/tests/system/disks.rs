@@ -159,7 +159,7 @@ fn wiped_voter_and_replica_exit_if_their_genesis_differs_from_that_of_the_voters
 }
 
 /// Changes one bit in the middle of the newest file whose name ends with `suffix`.
-fn damage_file(system: &System, node: NodeId, suffix: &str) -> Result<()> {
+fn corrupt_file(system: &System, node: NodeId, suffix: &str) -> Result<()> {
     let path = list_files(system, node, suffix)?.pop().context("no such file")?;
     let mut bytes = fs::read(&path)?;
     let middle = bytes.len() / 2;
@@ -177,7 +177,7 @@ fn refetches_a_corrupted_log_and_snapshot() {
             let node = NodeId::Ledger(index);
             wait_until("the file", async || Ok(list_files(system, node, suffix)?.pop())).await?;
             system.kill_node(node)?;
-            damage_file(system, node, suffix)?;
+            corrupt_file(system, node, suffix)?;
             system.restart_node(node)?;
             system.wait_until_serving(node, TIMEOUT)?;
             for game in &matches.all {
@@ -204,13 +204,13 @@ fn waits_for_an_operator_when_three_snapshots_are_corrupted() {
         system.kill_nodes(&nodes)?;
         let snapshot_path = list_files(system, nodes[0], "snapshot")?.remove(0);
         let intact_snapshot = fs::read(&snapshot_path)?;
-        nodes[..3].iter().try_for_each(|&node| damage_file(system, node, "snapshot"))?;
+        nodes[..3].iter().try_for_each(|&node| corrupt_file(system, node, "snapshot"))?;
         nodes.iter().try_for_each(|&node| system.restart_node(node))?;
         for &node in &nodes {
             let http = system.create_http(node);
             wait_until("the refusal", async || {
                 let message = http.send_get("/readyz")?.body_mut().read_to_string()?;
-                Ok(message.contains("the data is damaged").then_some(()))
+                Ok(message.contains("the data is corrupt").then_some(()))
             })
             .await?;
         }

@@ -81,10 +81,10 @@ impl Cluster {
         self.restart_node(node);
     }
 
-    /// Restarts `node` as its driver does after it has found a damaged snapshot.
-    pub fn damage_node(&mut self, node: NodeIndex) {
+    /// Restarts `node` as its driver does after it has found a corrupt snapshot.
+    pub fn corrupt_node(&mut self, node: NodeIndex) {
         self.nodes.remove(&node);
-        self.get_node(node).disk.is_damaged = true;
+        self.get_node(node).disk.is_corrupt = true;
         self.restart_node(node);
     }
 

@@ -77,13 +77,13 @@ fn wiped_member_of_a_quorum_elects_no_leader_that_lacks_its_entry() {
 }
 
 #[test]
-fn two_damaged_voters_recover_after_a_power_loss_and_count_as_intact_again() {
+fn two_corrupt_voters_recover_after_a_power_loss_and_count_as_intact_again() {
     let mut cluster = Cluster::start();
     let [leader, ..] = cluster.sort_voters();
     let index = cluster.propose(leader, "entry");
-    for damaged_nodes in [[0, 1], [2, 3], [4, 0]] {
+    for corrupt_nodes in [[0, 1], [2, 3], [4, 0]] {
         ALL.into_iter().for_each(|node| cluster.restart_node(node));
-        damaged_nodes.into_iter().for_each(|node| cluster.damage_node(node));
+        corrupt_nodes.into_iter().for_each(|node| cluster.corrupt_node(node));
         let leader = cluster.wait_for_leader(&ALL);
         cluster.run_for_seconds(1);
         cluster.propose(leader, "later entry");
@@ -94,20 +94,20 @@ fn two_damaged_voters_recover_after_a_power_loss_and_count_as_intact_again() {
 }
 
 #[test]
-fn three_damaged_voters_keep_the_others_from_continuing_without_their_entry() {
+fn three_corrupt_voters_keep_the_others_from_continuing_without_their_entry() {
     let mut cluster = Cluster::start();
     let [a, b, c, d, e] = cluster.sort_voters();
     cluster.isolated = vec![d, e];
     cluster.propose(a, "entry");
     cluster.run_for_seconds(1);
     cluster.isolated.clear();
-    let mut damaged_nodes = [a, b, c];
-    damaged_nodes.sort_unstable();
-    damaged_nodes.into_iter().for_each(|node| cluster.damage_node(node));
+    let mut corrupt_nodes = [a, b, c];
+    corrupt_nodes.sort_unstable();
+    corrupt_nodes.into_iter().for_each(|node| cluster.corrupt_node(node));
     for _ in 0..2 {
         cluster.run_for_seconds(10);
         assert_eq!(cluster.find_leader(&ALL), None);
-        assert_eq!(cluster.get_consensus(a).get_status().damaged_voters, damaged_nodes);
+        assert_eq!(cluster.get_consensus(a).get_status().corrupt_voters, corrupt_nodes);
         ALL.into_iter().for_each(|node| cluster.restart_node(node));
     }
     // The operator accepts the loss.

@@ -24,7 +24,7 @@ const SLICE_BYTES: usize = 48 * 1024;
 /// What a checkpoint counts toward a slice, besides its record bytes.
 const CHECKPOINT_BYTES: usize = 512;
 /// A plan ends after this many encoded checkpoints did not fit.
-const MAX_MISFITS: u32 = 8;
+const MAX_OVERSIZED_CHECKPOINTS: u32 = 8;
 /// Covers scheduling delays between the planned start and the leader's receipt.
 const START_MARGIN: Duration = Duration::from_millis(10);
 /// A missed deadline can leave part of a block unused, and an early start only adds itself to
@@ -45,7 +45,7 @@ struct Plan {
     candidates: Option<BinaryHeap<Candidate>>,
     started_at: Time,
     spent_write_count: u32,
-    misfit_count: u32,
+    oversized_count: u32,
     packer: Packer,
 }
 
@@ -59,7 +59,7 @@ impl Plan {
             candidates: None,
             started_at: start_at,
             spent_write_count: 0,
-            misfit_count: 0,
+            oversized_count: 0,
             packer: Packer::default(),
         }
     }
@@ -229,7 +229,7 @@ impl Engine {
         });
         let mut work_bytes = 0;
         while work_bytes < SLICE_BYTES {
-            if plan.write_count == 0 || plan.misfit_count >= MAX_MISFITS {
+            if plan.write_count == 0 || plan.oversized_count >= MAX_OVERSIZED_CHECKPOINTS {
                 return false;
             }
             let Some(candidate) = candidates.pop() else { return false };
@@ -266,7 +266,7 @@ impl Engine {
             self.seal_commit(plan, now);
         }
         if plan.packer.count_writes_with(&budget, bytes) > plan.write_count {
-            plan.misfit_count += 1;
+            plan.oversized_count += 1;
             return work_bytes;
         }
         let delegation = &mut self.delegations[index];

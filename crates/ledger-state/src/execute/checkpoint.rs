@@ -13,7 +13,7 @@ use super::PendingBlock;
 use crate::State;
 use crate::delegation::{Contents, Delegation};
 use crate::effects::{ChangedRecords, DelegationChange};
-use crate::parallel::{PARALLEL_MIN_BYTES, map_inputs, run_beside};
+use crate::parallel::{PARALLEL_MIN_BYTES, map_inputs, run_concurrently};
 use crate::records::{PackedVersion, pack_version};
 use crate::store::{Row, SharedRow};
 
@@ -56,7 +56,7 @@ impl PendingBlock {
             let (base, table) = (self.state.clone(), &mut self.state.delegations);
             let unshare_all =
                 || inputs.iter().for_each(|input| table.unshare_slot(input.1.delegation.0));
-            run_beside(|| prepare_all(&base), unshare_all).0
+            run_concurrently(|| prepare_all(&base), unshare_all).0
         };
         let mut prepared = prepared.into_iter();
         counts.into_iter().map(|count| prepared.by_ref().take(count).collect()).collect()

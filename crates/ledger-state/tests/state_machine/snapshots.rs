@@ -74,9 +74,9 @@ fn every_truncation_and_changed_byte_of_a_snapshot_is_detected() {
     let snapshot = write_snapshot(&Ledger::with_delegation().0.state);
     for index in 0..snapshot.len() {
         assert!(State::read_snapshot(&snapshot[..index]).is_err(), "truncated at {index}");
-        let mut damaged = snapshot.clone();
-        damaged[index] ^= 1 << (index % 8);
-        assert!(State::read_snapshot(&damaged[..]).is_err(), "changed at {index}");
+        let mut corrupt = snapshot.clone();
+        corrupt[index] ^= 1 << (index % 8);
+        assert!(State::read_snapshot(&corrupt[..]).is_err(), "changed at {index}");
     }
     let newer = [&snapshot[..7], &[2], &snapshot[8..]].concat();
     assert!(State::read_snapshot(&newer[..]).err().unwrap().to_string().contains("version 2"));

@@ -112,7 +112,7 @@ pub(super) async fn check_readiness(State(server): Shared) -> ApiResult<&'static
     let status = server.node.get_consensus_status();
     for (voters, cause) in [
         (status.silent_voters, "recovery waits for the voters"),
-        (status.damaged_voters, "recovery needs an operator, because the data is damaged"),
+        (status.corrupt_voters, "recovery needs an operator, because the data is corrupt"),
     ] {
         let peers = &server.node.get_config().peers;
         let addresses: Vec<_> = voters.iter().map(|&node| &peers[usize::from(node)]).collect();

@@ -1,4 +1,4 @@
-//! Opens a data directory, and repairs it after a crash or damage.
+//! Opens a data directory, and repairs it after a crash or corruption.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -10,7 +10,7 @@ use leasehold_consensus::{HardState, LogPosition, SnapshotMetadata};
 use leasehold_protocol::{ChainId, NodeIndex};
 
 use super::{LogReader, Quarantine, SEGMENT_BYTES, Segment, Storage, SyncMark};
-use crate::files::{HEADER_BYTES, PathContext, is_damage, lock, read_header, sync_directory};
+use crate::files::{HEADER_BYTES, PathContext, is_corruption, lock, read_header, sync_directory};
 use crate::segment::{Record, SEGMENT_MAGIC, SegmentFile, get_segment_path, parse_segment_number};
 use crate::snapshot::{SnapshotReader, SnapshotStore};
 
@@ -22,10 +22,10 @@ const CUT_TAIL_NAME: &str = "cut-tail";
 impl Storage {
     /// Creates `directory` if it is missing. Returns the snapshot from which the application
     /// starts; without one it starts from genesis. If that snapshot cannot be loaded, the
-    /// application calls [`Storage::quarantine_damaged_snapshot`].
+    /// application calls [`Storage::quarantine_corrupt_snapshot`].
     ///
     /// The last segment is cut at its first invalid record, as a crash can leave one there, unless
-    /// a synced record follows. That and other damage move the log to the quarantine.
+    /// a synced record follows. That and other corruption move the log to the quarantine.
     pub fn open(
         directory: &Path,
         chain_id: ChainId,
@@ -49,18 +49,18 @@ impl Storage {
         };
         // The files of another chain or node cause an error before anything is moved.
         let snapshot = match storage.snapshots.open_restart_point() {
-            Err(error) if !is_damage(&error) => return Err(error),
+            Err(error) if !is_corruption(&error) => return Err(error),
             result => result,
         };
-        let damaged_segment = storage.replay_segments()?;
+        let corrupt_segment = storage.replay_segments()?;
         let Ok(snapshot) = snapshot else {
             storage.quarantine_snapshot()?;
             return Ok((storage, None));
         };
         storage.restart_point =
             snapshot.as_ref().map(SnapshotReader::get_metadata).unwrap_or_default();
-        if damaged_segment.is_some() || storage.starts_after_restart_point() {
-            storage.quarantine_files(storage.list_segment_paths()?, damaged_segment)?;
+        if corrupt_segment.is_some() || storage.starts_after_restart_point() {
+            storage.quarantine_files(storage.list_segment_paths()?, corrupt_segment)?;
         } else if storage.segments.is_empty() || !storage.continues_restart_point() {
             storage.clear_log()?;
         }
@@ -75,10 +75,10 @@ impl Storage {
 
     /// Verifies the restart point's checksums. If one fails, empties the data directory and
     /// returns true: the application then starts from genesis.
-    pub fn quarantine_damaged_snapshot(&mut self) -> io::Result<bool> {
+    pub fn quarantine_corrupt_snapshot(&mut self) -> io::Result<bool> {
         let Some(mut snapshot) = self.snapshots.open_restart_point()? else { return Ok(false) };
         match io::copy(&mut snapshot, &mut io::sink()) {
-            Err(error) if is_damage(&error) => self.quarantine_snapshot().map(|()| true),
+            Err(error) if is_corruption(&error) => self.quarantine_snapshot().map(|()| true),
             result => result.map(|_| false),
         }
     }
@@ -96,9 +96,9 @@ impl Storage {
     fn quarantine_files(
         &mut self,
         paths: Vec<PathBuf>,
-        damaged_path: Option<PathBuf>,
+        corrupt_path: Option<PathBuf>,
     ) -> io::Result<()> {
-        self.quarantine.add_files(&paths, damaged_path.as_deref())?;
+        self.quarantine.add_files(&paths, corrupt_path.as_deref())?;
         self.segments.clear();
         self.clear_log()
     }
@@ -132,7 +132,7 @@ impl Storage {
         Ok(None)
     }
 
-    /// Returns false if the file is damaged.
+    /// Returns false if the file is corrupt.
     fn replay_segment(&mut self, number: u64, path: &Path, is_last: bool) -> io::Result<bool> {
         let file = Arc::new(SegmentFile::open(path.to_owned())?);
         let file_bytes = file.file.metadata()?.len();

@@ -1,6 +1,6 @@
-//! Keeps the files that damage made unusable, until the node has recovered from its peers.
+//! Keeps the files that corruption made unusable, until the node has recovered from its peers.
 //!
-//! The directory's existence is also the durable form of `StoredState::is_damaged`.
+//! The directory's existence is also the durable form of `StoredState::is_corrupt`.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,7 +10,7 @@ use crate::files::{PathContext, close_in_background, sync_directory};
 
 const QUARANTINE_NAME: &str = "quarantine";
 /// The file that caused the last quarantine. It stays after the recovery, for diagnosis.
-const DAMAGED_NAME: &str = "damaged";
+const CORRUPT_FILE_NAME: &str = "damaged";
 
 pub(super) struct Quarantine {
     data_directory: PathBuf,
@@ -30,19 +30,19 @@ impl Quarantine {
     }
 
     /// Moves the last of `paths` first, so that a crash leaves a prefix of the data.
-    pub fn add_files(&mut self, paths: &[PathBuf], damaged_path: Option<&Path>) -> io::Result<()> {
+    pub fn add_files(&mut self, paths: &[PathBuf], corrupt_path: Option<&Path>) -> io::Result<()> {
         tracing::error!(
-            ?damaged_path,
+            ?corrupt_path,
             quarantine = %self.path.display(),
-            "a file is damaged or missing; the node recovers from its peers"
+            "a file is corrupt or missing; the node recovers from its peers"
         );
         let was_active = std::mem::replace(&mut self.is_active, true);
         fs::create_dir_all(&self.path).with_path(&self.path)?;
         sync_directory(&self.data_directory)?;
         for path in paths.iter().rev() {
             let target = self.path.join(path.file_name().expect("the path is that of a file"));
-            let result = if !was_active && damaged_path == Some(path) {
-                fs::rename(path, self.data_directory.join(DAMAGED_NAME))
+            let result = if !was_active && corrupt_path == Some(path) {
+                fs::rename(path, self.data_directory.join(CORRUPT_FILE_NAME))
             } else if target.exists() {
                 // Only the earlier file can hold data that no peer has.
                 fs::remove_file(path)

@@ -1,4 +1,4 @@
-//! Names a record of the log that has been synced, which tells damage from a torn write.
+//! Names a record of the log that has been synced, which tells corruption from a torn write.
 //!
 //! A power loss can store a later unsynced page without an earlier one, so a valid record after an
 //! invalid one proves nothing by itself. The mark is written after the log's sync and is rarely

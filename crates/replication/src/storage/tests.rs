@@ -135,7 +135,7 @@ fn read_data_files(directory: &Path) -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn damage_keeps_every_file_in_quarantine_until_the_node_has_recovered() {
+fn corruption_keeps_every_file_in_quarantine_until_the_node_has_recovered() {
     let (snapshot, segment) = ("snapshot", "0000000000000001.log");
     for (name, offset, restart_index) in [(snapshot, 9, 0), (snapshot, 50, 0), (segment, 100, 2)] {
         let directory = tempfile::tempdir().unwrap();
@@ -143,31 +143,31 @@ fn damage_keeps_every_file_in_quarantine_until_the_node_has_recovered() {
         let mut storage = open_storage(directory);
         append_entries(&mut storage, 1, 1..=10);
         install_snapshot(&mut storage, LogPosition { term: 1, index: 2 }, LogWrite::default());
-        assert!(!storage.quarantine_damaged_snapshot().unwrap());
+        assert!(!storage.quarantine_corrupt_snapshot().unwrap());
         drop(storage);
-        let mut damaged = fs::read(directory.join(name)).unwrap();
-        damaged[offset] ^= 1;
-        fs::write(directory.join(name), &damaged).unwrap();
+        let mut corrupt = fs::read(directory.join(name)).unwrap();
+        corrupt[offset] ^= 1;
+        fs::write(directory.join(name), &corrupt).unwrap();
         let original_files = read_data_files(directory);
 
-        open_storage(directory).quarantine_damaged_snapshot().unwrap();
+        open_storage(directory).quarantine_corrupt_snapshot().unwrap();
         let mut storage = open_storage(directory);
         let stored = storage.get_stored_state();
-        assert!(stored.is_damaged && stored.entries.is_empty());
+        assert!(stored.is_corrupt && stored.entries.is_empty());
         assert_eq!(stored.restart_point.position.index, restart_index);
         let kept_files = [directory, &directory.join("quarantine")].map(read_data_files).concat();
         assert!(original_files.iter().all(|file| kept_files.contains(file)));
 
         storage.apply_write(LogWrite { is_recovered: true, ..Default::default() }, None).unwrap();
         drop(storage);
-        assert!(!open_storage(directory).get_stored_state().is_damaged);
+        assert!(!open_storage(directory).get_stored_state().is_corrupt);
         assert!(!directory.join("quarantine").exists());
-        assert_eq!(fs::read(directory.join("damaged")).unwrap(), damaged);
+        assert_eq!(fs::read(directory.join("damaged")).unwrap(), corrupt);
     }
 }
 
 #[test]
-fn missing_snapshot_is_damage_and_a_torn_segment_is_not() {
+fn missing_snapshot_is_corruption_and_a_torn_segment_is_not() {
     let directory = tempfile::tempdir().unwrap();
     let mut storage = open_storage(directory.path());
     append_entries(&mut storage, 1, 1..=10);
@@ -178,11 +178,11 @@ fn missing_snapshot_is_damage_and_a_torn_segment_is_not() {
         let segment = SegmentFile::open(get_segment_path(directory.path(), number)).unwrap();
         (&segment.file).write_all(b"torn").unwrap();
         let stored = open_storage(directory.path()).get_stored_state();
-        assert_eq!((stored.is_damaged, stored.entries.len()), (false, 2));
+        assert_eq!((stored.is_corrupt, stored.entries.len()), (false, 2));
     }
     assert_eq!(fs::read(directory.path().join("cut-tail")).unwrap(), b"torn");
     fs::remove_file(directory.path().join("snapshot")).unwrap();
-    assert!(open_storage(directory.path()).get_stored_state().is_damaged);
+    assert!(open_storage(directory.path()).get_stored_state().is_corrupt);
 }
 
 /// Returns the only segment, with 5 synced entries and 5 unsynced ones, and its synced length.
@@ -202,7 +202,7 @@ fn flip_bit(path: &Path, offset: usize) {
 }
 
 #[test]
-fn invalid_record_in_the_last_segment_is_damage_only_before_a_synced_record() {
+fn invalid_record_in_the_last_segment_is_corruption_only_before_a_synced_record() {
     const HARD_STATE_BYTES: usize = 27;
     // The step is coprime to the records' sizes, so it reaches checksums, lengths and data.
     for offset in (HEADER_BYTES..1000).step_by(17) {
@@ -210,9 +210,9 @@ fn invalid_record_in_the_last_segment_is_damage_only_before_a_synced_record() {
         let (path, synced_bytes) = write_partly_synced_log(directory.path());
         flip_bit(&path, offset);
         let stored = open_storage(directory.path()).get_stored_state();
-        assert_eq!(stored.is_damaged, offset < synced_bytes - HARD_STATE_BYTES, "offset {offset}");
-        assert_eq!(directory.path().join("damaged").exists(), stored.is_damaged);
-        assert!(stored.is_damaged || stored.entries.len() >= 5, "offset {offset}");
+        assert_eq!(stored.is_corrupt, offset < synced_bytes - HARD_STATE_BYTES, "offset {offset}");
+        assert_eq!(directory.path().join("damaged").exists(), stored.is_corrupt);
+        assert!(stored.is_corrupt || stored.entries.len() >= 5, "offset {offset}");
     }
 }
 
@@ -226,12 +226,12 @@ fn log_without_a_valid_sync_mark_opens_whole_and_gets_one() {
         mark.inspect(|contents| fs::write(&mark_path, contents).unwrap());
         assert_eq!(list_terms(&open_storage(directory.path())), [1; 10]);
         flip_bit(&path, synced_bytes);
-        assert!(open_storage(directory.path()).get_stored_state().is_damaged);
+        assert!(open_storage(directory.path()).get_stored_state().is_corrupt);
     }
 }
 
 #[test]
-fn cut_moves_the_sync_mark_back_so_that_a_later_torn_write_is_not_damage() {
+fn cut_moves_the_sync_mark_back_so_that_a_later_torn_write_is_not_corruption() {
     let directory = tempfile::tempdir().unwrap();
     let (path, synced_bytes) = write_partly_synced_log(directory.path());
     let file = File::options().write(true).open(&path).unwrap();
@@ -243,10 +243,10 @@ fn cut_moves_the_sync_mark_back_so_that_a_later_torn_write_is_not_damage() {
     drop(storage);
     flip_bit(&path, kept_bytes);
     let stored = open_storage(directory.path()).get_stored_state();
-    assert_eq!((stored.is_damaged, stored.entries.len()), (false, kept_count));
+    assert_eq!((stored.is_corrupt, stored.entries.len()), (false, kept_count));
 }
 
-fn damage_file(path: &Path, offset: prop::sample::Index, is_truncation: bool) {
+fn corrupt_file(path: &Path, offset: prop::sample::Index, is_truncation: bool) {
     let mut contents = fs::read(path).unwrap();
     let offset = offset.index(contents.len());
     if is_truncation {
@@ -261,7 +261,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn damaged_log_opens_as_a_prefix_and_accepts_appends(
+    fn corrupt_log_opens_as_a_prefix_and_accepts_appends(
         file: prop::sample::Index,
         offset: prop::sample::Index,
         is_truncation: bool,
@@ -271,7 +271,7 @@ proptest! {
         append_entries(&mut storage, 1, 1..=10);
         let path = file.get(&storage.list_segment_paths().unwrap()).clone();
         drop(storage);
-        damage_file(&path, offset, is_truncation);
+        corrupt_file(&path, offset, is_truncation);
         let mut storage = open_storage(directory.path());
         let kept_count = list_terms(&storage).len() as u64;
         append_entries(&mut storage, 2, kept_count + 1..=12);
@@ -284,7 +284,7 @@ proptest! {
     }
 
     #[test]
-    fn damaged_snapshot_yields_an_error(
+    fn corrupt_snapshot_yields_an_error(
         contents in prop::collection::vec(any::<u8>(), 0..50),
         offset: prop::sample::Index,
         is_truncation: bool,
@@ -298,7 +298,7 @@ proptest! {
             store.open_file(path)?.read_to_end(&mut contents).map(|_| contents)
         };
         prop_assert_eq!(read_contents().unwrap(), contents);
-        damage_file(path, offset, is_truncation);
+        corrupt_file(path, offset, is_truncation);
         let message = read_contents().unwrap_err().to_string();
         prop_assert!(message.contains("from its peers"), "{}", message);
     }

@@ -143,8 +143,8 @@ impl Faults {
     ) -> Option<()> {
         let mut disk =
             if has_copy { self.disk_copies.get(&index)?.clone() } else { Disk::default() };
-        // Damage leaves the same data as these faults, and the node knows of its loss.
-        disk.log.is_damaged = world.context.rng.random_ratio(1, 3);
+        // Corruption leaves the same data as these faults, and the node knows of its loss.
+        disk.log.is_corrupt = world.context.rng.random_ratio(1, 3);
         if VOTERS.contains(&index) {
             if self.lost_disks.keys().filter(|lost| **lost != index).count() >= MAX_LOST_DISKS {
                 return None;

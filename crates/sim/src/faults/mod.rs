@@ -102,7 +102,7 @@ impl Faults {
         self.lost_disks.retain(|index, commit_index| {
             let node = world.processes[*index].get_ledger();
             !node.is_some_and(|node| {
-                !node.disk.log.is_damaged && checker.has_commit_after(&node.disk.log, *commit_index)
+                !node.disk.log.is_corrupt && checker.has_commit_after(&node.disk.log, *commit_index)
             })
         });
         for (_, undo) in &self.undos {

@@ -10,8 +10,8 @@ use leasehold_client::{
     Error, Event, HandleOptions, Rollback, State, Transaction, TransactionNumber,
 };
 use leasehold_protocol::{
-    Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, Height, KeyList,
-    Placement, Query, Scope, Time, Token,
+    Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, KeyList, Placement,
+    Query, Scope, Time, Token,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;

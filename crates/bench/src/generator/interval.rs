@@ -12,13 +12,13 @@ const PERIOD: Duration = Duration::from_micros(500);
 
 /// tokio's timers round up to whole milliseconds, so Linux gets a timerfd. It reads like a pipe.
 #[cfg(target_os = "linux")]
-pub struct Pulse(tokio::net::unix::pipe::Receiver);
+pub struct IntervalTimer(tokio::net::unix::pipe::Receiver);
 
 #[cfg(target_os = "linux")]
-impl Pulse {
-    /// Returns a pulse and the runtime that serves it. The shards' phases are spread over the period.
+impl IntervalTimer {
+    /// Returns a timer and the runtime that serves it. The shards' phases are spread over the period.
     ///
-    /// When the runtime is idle, it waits for the next pulse and not for its sockets. On loopback a
+    /// When the runtime is idle, it waits for the next interval and not for its sockets. On loopback a
     /// server pays for waking its client, which a client on another machine never costs it. The
     /// wait counts toward every measured latency: see `journal/executor-event-loop.md`.
     pub fn start(shard: u32, shard_count: u32) -> io::Result<(Self, Runtime)> {
@@ -35,9 +35,10 @@ impl Pulse {
         // While nothing reads the timer, it stays readable and this returns at once. An error only
         // ends the wait early.
         let idle_timer = timer.try_clone()?;
-        let wait_for_pulse = move || _ = poll(&mut [PollFd::new(&idle_timer, PollFlags::IN)], None);
+        let wait_for_interval =
+            move || _ = poll(&mut [PollFd::new(&idle_timer, PollFlags::IN)], None);
         let runtime =
-            Builder::new_current_thread().enable_all().on_thread_park(wait_for_pulse).build()?;
+            Builder::new_current_thread().enable_all().on_thread_park(wait_for_interval).build()?;
         let receiver = {
             let _context = runtime.enter();
             tokio::net::unix::pipe::Receiver::from_owned_fd_unchecked(timer)?
@@ -58,10 +59,10 @@ impl Pulse {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub struct Pulse(tokio::time::Interval);
+pub struct IntervalTimer(tokio::time::Interval);
 
 #[cfg(not(target_os = "linux"))]
-impl Pulse {
+impl IntervalTimer {
     pub fn start(_shard: u32, _shard_count: u32) -> io::Result<(Self, Runtime)> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let mut interval = runtime.block_on(async { tokio::time::interval(PERIOD) });
