@@ -9,7 +9,7 @@ libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
     let keys = KeyList::new(["a", "b", "c"]).unwrap();
     let constraints = Constraints {
         keys: &keys,
-        scope: None,
+        allows_overlapping_transfers: false,
         max_value_bytes: MAX_VALUE_BYTES,
         has_version: |record, _| record == 0,
     };

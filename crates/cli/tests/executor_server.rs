@@ -50,7 +50,9 @@ impl Fixture {
         Ok(encode_value(&ExecutorRequest::Open(Box::new(Open {
             channel: 0,
             assignment: self.client.get_delegation(self.handle.get_number()).await?.assignment,
-            token: self.handle.issue_observer_token(TIMEOUT * 10)?,
+            token: leasehold_protocol::parse_token(
+                self.handle.issue_observer_token(TIMEOUT * 10)?.as_bytes(),
+            )?,
             writer: None,
             is_subscribed: true,
         }))))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leasehold_client::protocol::WatchFilter;
-use leasehold_client::{Client, Event, Result, TokenOptions, Transaction};
+use leasehold_client::{Client, Event, Result, Rule, TokenOptions, Transaction};
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -17,7 +17,7 @@ pub async fn share_match(owner: &Client, guest: &Client) -> Result<()> {
     let name = format!("duel/{}", owner.get_height().await?);
     let game = owner.delegate(name).keys(["duel/ann", "duel/bob"]).await?;
 
-    let scope = TokenOptions { keys: Some(vec!["duel/ann".to_owned()]), ..TokenOptions::default() };
+    let scope = TokenOptions::from_rules([Rule::increase("duel/ann")]);
     let token = game.issue_token(1, &scope)?;
     let player = guest.join(token).await?;
 

@@ -17,6 +17,7 @@ pub use error::*;
 pub use event::*;
 pub use leasehold_config::Profile;
 pub use leasehold_protocol as protocol;
+pub use leasehold_protocol::{KeySet, Rule, TokenOptions};
 pub use options::*;
 pub use state::*;
 pub use transaction::*;

@@ -99,7 +99,7 @@ impl State {
         // The executor has checked the guards and limits.
         let constraints = Constraints {
             keys: &self.keys,
-            scope: None,
+            allows_overlapping_transfers: false,
             max_value_bytes: usize::MAX,
             has_version: |_, _| true,
         };

@@ -155,7 +155,7 @@ fn start_harness(match_count: usize) -> Harness {
         chain_id: CHAIN_ID,
         signer,
         valid_until_height: Height::MAX,
-        access: Access::Owner,
+        access: Access::Owner { lease: LEASE },
     }
     .sign(&key);
     let (name, address) = (String::new(), String::new());

@@ -72,6 +72,8 @@ pub enum OperationFailure {
     InsufficientBalance { balance: u64, amount: u64 },
     #[error("{balance} + {amount} overflows 64 bits")]
     Overflow { balance: u64, amount: u64 },
+    #[error("the transfer's integers at offsets {offset} and {target_offset} overlap")]
+    Overlap { offset: u32, target_offset: u32 },
 }
 
 impl Error {

@@ -25,6 +25,10 @@ pub const MAX_WEIGHT: u8 = 8;
 pub const MAX_OPERATION_BYTES: usize = MAX_DELEGATION_BYTES + 64 * 1024;
 /// The delegations that one transaction or query names.
 pub const MAX_BATCH_DELEGATIONS: usize = 4096;
+pub const MAX_TOKEN_BYTES: usize = 32 * 1024;
+/// An executor tries each rule of a token for each operation, and each prefix for each key.
+pub const MAX_SCOPE_RULES: usize = 64;
+pub const MAX_SCOPE_PREFIXES: usize = 64;
 pub const MAX_TRANSACTION_BYTES: usize = 1024 * 1024;
 /// Everything in a commit except record values, for its one largest possible checkpoint.
 pub const MAX_CHECKPOINT_OVERHEAD_BYTES: usize = 20 * 1024;

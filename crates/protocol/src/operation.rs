@@ -33,7 +33,8 @@ pub enum Operation<'a> {
         offset: u32,
         delta: i64,
     },
-    /// Subtracts `amount` from one integer and adds it to another.
+    /// Subtracts `amount` from one integer and adds it to another. Fails if the two overlap,
+    /// since that would change their sum.
     Transfer {
         record: RecordIndex,
         offset: u32,
@@ -66,6 +67,12 @@ pub enum OperationKind {
     ExpectValue,
     ExpectVersion,
     ExpectAbsent,
+}
+
+/// Returns whether two integers of one record share some of their bytes, but not all.
+#[inline]
+pub fn integers_overlap(offset: u32, other_offset: u32) -> bool {
+    (1..size_of::<u64>() as u32).contains(&offset.abs_diff(other_offset))
 }
 
 impl<'a> Operation<'a> {

@@ -5,7 +5,7 @@
 
 use crate::limits::MAX_OPERATION_BYTES;
 use crate::varint::Reader;
-use crate::{Operation, OperationKind, RecordIndex, RecordSet, Scope};
+use crate::{Operation, OperationKind, RecordIndex, RecordSet};
 
 /// The size of a patch's kind, record, offset and length, if each takes one byte.
 const SHORT_HEADER_BYTES: usize = 4;
@@ -24,7 +24,6 @@ struct Overwrite<'a> {
 pub fn apply_overwrites(
     records: &mut RecordSet,
     operations: &[u8],
-    scope: Option<&Scope>,
     report_write: impl FnMut(RecordIndex),
 ) -> Option<usize> {
     if operations.len() > MAX_OPERATION_BYTES {
@@ -33,9 +32,9 @@ pub fn apply_overwrites(
     let mut remaining = operations;
     let first = decode_overwrite(&mut remaining)?;
     if remaining.is_empty() {
-        return apply_decoded(records, std::iter::once(Some(first)), scope, report_write);
+        return apply_decoded(records, std::iter::once(Some(first)), report_write);
     }
-    apply_many(records, operations, first.bytes.len(), scope, report_write)
+    apply_many(records, operations, first.bytes.len(), report_write)
 }
 
 /// Is not inlined, so that its loops have all registers.
@@ -44,7 +43,6 @@ fn apply_many(
     records: &mut RecordSet,
     mut operations: &[u8],
     first_length: usize,
-    scope: Option<&Scope>,
     mut report_write: impl FnMut(RecordIndex),
 ) -> Option<usize> {
     // A tick often changes the same fields of many records. If all patches have one length, the
@@ -56,12 +54,12 @@ fn apply_many(
             (is_short_patch(header) && usize::from(header[3]) == first_length)
                 .then(|| Overwrite::from_short_patch(header, bytes))
         });
-        if let Some(count) = apply_decoded(records, overwrites, scope, &mut report_write) {
+        if let Some(count) = apply_decoded(records, overwrites, &mut report_write) {
             return Some(count);
         }
     }
     let decode_next = move || (!operations.is_empty()).then(|| decode_overwrite(&mut operations));
-    apply_decoded(records, std::iter::from_fn(decode_next), scope, report_write)
+    apply_decoded(records, std::iter::from_fn(decode_next), report_write)
 }
 
 /// Validates all of `overwrites`, and then writes them. An item of `None` is invalid.
@@ -69,7 +67,6 @@ fn apply_many(
 fn apply_decoded<'a>(
     records: &mut RecordSet,
     overwrites: impl Iterator<Item = Option<Overwrite<'a>>> + Clone,
-    scope: Option<&Scope>,
     mut report_write: impl FnMut(RecordIndex),
 ) -> Option<usize> {
     let (spans, data) = records.get_buffers();
@@ -79,7 +76,7 @@ fn apply_decoded<'a>(
         let length = data.get(spans.get(usize::from(record))?.to_range())?.len();
         let end = offset + bytes.len();
         let is_in_range = end == length || (end < length && kind == OperationKind::Patch);
-        if !is_in_range || scope.is_some_and(|scope| !scope.allows_operation(kind, record)) {
+        if !is_in_range {
             return None;
         }
         operation_count += 1;

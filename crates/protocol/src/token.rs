@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_TOKEN_BYTES;
 use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
-    ChainId, DelegationNumber, Error, Height, OperationKind, PublicKey, RecordIndex,
-    SignaturePurpose, SigningKey, SlotIndex,
+    ChainId, DelegationNumber, Error, Height, LeaseId, PublicKey, Scope, SignaturePurpose,
+    SigningKey, SlotIndex, check_limit,
 };
 
-const TOKEN_VERSION: u8 = 1;
+const TOKEN_VERSION: u8 = 2;
 
 /// Every token allows reading all records of its delegation, as the ledger's are public too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,9 +25,12 @@ pub struct Token {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
-    /// Everything, on all of the owner's delegations. The owner's own SDK signs one for itself, so
-    /// that an executor verifies one signature per connection instead of one per delegation.
-    Owner,
+    /// Everything, on the owner's delegations of one lease, so it is useless on other executors.
+    /// The owner's SDK signs these for itself. An executor then verifies one signature per
+    /// connection instead of one per delegation.
+    Owner {
+        lease: LeaseId,
+    },
     /// One slot of the delegation `origin` and of its successors.
     Writer {
         origin: DelegationNumber,
@@ -38,41 +42,25 @@ pub enum Access {
     },
 }
 
-/// What a writer may change. Guards are always allowed. A transfer needs both of its records.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scope {
-    /// Bit `index % 8` of byte `index / 8` allows the record at `index`. `None` allows all.
-    pub records: Option<Bytes>,
-    /// Bit `kind as u8` allows that `OperationKind`.
-    pub operations: u8,
-    pub may_finish: bool,
+impl Access {
+    pub fn get_scope(&self) -> Option<&Scope> {
+        match self {
+            Self::Writer { scope, .. } => Some(scope),
+            Self::Owner { .. } | Self::Observer { .. } => None,
+        }
+    }
 }
 
-impl Scope {
-    /// A parameter of `None` allows all records or all operations.
-    pub fn new(
-        records: Option<&[RecordIndex]>,
-        operations: Option<&[OperationKind]>,
-        may_finish: bool,
-    ) -> Self {
-        let records = records.map(|indexes| {
-            let mut bitmap =
-                vec![0; indexes.iter().max().map_or(0, |&index| usize::from(index) / 8 + 1)];
-            indexes.iter().for_each(|&index| bitmap[usize::from(index) / 8] |= 1 << (index % 8));
-            Bytes::from(bitmap)
-        });
-        let operations = operations
-            .map_or(u8::MAX, |kinds| kinds.iter().fold(0, |bits, &kind| bits | 1 << kind as u8));
-        Self { records, operations, may_finish }
-    }
+/// Returns the form in which applications hold and pass a signed token: lowercase hexadecimal.
+pub fn format_token(encoding: &[u8]) -> String {
+    hex::encode(encoding)
+}
 
-    #[inline]
-    pub fn allows_operation(&self, kind: OperationKind, record: RecordIndex) -> bool {
-        let has_record = |bitmap: &Bytes| {
-            bitmap.get(usize::from(record) / 8).is_some_and(|byte| byte >> (record % 8) & 1 == 1)
-        };
-        self.operations >> kind as u8 & 1 == 1 && self.records.as_ref().is_none_or(has_record)
-    }
+/// The inverse of [`format_token`]. It ignores surrounding whitespace, such as a file's newline.
+pub fn parse_token(text: &[u8]) -> Result<Bytes, Error> {
+    hex::decode(text.trim_ascii()).map(Bytes::from).map_err(|error| {
+        Error::Malformed(format!("the token is not the hexadecimal text that was issued: {error}"))
+    })
 }
 
 impl Token {
@@ -85,10 +73,12 @@ impl Token {
 
     /// Decodes a token without checking its signature.
     pub fn decode_unverified(encoding: &[u8]) -> Result<Self, Error> {
+        check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
         match split_signature(encoding)?.0 {
             [TOKEN_VERSION, fields @ ..] => decode_value(fields),
             _ => Err(Error::Malformed(format!(
-                "the token does not have format version {TOKEN_VERSION}"
+                "the token does not have format version {TOKEN_VERSION}; issue a new one with an \
+                 SDK of this release"
             ))),
         }
     }
@@ -104,6 +94,7 @@ impl Token {
         }
         let (message, signature) = split_signature(encoding)?;
         token.signer.verify_digest(&SignaturePurpose::Token.compute_digest(message), signature)?;
+        token.access.get_scope().map_or(Ok(()), Scope::check_limits)?;
         Ok(token)
     }
 }

@@ -3,16 +3,16 @@
 use crate::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
 use crate::record_set::Span;
 use crate::{
-    Error, KeyList, Operation, OperationFailure, OperationKind, RecordIndex, RecordSet, Scope,
-    Version, apply_overwrites, check_limit, decode_operations,
+    Error, KeyList, Operation, OperationFailure, RecordIndex, RecordSet, Version, apply_overwrites,
+    check_limit, decode_operations, integers_overlap,
 };
 
 /// What a transaction is checked against, besides the values of its records.
 pub struct Constraints<'a, F: Fn(RecordIndex, Version) -> bool> {
     /// Names the records in errors.
     pub keys: &'a KeyList,
-    /// `None` allows everything.
-    pub scope: Option<&'a Scope>,
+    /// True only for a block of format version 2, which was logged before they were refused.
+    pub allows_overlapping_transfers: bool,
     /// The limit on the sum of the value lengths after the transaction.
     pub max_value_bytes: usize,
     /// Whether a record existed with this version before the transaction.
@@ -56,7 +56,7 @@ impl Transition {
         self.changed.clear();
         let report_write = |record| self.changed.push(record);
         if records.get_value_bytes() <= constraints.max_value_bytes
-            && apply_overwrites(records, operations, constraints.scope, report_write).is_some()
+            && apply_overwrites(records, operations, report_write).is_some()
         {
             return Ok(&self.changed);
         }
@@ -102,8 +102,8 @@ impl Transition {
         operation: Operation<'_>,
         constraints: &Constraints<'_, impl Fn(RecordIndex, Version) -> bool>,
     ) -> Result<(), Failure> {
-        let (kind, record) = operation.get_header();
-        check_access(records, constraints, kind, record, operation.is_guard())?;
+        let record = operation.get_header().1;
+        check_index(records, record)?;
         let require = |holds: bool, cause| {
             if holds { Ok(()) } else { Err(Failure::Operation(record, cause)) }
         };
@@ -120,7 +120,12 @@ impl Transition {
                 self.add_integer(records, record, offset, delta.into())
             }
             Operation::Transfer { offset, target, target_offset, amount, .. } => {
-                check_access(records, constraints, kind, target, false)?;
+                check_index(records, target)?;
+                let is_overlapping = record == target && integers_overlap(offset, target_offset);
+                require(
+                    !is_overlapping || constraints.allows_overlapping_transfers,
+                    OperationFailure::Overlap { offset, target_offset },
+                )?;
                 self.add_integer(records, record, offset, -i128::from(amount))?;
                 self.add_integer(records, target, target_offset, amount.into())
             }
@@ -213,28 +218,14 @@ impl Transition {
 }
 
 #[inline(always)]
-fn check_access(
-    records: &RecordSet,
-    constraints: &Constraints<'_, impl Fn(RecordIndex, Version) -> bool>,
-    kind: OperationKind,
-    record: RecordIndex,
-    is_guard: bool,
-) -> Result<(), Error> {
+fn check_index(records: &RecordSet, record: RecordIndex) -> Result<(), Error> {
     if usize::from(record) >= records.len() {
         return Err(Error::Invalid(format!(
             "record index {record} is not below the key count {}",
             records.len()
         )));
     }
-    match constraints.scope {
-        Some(scope) if !is_guard && !scope.allows_operation(kind, record) => {
-            Err(Error::Unauthorized(format!(
-                "the token does not allow {kind:?} on key {:?}",
-                constraints.keys.get_key(record)
-            )))
-        }
-        _ => Ok(()),
-    }
+    Ok(())
 }
 
 #[inline(always)]

@@ -20,14 +20,10 @@ fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
     encoding
 }
 
-fn apply_encoding(
-    records: &mut RecordSet,
-    encoding: &[u8],
-    scope: Option<&Scope>,
-) -> Result<Vec<RecordIndex>, Error> {
+fn apply_encoding(records: &mut RecordSet, encoding: &[u8]) -> Result<Vec<RecordIndex>, Error> {
     let constraints = Constraints {
         keys: &create_keys(),
-        scope,
+        allows_overlapping_transfers: false,
         max_value_bytes: MAX_VALUE_BYTES,
         has_version: |_, version| version == VERSION,
     };
@@ -59,6 +55,8 @@ fn apply_to_model(mut values: Values, operations: &[Operation<'_>]) -> Option<Va
                 add_in_model(&mut values, record, offset, delta.into())?
             }
             Operation::Transfer { record, offset, target, target_offset, amount } => {
+                let distance = offset.abs_diff(target_offset);
+                (record != target || distance == 0 || distance >= 8).then_some(())?;
                 add_in_model(&mut values, record, offset, -i128::from(amount))?;
                 add_in_model(&mut values, target, target_offset, amount.into())?;
             }
@@ -104,7 +102,7 @@ proptest! {
         let mut model: Values = vec![None; RECORD_COUNT.into()];
         let mut records: RecordSet = model.iter().cloned().collect();
         for operations in &transactions {
-            let result = apply_encoding(&mut records, &encode_operations(operations), None);
+            let result = apply_encoding(&mut records, &encode_operations(operations));
             let expected = apply_to_model(model.clone(), operations);
             prop_assert_eq!(result.is_ok(), expected.is_some(), "{:?}", result);
             if let (Ok(changed), Some(values)) = (result, expected) {
@@ -130,7 +128,7 @@ proptest! {
             .map(|&(record, offset, extra, ref bytes)| Operation::Patch { record, offset, bytes: &bytes[..(length + extra).saturating_sub(1)] })
             .collect();
         let mut records: RecordSet = model.iter().cloned().collect();
-        let count = apply_overwrites(&mut records, &encode_operations(&operations), None, |_| {});
+        let count = apply_overwrites(&mut records, &encode_operations(&operations), |_| {});
         let expected = apply_to_model(model.clone(), &operations);
         prop_assert_eq!(count, expected.as_ref().map(|_| operations.len()));
         prop_assert_eq!(records, expected.unwrap_or(model).into_iter().collect());
@@ -146,42 +144,35 @@ proptest! {
     fn leaves_records_unchanged_after_refusing_arbitrary_bytes(encoding in vec(0..10u8, 0..24)) {
         let original: RecordSet = [Some([7; 9]), None, Some([1; 9]), None].into_iter().collect();
         let mut records = original.clone();
-        if apply_encoding(&mut records, &encoding, None).is_err() {
+        if apply_encoding(&mut records, &encoding).is_err() {
             prop_assert_eq!(records, original);
         }
     }
 }
 
 #[test]
-fn confines_a_writer_to_its_scope() {
-    let scope = Scope::new(Some(&[0, 1]), Some(&[OperationKind::Transfer]), false);
-    let mut records: RecordSet = [Some(5u64.to_le_bytes()); 4].into_iter().collect();
-    let mut get_code = |operation| {
-        apply_encoding(&mut records, &encode_operations(&[operation]), Some(&scope))
-            .err()
-            .map(|error| error.get_code())
+fn keeps_the_sum_of_a_transfers_integers_at_any_offsets() {
+    let read_integer = |records: &RecordSet, offset: u32| {
+        u64::from_le_bytes(*records.get_value(0).unwrap()[offset as usize..].first_chunk().unwrap())
     };
-    let create_transfer = |record, target| Operation::Transfer {
-        record,
-        offset: 0,
-        target,
-        target_offset: 0,
-        amount: 1,
-    };
-    assert_eq!(get_code(create_transfer(0, 1)), None);
-    assert_eq!(get_code(Operation::ExpectVersion { record: 3, version: VERSION }), None);
-    assert_eq!(get_code(create_transfer(0, 2)), Some("unauthorized"));
-    assert_eq!(get_code(create_transfer(2, 0)), Some("unauthorized"));
-    assert_eq!(get_code(Operation::Add { record: 0, offset: 0, delta: 1 }), Some("unauthorized"));
+    let original: RecordSet = [Some([1; 24])].into_iter().collect();
+    for (offset, target_offset) in (0..=16).flat_map(|from| (0..=16).map(move |to| (from, to))) {
+        let transfer =
+            Operation::Transfer { record: 0, offset, target: 0, target_offset, amount: 1 };
+        let mut records = original.clone();
+        let result = apply_encoding(&mut records, &encode_operations(&[transfer]));
+        let get_sum =
+            |records| read_integer(records, offset) + read_integer(records, target_offset);
+        assert_eq!(get_sum(&records), get_sum(&original), "from {offset} to {target_offset}");
+        assert_eq!(result.is_ok(), offset == target_offset || offset.abs_diff(target_offset) >= 8);
+    }
 }
 
 #[test]
 fn names_the_key_the_size_and_the_limit_in_errors() {
     let mut records: RecordSet = [None::<&[u8]>; 4].into_iter().collect();
     let mut get_message = |operation| {
-        apply_encoding(&mut records, &encode_operations(&[operation]), None)
-            .unwrap_err()
-            .to_string()
+        apply_encoding(&mut records, &encode_operations(&[operation])).unwrap_err().to_string()
     };
     assert_eq!(
         get_message(Operation::Add { record: 2, offset: 0, delta: -4 }),

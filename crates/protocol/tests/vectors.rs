@@ -120,9 +120,22 @@ fn create_signed_vectors() -> Vectors {
         }
         .sign(&key)
     });
-    let scope = Scope::new(Some(&[9]), Some(&[OperationKind::Add]), true);
+    let scope = Scope {
+        rules: vec![
+            Rule::patch_at("a", 1..2),
+            Rule::put(KeySet::from_prefix("b")),
+            Rule::delete("a"),
+            Rule::increase_at("a", 3),
+            Rule::decrease_at("a", 4),
+            Rule::transfer_at("a", 5, "b", 6),
+        ],
+        may_finish: true,
+        max_bytes: 7,
+        transactions_per_s: 8,
+        bytes_per_s: 9,
+    };
     let accesses = [
-        Access::Owner,
+        Access::Owner { lease: LeaseId(3) },
         Access::Writer { origin: NUMBER, slot: 2, scope },
         Access::Observer { origin: NUMBER },
     ];

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use leasehold_checker::{ClientShape, Event, Grant, LineageId, RecordId, Transactions, Values};
-use leasehold_client::{self as client, Client, Delegation, Error, State, TokenOptions};
+use leasehold_client::{
+    self as client, Client, Delegation, Error, KeySet, Rule, State, TokenOptions,
+};
 use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement};
 
 use super::Generator;
@@ -99,10 +101,16 @@ impl Generator<'_> {
             builder = builder.dedicated_connection();
         }
         let (writer_count, stream) = (group.client.get_writer_count(), self.stream.clone());
+        // A scenario chooses the players' rate, so their tokens must not limit it.
+        let options = TokenOptions {
+            validity: duration,
+            transactions_per_s: u32::MAX,
+            bytes_per_s: u32::MAX,
+            ..TokenOptions::from_rules([Rule::patch(KeySet::from_prefix(""))])
+        };
         async move {
             let handle = builder.await?;
             let join = async |client: &Client, slot: usize| {
-                let options = TokenOptions { validity: duration, ..TokenOptions::default() };
                 let builder = client.join(handle.issue_token(slot as u8, &options)?);
                 builder.dedicated_connection().events(&stream, to_tag(lineage, slot)).await
             };

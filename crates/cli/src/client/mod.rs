@@ -5,6 +5,7 @@ mod feeds;
 mod output;
 mod records;
 mod status;
+mod tokens;
 mod writer;
 
 use std::path::{Path, PathBuf};
@@ -34,6 +35,8 @@ pub enum ClientCommand {
     Apply(Invocation<writer::ApplyArguments>),
     /// Finish a delegation, and wait until its records are writable.
     Undelegate(Invocation<writer::UndelegateArguments>),
+    /// Issue a token, with which a client that has no key writes to a delegation or observes it.
+    Token(Invocation<tokens::TokenArguments>),
     /// Show a delegation.
     Delegation(Invocation<delegations::NumberArgument>),
     /// List the active and resumable delegations of the profile's principal.
@@ -90,6 +93,7 @@ impl ClientCommand {
             Self::Delegate(invocation) => invocation.run(delegations::delegate_records),
             Self::Apply(invocation) => invocation.run(writer::apply_transaction),
             Self::Undelegate(invocation) => invocation.run(writer::finish_delegation),
+            Self::Token(invocation) => invocation.run(tokens::issue_token),
             Self::Delegation(invocation) => invocation.run(delegations::show_delegation),
             Self::Delegations(invocation) => invocation.run(delegations::list_delegations),
             Self::Revoke(invocation) => invocation.run(delegations::revoke_delegation),

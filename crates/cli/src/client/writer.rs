@@ -14,6 +14,7 @@ use super::Context;
 use super::delegations::{format_state, print_result};
 use super::output::{Failure, Result};
 use super::records::{TransactionOptions, split_assignments};
+use super::tokens::check_token;
 
 /// The SDK's default is slot 0, so a command does not fence a game server.
 const DEFAULT_SLOT: SlotIndex = MAX_SLOTS as SlotIndex - 1;
@@ -35,6 +36,9 @@ struct WriterArguments {
     #[arg(long, default_value_t = DEFAULT_SLOT)]
     #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SLOTS as i64))]
     slot: SlotIndex,
+    /// Act as this token's holder, in its slot. The profile then needs no key.
+    #[arg(long, env = "LEASEHOLD_TOKEN", hide_env_values = true, conflicts_with = "slot")]
+    token: Option<String>,
 }
 
 #[derive(Args)]
@@ -113,11 +117,17 @@ async fn run_in_slot<T>(
         DEFAULT_SLOT => VACANCY_TIMEOUT.min(context.timeout / 2),
         _ => Duration::ZERO,
     };
+    if let Some(token) = &writer.token {
+        check_token(&client, token, writer.number).await?;
+    }
     let mut backoff = INITIAL_BACKOFF;
     loop {
+        let builder = match &writer.token {
+            Some(token) => client.join(token),
+            None => client.attach_by_number(writer.number).slot(writer.slot),
+        };
         // That this machine cannot reach an executor is no reason to interrupt a running match.
-        let builder = client.attach_by_number(writer.number).slot(writer.slot).auto_revoke(false);
-        let result = match builder.vacancy_timeout(vacancy_timeout).await {
+        let result = match builder.auto_revoke(false).vacancy_timeout(vacancy_timeout).await {
             Ok(handle) => action(&handle).await,
             // No transaction was sent.
             Err(Error::Timeout(cause)) => Err(protocol::Error::Unavailable(cause).into()),

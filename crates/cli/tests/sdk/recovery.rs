@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_client::protocol::{EndReason, Sequence};
-use leasehold_client::{Error, Event, TokenOptions, Transaction, TransactionBuffer};
+use leasehold_client::{Error, Event, Rule, TokenOptions, Transaction, TransactionBuffer};
 use leasehold_cluster::{Endpoint, NodeId};
 use tokio::task::JoinSet;
 
@@ -22,7 +22,7 @@ async fn rolls_back_to_the_checkpoint_and_continues_or_reports_a_conflict() -> R
     };
     let game = delegate("match", ["count", "score"]).auto_resume(true).await?;
     let traded = delegate("traded", ["item", "gold"]).await?;
-    let token = game.issue_token(1, &TokenOptions::default())?;
+    let token = game.issue_token(1, &TokenOptions::from_rules([Rule::increase("score")]))?;
     let player = fixture.create_keyless_client()?.join(token.clone()).await?;
     commit_transaction(&game, create_increment("count")).await?;
     let lost = [
@@ -74,7 +74,10 @@ async fn replays_guarded_transactions_across_two_executor_failures() -> Result<(
     let (client, stream) = (&fixture.client, fixture.client.create_event_stream());
     let builder = client.delegate("match").keys(["count"]).checkpoint_interval(LONG_INTERVAL);
     let game = builder.replay(true).events(&stream, 0).await?;
-    assert_error_code(game.issue_token(1, &TokenOptions::default()), "invalid");
+    assert_error_code(
+        game.issue_token(1, &TokenOptions::from_rules([Rule::increase("count")])),
+        "invalid",
+    );
     commit_transaction(&game, create_increment("count")).await?;
 
     let mut outcomes = Vec::new();

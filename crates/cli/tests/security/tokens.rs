@@ -8,7 +8,7 @@ use leasehold_protocol::wire::{
     encode_value,
 };
 use leasehold_protocol::{
-    Access, Assignment, ChainId, Height, Operation, OperationKind, Scope, Sequence, Token,
+    Access, Assignment, ChainId, Height, KeyList, Operation, Rule, Sequence, Token, TokenOptions,
 };
 
 use crate::fixture::{EXECUTOR, Fixture, TIMEOUT, assert_refused, encode_increment};
@@ -77,14 +77,19 @@ async fn refuses_a_token_that_is_forged_expired_or_used_beyond_its_scope() -> Re
     let assignment = fixture.delegate_keys("game", &["game/ann", "game/bob"]).await?;
     let other_assignment = fixture.delegate_keys("game", &["game/eve"]).await?;
     let origin = assignment.origin;
-    let scope = Scope::new(Some(&[0]), Some(&[OperationKind::Add]), false);
+    let scope = TokenOptions::from_rules([Rule::increase("game/ann")])
+        .to_scope(&KeyList::new(["game/ann"])?)?;
     let valid = Token {
         chain_id: fixture.chain_id,
         signer: game.get_public_key(),
         valid_until_height: Height(u64::MAX),
         access: Access::Writer { origin, slot: 1, scope },
     };
-    let rival_owner = Token { signer: rival.get_public_key(), access: Access::Owner, ..valid };
+    let rival_owner = Token {
+        signer: rival.get_public_key(),
+        access: Access::Owner { lease: assignment.lease },
+        ..valid
+    };
     let cases = [
         (valid.sign(&rival), assignment, 1, "signature"),
         (rival_owner.sign(&rival), assignment, 1, "owner"),

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
-    SlotIndex, Token, check_limit,
+    SlotIndex, Token, check_limit, parse_token,
 };
 
 use crate::core::{Credential, Target};
@@ -40,7 +40,7 @@ pub struct NewDelegation {
 pub enum ExistingDelegation {
     Name(String),
     Number(DelegationNumber),
-    Token(Bytes),
+    Token(Vec<u8>),
 }
 
 impl Client {
@@ -70,8 +70,9 @@ impl Client {
     }
 
     /// Opens the slot that a token names, or observes with an observer's token. It needs no key.
-    pub fn join(&self, token: impl Into<Bytes>) -> HandleBuilder<ExistingDelegation> {
-        self.create_builder(ExistingDelegation::Token(token.into()))
+    /// `token` is the text that any SDK or `leasehold token` issued.
+    pub fn join(&self, token: impl AsRef<[u8]>) -> HandleBuilder<ExistingDelegation> {
+        self.create_builder(ExistingDelegation::Token(token.as_ref().to_vec()))
     }
 
     fn create_builder<T>(&self, subject: T) -> HandleBuilder<T> {
@@ -279,15 +280,16 @@ impl IntoFuture for HandleBuilder<ExistingDelegation> {
                     (Target::Exact(*number), Credential::Owner(self.client.get_key()?))
                 }
                 ExistingDelegation::Token(token) => {
-                    let (origin, slot) = match Token::decode_unverified(token)?.access {
+                    let token = parse_token(token)?;
+                    let (origin, slot) = match Token::decode_unverified(&token)?.access {
                         Access::Writer { origin, slot, .. } => (origin, Some(slot)),
                         Access::Observer { origin } => (origin, None),
-                        Access::Owner => {
+                        Access::Owner { .. } => {
                             return Err(Error::invalid("the token names no delegation"));
                         }
                     };
                     self.options.slot = self.options.slot.and(slot);
-                    (Target::Latest(origin), Credential::Token(token.clone()))
+                    (Target::Latest(origin), Credential::Token(token))
                 }
             };
             self.open(target, credential).await

@@ -4,11 +4,10 @@ use std::future::Future;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
+use leasehold_protocol::limits::{MAX_SLOTS, MAX_TOKEN_BYTES, count_blocks};
 use leasehold_protocol::{
-    self as protocol, Access, Body, DelegationNumber, KeyList, OperationKind, Placement,
-    RecordIndex, Scope, Sequence, SlotIndex, Token, check_limit,
+    self as protocol, Access, Body, DelegationNumber, KeyList, Placement, RecordIndex, Sequence,
+    SlotIndex, Token, TokenOptions, check_limit, format_token,
 };
 use tokio::sync::oneshot;
 
@@ -58,28 +57,6 @@ impl Applied {
     /// Waits until the ledger has the transaction, or fails with [`Error::RolledBack`].
     pub async fn committed(self) -> Result<Committed> {
         receive_result(self.outcome).await
-    }
-}
-
-/// What the holder of a writer token may do. The default allows all changes but no finish.
-#[derive(Clone, Debug)]
-pub struct TokenOptions {
-    /// The records that it may change. `None` allows all.
-    pub keys: Option<Vec<String>>,
-    /// `None` allows all.
-    pub operations: Option<Vec<OperationKind>>,
-    pub may_finish: bool,
-    pub validity: Duration,
-}
-
-impl Default for TokenOptions {
-    fn default() -> Self {
-        Self {
-            keys: None,
-            operations: None,
-            may_finish: false,
-            validity: Duration::from_secs(3600),
-        }
     }
 }
 
@@ -232,23 +209,19 @@ impl Delegation {
     }
 
     /// Signs a token with which [`Client::join`] opens `slot`, on this delegation and its successors.
-    pub fn issue_token(&self, slot: SlotIndex, options: &TokenOptions) -> Result<Bytes> {
+    /// It allows only what `options` lists.
+    pub fn issue_token(&self, slot: SlotIndex, options: &TokenOptions) -> Result<String> {
         check_limit("the slot index", slot.into(), MAX_SLOTS - 1)?;
         if self.get_driver().update_core(|core, _| core.is_replay_enabled(self.get_id())) {
             return Err(Error::invalid("a handle with replay must be the only writer"));
         }
-        let resolve = |keys: &Vec<String>| -> Result<Vec<_>> {
-            keys.iter().map(|key| self.get_record_index(key)).collect()
-        };
-        let records = options.keys.as_ref().map(resolve).transpose()?;
-        let scope =
-            Scope::new(records.as_deref(), options.operations.as_deref(), options.may_finish);
+        let scope = options.to_scope(self.get_keys())?;
         let origin = self.get_placement().assignment.origin;
         self.sign_token(Access::Writer { origin, slot, scope }, options.validity)
     }
 
     /// Signs a token with which [`Client::join`] reads and subscribes to the applied state.
-    pub fn issue_observer_token(&self, validity: Duration) -> Result<Bytes> {
+    pub fn issue_observer_token(&self, validity: Duration) -> Result<String> {
         self.sign_token(
             Access::Observer { origin: self.get_placement().assignment.origin },
             validity,
@@ -265,12 +238,15 @@ impl Delegation {
         self.get_client().submit_for_one(body).await
     }
 
-    fn sign_token(&self, access: Access, validity: Duration) -> Result<Bytes> {
+    fn sign_token(&self, access: Access, validity: Duration) -> Result<String> {
         let key = self.get_client().get_key()?;
         let (chain_id, height) =
             self.get_driver().update_core(|core, _| (core.get_chain_id(), core.get_height()));
         let valid_until_height = height.saturating_add(count_blocks(validity));
-        Ok(Token { chain_id, signer: key.get_public_key(), valid_until_height, access }.sign(&key))
+        let token = Token { chain_id, signer: key.get_public_key(), valid_until_height, access };
+        let encoding = token.sign(&key);
+        check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
+        Ok(format_token(&encoding))
     }
 
     fn track_transaction(

@@ -12,25 +12,26 @@ mod handle;
 mod input;
 mod ledger;
 mod network;
+mod owner_tokens;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use batches::{Batches, Purpose};
-use bytes::Bytes;
 use executors::Executors;
 use handle::Handle;
 pub use handle::{Credential, Target};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Access, Body, ChainId, CommittedState, DelegationNumber, Height, NodeIndex, Placement,
-    PublicKey, Query, SigningKey, Time, Token, WatchFilter,
+    Body, ChainId, CommittedState, DelegationNumber, Height, NodeIndex, Placement, Query,
+    SigningKey, Time, WatchFilter,
 };
 use ledger::Ledger;
 pub use ledger::{Reply, Submitted};
 use network::Network;
 pub use network::{Action, ConnectionId, Peer};
+use owner_tokens::OwnerTokens;
 use slotmap::SlotMap;
 
 use crate::{
@@ -64,21 +65,11 @@ struct Context {
     executors: Executors,
     batches: Batches,
     purposes: BTreeMap<RequestId, Purpose>,
-    owner_tokens: BTreeMap<PublicKey, Bytes>,
+    owner_tokens: OwnerTokens,
     /// The handles to advance before the current call returns.
     ready: Vec<HandleId>,
     events: Vec<(HandleId, Event)>,
     revoke_results: Vec<(HandleId, Result<()>)>,
-}
-
-impl Context {
-    /// The token is sent only to registered executors, and removing the key invalidates it.
-    fn get_owner_token(&mut self, key: &SigningKey) -> Bytes {
-        let (chain_id, signer) = (self.ledger.network.chain_id, key.get_public_key());
-        let token =
-            Token { chain_id, signer, valid_until_height: Height::MAX, access: Access::Owner };
-        self.owner_tokens.entry(signer).or_insert_with(|| token.sign(key)).clone()
-    }
 }
 
 /// One client's state. A method that takes a [`HandleId`] ignores or refuses a released handle.
@@ -99,7 +90,7 @@ impl Core {
             executors: Executors::new(config.connections_per_executor),
             batches: Batches::new(),
             purposes: BTreeMap::new(),
-            owner_tokens: BTreeMap::new(),
+            owner_tokens: OwnerTokens::default(),
             ready: Vec::new(),
             events: Vec::new(),
             revoke_results: Vec::new(),

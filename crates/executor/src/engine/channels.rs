@@ -3,26 +3,25 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::{MAX_LEASE_TTL_BLOCKS, MAX_RECORDS};
+use leasehold_protocol::limits::{MAX_LEASE_TTL_BLOCKS, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{
     CloseReason, ExecutorRequest, ExecutorResponse, MAX_CHANNELS, Open, Opened, SlotClaim,
     SlotGrant, append_value,
 };
-use leasehold_protocol::{Access, Error, Height, Token, check_limit};
+use leasehold_protocol::{Error, Height, Time, check_limit};
 
+use super::authorization::{Authorization, VerifiedToken};
 use super::connection::{Channel, MAX_OUTPUT_BYTES};
 use super::delegation::{ChannelAddress, Delegation, DelegationIndex};
 use super::requests::VERIFICATION_BYTES;
 use super::{ConnectionId, Engine};
 
-/// The fields and the signature, and a scope with one bit per record.
-const MAX_TOKEN_BYTES: usize = 256 + MAX_RECORDS / 8;
 /// Per connection. The opens of one block's resumed delegations take a fraction of it.
 const MAX_DEFERRED_BYTES: usize = 2 * 1024 * 1024;
-/// Per delegation. Bounds the copies of one update. Writers are bounded by their slots.
-const MAX_OBSERVERS: usize = 1024;
-/// What an open counts toward its connection's turn, besides the snapshot's values.
+/// What an open counts toward its connection's turn, besides its snapshot.
 const OPEN_BYTES: usize = 512;
+/// The same for matching one key against one rule of a token.
+const RULE_KEY_BYTES: usize = 16;
 
 impl Engine {
     /// Returns the work that the open caused, in bytes.
@@ -31,6 +30,7 @@ impl Engine {
         id: ConnectionId,
         open: Box<Open>,
         needs_vacancy: bool,
+        now: Time,
     ) -> usize {
         let channel = open.channel;
         if channel >= MAX_CHANNELS || self.connections[id].get_channel(channel).is_some() {
@@ -40,11 +40,9 @@ impl Engine {
         }
         let mut work_bytes = OPEN_BYTES;
         let result = match self.find_delegation(&open) {
-            Ok(Some(index)) => {
-                work_bytes += self.delegations[index].get_value_bytes();
-                self.verify_token(id, &open.token, &mut work_bytes)
-                    .and_then(|token| self.bind_channel(id, index, &open, token, needs_vacancy))
-            }
+            Ok(Some(index)) => self
+                .authorize_open(id, index, &open, now, &mut work_bytes)
+                .and_then(|rights| self.bind_channel(id, index, &open, rights, needs_vacancy)),
             Ok(None) if needs_vacancy => self.defer_open(id, &ExecutorRequest::OpenIfVacant(open)),
             Ok(None) => self.defer_open(id, &ExecutorRequest::Open(open)),
             Err(error) => Err(error),
@@ -104,35 +102,49 @@ impl Engine {
         id: ConnectionId,
         encoding: &Bytes,
         work_bytes: &mut usize,
-    ) -> Result<Arc<Token>, Error> {
-        let verified_token = &mut self.connections[id].verified_token;
-        if let Some((_, token)) = verified_token.as_ref().filter(|(known, _)| known == encoding) {
+    ) -> Result<Arc<VerifiedToken>, Error> {
+        let last_token = &mut self.connections[id].verified_token;
+        if let Some(token) = last_token.as_ref().filter(|token| token.encoding == encoding) {
             return Ok(token.clone());
         }
         *work_bytes += VERIFICATION_BYTES;
-        let token = Arc::new(Token::verify(encoding, self.config.chain_id)?);
-        *verified_token = Some((encoding.clone(), token.clone()));
-        Ok(token)
+        let token = VerifiedToken::verify_encoding(encoding, self.config.chain_id)?;
+        Ok(last_token.insert(Arc::new(token)).clone())
     }
 
-    /// Checks what can change while a channel is open.
-    fn check_token(&self, token: &Token, delegation: &Delegation) -> Result<(), Error> {
-        let owner_keys = self.owner_keys.get(&delegation.owner);
-        let problem = match token.access {
-            _ if !owner_keys.is_some_and(|keys| keys.contains(&token.signer)) => {
-                format!("the token's signer {} is not a key of the owner", token.signer)
+    fn authorize_open(
+        &mut self,
+        id: ConnectionId,
+        index: DelegationIndex,
+        open: &Open,
+        now: Time,
+        work_bytes: &mut usize,
+    ) -> Result<Authorization, Error> {
+        let verified = self.verify_token(id, &open.token, work_bytes)?;
+        let delegation = &self.delegations[index];
+        let rule_count = verified.token.access.get_scope().map_or(0, |scope| scope.rules.len());
+        let snapshot_bytes = delegation.count_snapshot_bytes();
+        *work_bytes += snapshot_bytes + rule_count * delegation.keys.len() * RULE_KEY_BYTES;
+        let (claim, height) = (open.writer.as_ref(), self.feed.height);
+        let Delegation { assignment, keys, .. } = delegation;
+        let authorization = Authorization::from_token(verified, assignment, keys, claim, height)?;
+        self.check_token(&authorization, delegation)?;
+        match claim {
+            Some(_) if authorization.is_owner() => {}
+            Some(claim) => delegation.check_epoch_reserve(claim)?,
+            None => {
+                let channels = delegation.channels.iter().map(|&address| self.get_channel(address));
+                let observers = channels.filter(|channel| channel.slot_index.is_none());
+                authorization.check_observer_count(observers.map(|other| &other.authorization))?;
             }
-            _ if token.valid_until_height < self.feed.height => {
-                format!("the token expired at height {}", token.valid_until_height)
-            }
-            Access::Writer { slot, .. }
-                if delegation.terms.closed_slots.unbounded_shr(slot.into()) & 1 == 1 =>
-            {
-                format!("the owner closed slot {slot}")
-            }
-            _ => return Ok(()),
-        };
-        Err(Error::Unauthorized(problem))
+        }
+        authorization.admit_read(&mut self.rate_limiter, snapshot_bytes, now)?;
+        Ok(authorization)
+    }
+
+    fn check_token(&self, token: &Authorization, delegation: &Delegation) -> Result<(), Error> {
+        let owner_keys = self.owner_keys.get(&delegation.owner).map_or(&[][..], Vec::as_slice);
+        token.check_validity(owner_keys, &delegation.terms, self.feed.height)
     }
 
     fn bind_channel(
@@ -140,30 +152,16 @@ impl Engine {
         id: ConnectionId,
         index: DelegationIndex,
         open: &Open,
-        token: Arc<Token>,
+        authorization: Authorization,
         needs_vacancy: bool,
     ) -> Result<(), Error> {
-        let delegation = &self.delegations[index];
-        self.check_token(&token, delegation)?;
-        check_access(&token.access, delegation, open.writer.as_ref())?;
-        let claim = match &open.writer {
-            Some(claim) => {
-                if token.access != Access::Owner {
-                    delegation.check_epoch_reserve(claim)?;
-                }
-                Some(self.take_slot(index, claim, needs_vacancy)?)
-            }
-            None => {
-                let channel_count = delegation.channels.len() + 1;
-                check_limit("the number of open channels", channel_count, MAX_OBSERVERS)?;
-                None
-            }
-        };
-        let (slot_index, writer) = claim.unzip();
-        self.min_token_height = self.min_token_height.min(token.valid_until_height);
+        let claim = open.writer.as_ref().map(|claim| self.take_slot(index, claim, needs_vacancy));
+        let (slot_index, writer) = claim.transpose()?.unzip();
+        self.min_token_height = self.min_token_height.min(authorization.get_last_height());
         let channels = &mut self.connections[id].channels;
         channels.resize_with(channels.len().max(open.channel as usize + 1), || None);
-        channels[open.channel as usize] = Some(Channel { delegation: index, slot_index, token });
+        channels[open.channel as usize] =
+            Some(Channel { delegation: index, slot_index, authorization });
 
         let delegation = &mut self.delegations[index];
         let address = ChannelAddress { connection: id, channel: open.channel };
@@ -252,10 +250,10 @@ impl Engine {
     /// Closes the delegation's channels whose tokens are no longer valid.
     pub(super) fn recheck_tokens(&mut self, index: DelegationIndex) {
         for address in self.delegations[index].channels.clone() {
-            let token = &self.get_channel(address).token;
+            let token = &self.get_channel(address).authorization;
             match self.check_token(token, &self.delegations[index]) {
                 Ok(()) => {
-                    self.min_token_height = self.min_token_height.min(token.valid_until_height)
+                    self.min_token_height = self.min_token_height.min(token.get_last_height())
                 }
                 Err(error) => self.close_channel(address, CloseReason::Error(error)),
             }
@@ -263,15 +261,16 @@ impl Engine {
     }
 
     /// Closes every channel whose token satisfies `is_suspect` and is no longer valid.
-    pub(super) fn recheck_all_tokens(&mut self, is_suspect: impl Fn(&Token) -> bool) {
+    pub(super) fn recheck_all_tokens(&mut self, is_suspect: impl Fn(&Authorization) -> bool) {
         let mut min_token_height = Height::MAX;
         let mut suspects = Vec::new();
         for (_, connection) in self.connections.iter() {
             for channel in connection.channels.iter().flatten() {
-                if is_suspect(&channel.token) {
+                if is_suspect(&channel.authorization) {
                     suspects.push(channel.delegation);
                 } else {
-                    min_token_height = min_token_height.min(channel.token.valid_until_height);
+                    min_token_height =
+                        min_token_height.min(channel.authorization.get_last_height());
                 }
             }
         }
@@ -314,24 +313,4 @@ impl Engine {
         connection.backlog = Bytes::new();
         connection.deferred_opens = Vec::new();
     }
-}
-
-fn check_access(
-    access: &Access,
-    delegation: &Delegation,
-    claim: Option<&SlotClaim>,
-) -> Result<(), Error> {
-    let problem = match (access, claim) {
-        (Access::Writer { origin, .. } | Access::Observer { origin }, _)
-            if *origin != delegation.assignment.origin =>
-        {
-            format!("the token is for delegation {origin}, not {}", delegation.assignment.origin)
-        }
-        (Access::Writer { slot, .. }, Some(claim)) if *slot != claim.slot => {
-            format!("the token is for slot {slot}, not {}", claim.slot)
-        }
-        (Access::Observer { .. }, Some(_)) => "the token is for an observer".to_owned(),
-        _ => return Ok(()),
-    };
-    Err(Error::Unauthorized(problem))
 }

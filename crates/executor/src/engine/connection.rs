@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::HEARTBEAT_INTERVAL;
 use leasehold_protocol::wire::{ChannelId, ExecutorResponse, append_value};
-use leasehold_protocol::{Time, Token, prefetch_address, prefetch_memory};
+use leasehold_protocol::{Time, prefetch_address, prefetch_memory};
 use slab::Slab;
 
+use super::authorization::{Authorization, VerifiedToken};
 use super::delegation::DelegationIndex;
 
 /// Reused after `Engine::close_connection`.
@@ -35,7 +36,7 @@ pub(super) struct Channel {
     pub delegation: DelegationIndex,
     /// An index into the delegation's `slots`. `None` for an observer.
     pub slot_index: Option<u8>,
-    pub token: Arc<Token>,
+    pub authorization: Authorization,
 }
 
 #[derive(Default)]
@@ -46,8 +47,8 @@ pub(super) struct Connection {
     pub backlog: Bytes,
     /// Encoded `Open` requests for delegations that the feed has not reached.
     pub deferred_opens: Vec<u8>,
-    /// The encoding of the last valid token, so that its signature is verified once.
-    pub verified_token: Option<(Bytes, Arc<Token>)>,
+    /// The last valid token, so that its signature is verified once.
+    pub verified_token: Option<Arc<VerifiedToken>>,
     pub is_disconnecting: bool,
     heartbeat_time: Option<Time>,
     output_time: Time,

@@ -7,9 +7,9 @@ use leasehold_protocol::limits::{MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::wire::{ChannelId, SlotClaim, SlotGrant, Snapshot, Watermark};
 use leasehold_protocol::{
     Assignment, Checkpoint, Constraints, DeltaEncoder, Ending, Error, Grant, Height, HolderRank,
-    KeyList, PrefetchCursor, PrincipalId, RecordIndex, RecordSet, Scope, Sequence, SlotIndex,
-    SlotUpdate, Terms, Transition, apply_delta_in_place, apply_overwrites, check_limit,
-    prefetch_address, prefetch_memory, truncate_checksum,
+    KeyList, PrefetchCursor, PrincipalId, RecordIndex, RecordSet, Sequence, SlotIndex, SlotUpdate,
+    Terms, Transition, apply_delta_in_place, apply_overwrites, check_limit, prefetch_address,
+    prefetch_memory, truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -28,6 +28,8 @@ const MIN_EPOCHS_PER_SLOT: usize = 2;
 /// The hardware's prefetcher keeps up with a scan of a larger buffer.
 const MAX_PREFETCH_BYTES: usize = 16 * 1024;
 const MAX_PREFETCH_SLOTS: usize = 8;
+/// The cost of a snapshot without records, in bytes of other work.
+const SNAPSHOT_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ChannelAddress {
@@ -149,6 +151,10 @@ impl Delegation {
         }
     }
 
+    pub fn get_records(&self) -> &RecordSet {
+        &self.records
+    }
+
     pub fn get_value_bytes(&self) -> usize {
         self.records.get_value_bytes()
     }
@@ -197,7 +203,6 @@ impl Delegation {
         cursor: &mut PrefetchCursor,
         slot_index: u8,
         operations: &[u8],
-        scope: Option<&Scope>,
         max_value_bytes: usize,
     ) -> Result<usize, Error> {
         let (sequence, versions) = (self.sequence + 1, &mut *self.versions);
@@ -205,11 +210,10 @@ impl Delegation {
             versions[usize::from(record)] = CompactVersion::from_sequence(sequence);
             cursor.prefetch_line();
         };
-        let update_count =
-            match apply_overwrites(&mut self.records, operations, scope, report_write) {
-                Some(update_count) => update_count,
-                None => self.apply_operations(transition, operations, scope, max_value_bytes)?,
-            };
+        let update_count = match apply_overwrites(&mut self.records, operations, report_write) {
+            Some(update_count) => update_count,
+            None => self.apply_operations(transition, operations, max_value_bytes)?,
+        };
         self.sequence = sequence;
         let slot = &mut self.slots[usize::from(slot_index)];
         slot.count += 1;
@@ -222,7 +226,6 @@ impl Delegation {
         &mut self,
         transition: &mut Transition,
         operations: &[u8],
-        scope: Option<&Scope>,
         max_value_bytes: usize,
     ) -> Result<usize, Error> {
         let has_version = |record: RecordIndex, version| {
@@ -230,7 +233,12 @@ impl Delegation {
             current != CompactVersion::ABSENT
                 && current.to_version(self.assignment.number) == version
         };
-        let constraints = Constraints { keys: &self.keys, scope, max_value_bytes, has_version };
+        let constraints = Constraints {
+            keys: &self.keys,
+            allows_overlapping_transfers: false,
+            max_value_bytes,
+            has_version,
+        };
         let changed = transition.apply_operations(&mut self.records, operations, &constraints)?;
         for &record in changed {
             self.versions[usize::from(record)] = match self.records.get_value(record) {
@@ -330,6 +338,11 @@ impl Delegation {
         slot.rank = rank;
         slot.epochs.push(Epoch { start_count: slot.count, holder_id: claim.holder_id });
         Ok(index)
+    }
+
+    /// Estimates the work of sending a snapshot, in bytes.
+    pub fn count_snapshot_bytes(&self) -> usize {
+        SNAPSHOT_BYTES + self.records.get_value_bytes() + size_of_val(&*self.versions)
     }
 
     pub fn take_snapshot(&self) -> Snapshot {

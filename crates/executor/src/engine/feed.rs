@@ -94,7 +94,7 @@ impl Engine {
             self.end_delegation(index, Ending::TimedOut, Urgency::Final);
         }
         if self.min_token_height < height {
-            self.recheck_all_tokens(|token| token.valid_until_height < height);
+            self.recheck_all_tokens(|token| token.get_last_height() < height);
         }
         self.retry_deferred_opens();
         // While the feed catches up, a renewal would name a height that is already old.
@@ -136,7 +136,7 @@ impl Engine {
         let mut withdrawn = self.owner_keys.insert(owner, keys).unwrap_or_default();
         withdrawn.retain(|key| !self.owner_keys[&owner].contains(key));
         if !withdrawn.is_empty() {
-            self.recheck_all_tokens(|token| withdrawn.contains(&token.signer));
+            self.recheck_all_tokens(|token| withdrawn.contains(token.get_signer()));
         }
     }
 

@@ -110,7 +110,7 @@ impl Engine {
         connections.clone().for_each(Connection::prefetch_buffers);
         let delegations = connections.filter_map(|connection| match &connection.channels[..] {
             [Some(channel)] => {
-                prefetch_memory(&channel.token.access);
+                channel.authorization.prefetch_restriction();
                 Some(&self.delegations[channel.delegation])
             }
             _ => None,

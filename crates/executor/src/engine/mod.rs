@@ -1,5 +1,6 @@
 //! All of an executor's logic, without I/O, clock or threads.
 
+mod authorization;
 mod channels;
 mod checkpoints;
 mod connection;
@@ -8,6 +9,7 @@ mod feed;
 mod lease;
 mod lookahead;
 mod packer;
+mod rate_limit;
 mod requests;
 mod schedule;
 mod upload;
@@ -31,6 +33,7 @@ use self::connection::Connections;
 use self::delegation::{Delegation, DelegationIndex};
 use self::feed::Feed;
 use self::lease::{Lease, Registration};
+use self::rate_limit::RateLimiter;
 pub use self::requests::MAX_QUEUE_DELAY;
 use self::schedule::Schedule;
 use self::voters::Voters;
@@ -116,6 +119,7 @@ pub struct Engine {
     deferring_connections: VecDeque<ConnectionId>,
     /// No token of an open channel has a lower `valid_until_height`.
     min_token_height: Height,
+    rate_limiter: RateLimiter,
     transition: Transition,
     is_draining: bool,
     counters: Counters,
@@ -139,6 +143,7 @@ impl Engine {
             connections: Connections::default(),
             deferring_connections: VecDeque::new(),
             min_token_height: Height::MAX,
+            rate_limiter: RateLimiter::default(),
             transition: Transition::default(),
             is_draining: false,
             counters: Counters::default(),

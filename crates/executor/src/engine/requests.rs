@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorRequest, ExecutorResponse};
-use leasehold_protocol::{Access, Ending, Error, PrefetchCursor, Sequence, Time, check_limit};
+use leasehold_protocol::{Ending, Error, PrefetchCursor, Sequence, Time, check_limit};
 
+use super::authorization::Proposal;
 use super::connection::PAUSE_OUTPUT_BYTES;
 use super::delegation::{ChannelAddress, DelegationIndex};
 use super::lookahead::Lookahead;
@@ -150,11 +151,15 @@ impl Engine {
             ExecutorRequest::Finish { channel, number, operations, result } => {
                 Submission { channel, number, operations, result: Some(result) }
             }
-            ExecutorRequest::Open(open) => return self.open_channel(connection, open, false),
-            ExecutorRequest::OpenIfVacant(open) => {
-                return self.open_channel(connection, open, true);
+            ExecutorRequest::Open(open) => {
+                return self.open_channel(connection, open, false, turn.now);
             }
-            ExecutorRequest::Read { channel } => return self.send_snapshot(connection, channel),
+            ExecutorRequest::OpenIfVacant(open) => {
+                return self.open_channel(connection, open, true, turn.now);
+            }
+            ExecutorRequest::Read { channel } => {
+                return self.send_snapshot(connection, channel, turn.now);
+            }
             ExecutorRequest::Checkpoint { channel } => {
                 self.request_checkpoint(connection, channel, turn.now);
                 return 0;
@@ -196,22 +201,22 @@ impl Engine {
         } else if let Some(refusal) = &turn.refusal {
             return Err(refusal.clone());
         }
-        let scope = match &channel.token.access {
-            Access::Writer { scope, .. } => Some(scope),
-            Access::Owner | Access::Observer { .. } => None,
-        };
         if let Some(result) = result {
             check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES)?;
-            if scope.is_some_and(|scope| !scope.may_finish) {
-                return Err(Error::Unauthorized("the token does not allow finish".to_owned()));
-            }
         }
+        let proposal = Proposal {
+            operations,
+            is_finish: result.is_some(),
+            records: delegation.get_records(),
+            keys: &delegation.keys,
+            max_value_bytes: turn.max_value_bytes,
+        };
+        channel.authorization.admit_transaction(&mut self.rate_limiter, &proposal, turn.now)?;
         let update_count = delegation.apply_transaction(
             &mut self.transition,
             &mut turn.cursor,
             slot_index,
             operations,
-            scope,
             turn.max_value_bytes,
         )?;
         self.counters.applied_transactions += 1;
@@ -280,17 +285,27 @@ impl Engine {
         self.disconnect_slow_consumers(index);
     }
 
-    fn send_snapshot(&mut self, id: ConnectionId, channel: ChannelId) -> usize {
+    fn send_snapshot(&mut self, id: ConnectionId, channel: ChannelId, now: Time) -> usize {
         let Some(state) = self.connections[id].get_channel(channel) else { return 0 };
         let delegation = &self.delegations[state.delegation];
+        let byte_count = delegation.count_snapshot_bytes();
+        // A read has no refusal of its own. The client opens again later, and repeats it.
+        if let Err(error) = state.authorization.admit_read(&mut self.rate_limiter, byte_count, now)
+        {
+            self.close_channel(
+                ChannelAddress { connection: id, channel },
+                CloseReason::Error(error),
+            );
+            return 0;
+        }
         let snapshot = Box::new(delegation.take_snapshot());
         self.connections.send_response(id, &ExecutorResponse::Snapshot { channel, snapshot });
-        delegation.get_value_bytes()
+        byte_count
     }
 
     fn request_checkpoint(&mut self, id: ConnectionId, channel: ChannelId, now: Time) {
         if let Some(channel) = self.connections[id].get_channel(channel)
-            && !matches!(channel.token.access, Access::Observer { .. })
+            && channel.authorization.may_request_checkpoint()
             && self.schedule.request_explicit(channel.delegation, now)
         {
             self.checkpointer.request_demand_report();

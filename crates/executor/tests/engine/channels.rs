@@ -1,4 +1,4 @@
-//! Transactions, writer slots, tokens and subscriptions.
+//! Transactions, writer slots and subscriptions.
 
 use std::time::Duration;
 
@@ -8,10 +8,6 @@ use leasehold_protocol::*;
 
 use crate::client::*;
 use crate::fixture::*;
-
-fn is_unauthorized(reason: &CloseReason) -> bool {
-    matches!(reason, CloseReason::Error(Error::Unauthorized(_)))
-}
 
 #[test]
 fn acknowledges_a_pipeline_in_one_run_and_rejects_what_follows_a_failure() {
@@ -120,26 +116,6 @@ fn continues_a_released_epoch_unless_an_earlier_open_of_its_holder_can_still_arr
 }
 
 #[test]
-fn keeps_slot_epochs_for_the_owner_and_other_slots_when_one_token_opens_without_end() {
-    let mut fixture = Fixture::new();
-    let assignment = fixture.delegate("m", 1);
-    let tokens = [1, 2].map(|slot| {
-        let scope = Scope::new(None, None, false);
-        let access = Access::Writer { origin: assignment.origin, slot, scope };
-        sign_token(&get_owner_key(), access, Height::MAX)
-    });
-    let base = create_open(assignment);
-    let mut open_slot = |slot: u8, holder_id| {
-        let writer = Some(SlotClaim { slot, ..create_claim(holder_id, 1) });
-        let token = tokens[usize::from(slot) - 1].clone();
-        fixture.open_channel(Open { token, writer, ..base.clone() }).is_ok()
-    };
-    assert_eq!((0..).take_while(|&holder_id| open_slot(1, holder_id)).count(), 768);
-    assert!(open_slot(2, 0));
-    fixture.open_writer(assignment);
-}
-
-#[test]
 fn refuses_a_conditional_open_while_another_holder_is_connected() {
     let mut fixture = Fixture::new();
     let assignment = fixture.delegate("m", 1);
@@ -154,61 +130,6 @@ fn refuses_a_conditional_open_while_another_holder_is_connected() {
     fixture.engine.close_connection(holder.connection);
     fixture.send_requests(connection, &request);
     assert!(matches!(fixture.receive_responses(connection)[..], [Response::Opened { .. }]));
-}
-
-#[test]
-fn refuses_tokens_beyond_their_scope() {
-    let mut fixture = Fixture::new();
-    let (assignment, other) = (fixture.delegate("m", 2), fixture.delegate("n", 1));
-    let scope = Scope::new(Some(&[1]), Some(&[OperationKind::Put]), false);
-    let create_access = |origin, slot| Access::Writer { origin, slot, scope: scope.clone() };
-    let valid = sign_token(&get_owner_key(), create_access(assignment.origin, 0), Height(100));
-    let mut forged = valid.to_vec();
-    *forged.last_mut().unwrap() ^= 1;
-    for token in [
-        forged.into(),
-        sign_token(&create_key(9), Access::Owner, Height(100)),
-        sign_token(&get_owner_key(), Access::Owner, Height(1)),
-        sign_token(&get_owner_key(), create_access(other.origin, 0), Height(100)),
-        sign_token(&get_owner_key(), create_access(assignment.origin, 1), Height(100)),
-        sign_token(&get_owner_key(), Access::Observer { origin: assignment.origin }, Height(100)),
-    ] {
-        let result = fixture.open_channel(Open { token, ..create_open(assignment) });
-        assert!(matches!(result, Err(Error::Unauthorized(_))));
-    }
-    let (mut writer, _) =
-        fixture.open_channel(Open { token: valid, ..create_open(assignment) }).unwrap();
-    assert!(matches!(
-        fixture.apply(&mut writer, &encode_put(0, b"a")),
-        Err(Error::Unauthorized(_))
-    ));
-    assert!(matches!(fixture.finish(&mut writer, &[]), Err(Error::Unauthorized(_))));
-    assert_eq!(fixture.apply(&mut writer, &encode_put(1, b"a")), Ok(Sequence(1)));
-}
-
-#[test]
-fn closes_open_channels_whose_tokens_become_invalid() {
-    let mut fixture = Fixture::new();
-    let administer = |change| Body::Administer { principal: "owner".into(), changes: vec![change] };
-    let second_key = create_key(3);
-    fixture.submit(administer(PrincipalChange::AddKey(second_key.get_public_key()))).unwrap();
-    let assignment = fixture.delegate("m", 1);
-    let height = fixture.state.get_height();
-    let tokens = [(0, 1, height), (1, 1, Height(1000)), (2, 3, Height(1000)), (3, 1, Height(1000))];
-    let [expiring, closed, withdrawn, mut kept] = tokens.map(|(slot, key_seed, valid_until)| {
-        let scope = Scope::new(None, None, true);
-        let access = Access::Writer { origin: assignment.origin, slot, scope };
-        let token = sign_token(&create_key(key_seed), access, valid_until);
-        let writer = Some(SlotClaim { slot, ..create_claim(1, 1) });
-        fixture.open_channel(Open { token, writer, ..create_open(assignment) }).unwrap().0
-    });
-    fixture.run_blocks(1);
-    assert!(is_unauthorized(&fixture.expect_close(&expiring)));
-    fixture.submit(Body::CloseSlots { delegation: assignment.number, slots: 1 << 1 }).unwrap();
-    assert!(is_unauthorized(&fixture.expect_close(&closed)));
-    fixture.submit(administer(PrincipalChange::RemoveKey(second_key.get_public_key()))).unwrap();
-    assert!(is_unauthorized(&fixture.expect_close(&withdrawn)));
-    assert_eq!(fixture.apply(&mut kept, &encode_put(0, b"a")), Ok(Sequence(1)));
 }
 
 #[test]

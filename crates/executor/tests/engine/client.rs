@@ -27,7 +27,8 @@ pub fn create_claim(holder_id: u64, attempt: u32) -> SlotClaim {
 
 /// Opens slot 0 on channel 0 with the owner's token.
 pub fn create_open(assignment: Assignment) -> Open {
-    let token = sign_token(&get_owner_key(), Access::Owner, Height::MAX);
+    let token =
+        sign_token(&get_owner_key(), Access::Owner { lease: assignment.lease }, Height::MAX);
     Open { channel: 0, assignment, token, writer: Some(create_claim(1, 1)), is_subscribed: false }
 }
 

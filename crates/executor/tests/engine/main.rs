@@ -5,3 +5,4 @@ mod checkpoints;
 mod client;
 mod fixture;
 mod leases;
+mod tokens;

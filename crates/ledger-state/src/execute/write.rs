@@ -166,7 +166,8 @@ fn run_operations(
         let view = &views[usize::from(index)];
         view.value.is_some() && unpack_version(&view.version) == expected
     };
-    let constraints = Constraints { keys, scope: None, max_value_bytes, has_version };
+    let constraints =
+        Constraints { keys, allows_overlapping_transfers: true, max_value_bytes, has_version };
     Transition::default().apply_operations(&mut values, operations, &constraints)?;
     Ok(values)
 }

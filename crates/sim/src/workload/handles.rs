@@ -10,8 +10,8 @@ use leasehold_client::{
     Error, Event, HandleOptions, Rollback, State, Transaction, TransactionNumber,
 };
 use leasehold_protocol::{
-    Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, KeyList, Placement,
-    Query, Scope, Time, Token,
+    Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, KeyList, KeySet,
+    Placement, Query, Rule, Scope, Time, Token, TokenOptions,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -182,7 +182,7 @@ impl Workload {
         } else {
             let slot = Some(context.rng.random_range(0..3)).filter(|slot| *slot > 0);
             let access = match slot {
-                Some(slot) => Access::Writer { origin, slot, scope: Scope::new(None, None, true) },
+                Some(slot) => Access::Writer { origin, slot, scope: create_player_scope(&target) },
                 None => Access::Observer { origin },
             };
             let key = get_key(target.owner);
@@ -383,4 +383,14 @@ impl Workload {
         };
         context.increment_counter(counter);
     }
+}
+
+/// Allows what `submit_transfer` sends.
+fn create_player_scope(target: &Match) -> Scope {
+    let all = || KeySet::from_prefix("");
+    let marks = (0..MARKS_BYTES as u32).step_by(8).map(|offset| Rule::increase_at(all(), offset));
+    let rules = marks.chain([Rule::put(all()), Rule::delete(all()), Rule::transfer(all(), all())]);
+    let options =
+        TokenOptions { may_finish: true, max_bytes: u32::MAX, ..TokenOptions::from_rules(rules) };
+    options.to_scope(&target.keys).expect("the rules are valid")
 }

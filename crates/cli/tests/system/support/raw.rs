@@ -105,8 +105,8 @@ impl RawChannel {
         let token = Token {
             chain_id: system.get_profile().chain_id,
             signer: key.get_public_key(),
-            valid_until_height: Height(u64::MAX),
-            access: Access::Owner,
+            valid_until_height: Height::MAX,
+            access: Access::Owner { lease: assignment.lease },
         };
         let writer =
             slot.map(|slot| SlotClaim { slot, holder_id: rand::random(), attempt: 1, rank: None });

@@ -40,7 +40,11 @@ impl Handle {
             channel: id,
             assignment,
             token: match &self.credential {
-                Credential::Owner(key) => context.get_owner_token(key),
+                Credential::Owner(key) => {
+                    let height = context.ledger.height.max(assignment.start_height);
+                    let chain_id = context.ledger.network.chain_id;
+                    context.owner_tokens.get_token(key, chain_id, assignment.lease, height)
+                }
                 Credential::Token(token) => token.clone(),
             },
             writer: slot.map(|slot| SlotClaim { slot, holder_id, attempt, rank }),
@@ -316,6 +320,10 @@ impl Handle {
         };
         // The executor has no record of a refused open.
         self.attempt -= u32::from(!was_open);
+        if let Error::Expired { height, .. } = error {
+            // The owner's token was signed at an outdated height. The next open has a new one.
+            context.ledger.height = context.ledger.height.max(height);
+        }
         let is_permanent = matches!(
             error,
             Error::Displaced
@@ -323,7 +331,6 @@ impl Handle {
                 | Error::Malformed(_)
                 | Error::Invalid(_)
                 | Error::TooLarge { .. }
-                | Error::Expired { .. }
         );
         if is_permanent && matches!(self.phase, Phase::Active(_)) {
             if was_open {

@@ -1,0 +1,119 @@
+//! Issues tokens, and finds what one is for.
+
+use std::time::Duration;
+
+use clap::Args;
+use leasehold_client::{Client, KeySet, Rule, TokenOptions};
+use leasehold_protocol::{Access, DelegationNumber, SlotIndex, Token, parse_token};
+use serde_json::json;
+
+use super::Context;
+use super::output::{Failure, Result};
+
+#[derive(Args)]
+pub struct TokenArguments {
+    /// The delegation's number.
+    number: DelegationNumber,
+    /// The writer slot that the holder opens.
+    #[arg(long, required_unless_present = "observer")]
+    slot: Option<SlotIndex>,
+    /// The holder can only read and subscribe.
+    #[arg(long, conflicts_with_all = ["slot", "ScopeArguments"])]
+    observer: bool,
+    /// The time after which the token expires.
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    validity: Duration,
+    #[command(flatten)]
+    scope: ScopeArguments,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "What a writer may do")]
+struct ScopeArguments {
+    /// Overwrite bytes of these records.
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    patch: Vec<String>,
+    /// Set these records.
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    put: Vec<String>,
+    /// Delete these records.
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    delete: Vec<String>,
+    /// Add to the integer at offset 0 of these records.
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    increase: Vec<String>,
+    /// Subtract from the integer at offset 0 of these records.
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    decrease: Vec<String>,
+    /// Transfer between the integers at offset 0, in this direction only.
+    #[arg(long, value_names = ["SOURCE", "TARGET"], num_args = 2)]
+    transfer: Vec<String>,
+    /// Finish the delegation.
+    #[arg(long)]
+    finish: bool,
+    /// The total size to which the holder may grow the records of --put.
+    #[arg(long, value_name = "BYTES", default_value_t = TokenOptions::default().max_bytes)]
+    max_bytes: u32,
+    /// The holder's rate limit in transactions.
+    #[arg(long, value_name = "COUNT", default_value_t = TokenOptions::default().transactions_per_s)]
+    transactions_per_s: u32,
+    /// The holder's rate limit in bytes of operations.
+    #[arg(long, value_name = "BYTES", default_value_t = TokenOptions::default().bytes_per_s)]
+    bytes_per_s: u32,
+}
+
+impl ScopeArguments {
+    fn into_options(self, validity: Duration) -> Result<TokenOptions> {
+        let lists = [
+            (self.patch, Rule::patch as fn(KeySet) -> Rule),
+            (self.put, Rule::put),
+            (self.delete, Rule::delete),
+            (self.increase, Rule::increase),
+            (self.decrease, Rule::decrease),
+        ];
+        let rules = lists.into_iter().filter(|(keys, _)| !keys.is_empty());
+        let transfers = self.transfer.chunks(2).map(|pair| Rule::transfer(&*pair[0], &*pair[1]));
+        let options = TokenOptions::from_rules(
+            rules.map(|(keys, create_rule)| create_rule(keys.into())).chain(transfers),
+        );
+        if options.rules.is_empty() && !self.finish {
+            return Err(Failure::invalid(
+                "a token allows only what it lists: pass --patch KEY, --put KEY or another right",
+            ));
+        }
+        let Self { finish: may_finish, max_bytes, transactions_per_s, bytes_per_s, .. } = self;
+        Ok(TokenOptions {
+            may_finish,
+            max_bytes,
+            transactions_per_s,
+            bytes_per_s,
+            validity,
+            ..options
+        })
+    }
+}
+
+pub(super) async fn issue_token(context: &Context, arguments: TokenArguments) -> Result {
+    let TokenArguments { number, slot, validity, scope, .. } = arguments;
+    let writer = slot.map(|slot| Ok::<_, Failure>((slot, scope.into_options(validity)?)));
+    let writer = writer.transpose()?;
+    let handle = context.client.attach_by_number(number).read_only().auto_revoke(false).await?;
+    let token = match writer {
+        Some((slot, options)) => handle.issue_token(slot, &options)?,
+        None => handle.issue_observer_token(validity)?,
+    };
+    context.output.print_value(&json!({ "token": token }), |_| token.clone())
+}
+
+/// Checks that `token` is a writer's, for delegation `number` or another with its name.
+pub(super) async fn check_token(client: &Client, token: &str, number: DelegationNumber) -> Result {
+    let access = Token::decode_unverified(&parse_token(token.as_bytes())?)?.access;
+    let expected = client.get_delegation(number).await?.assignment.origin;
+    match access {
+        Access::Writer { origin, .. } if origin == expected => Ok(()),
+        _ => Err(Failure::new(
+            "unauthorized",
+            format!("the token is not for a writer of delegation {number}"),
+        )),
+    }
+}

@@ -1,0 +1,37 @@
+//! The tokens that an owner signs for its own channels.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use leasehold_protocol::{Access, ChainId, Height, LeaseId, PublicKey, SigningKey, Token};
+
+/// 10 minutes. A token is replaced after half of that.
+const VALIDITY_BLOCKS: u64 = 1500;
+
+/// One token per key and lease, so that an executor verifies it once per connection.
+#[derive(Default)]
+pub(super) struct OwnerTokens {
+    /// Each with the height from which it is replaced.
+    tokens: BTreeMap<(PublicKey, LeaseId), (Height, Bytes)>,
+}
+
+impl OwnerTokens {
+    /// `height` is the latest that the client knows of.
+    pub fn get_token(
+        &mut self,
+        key: &SigningKey,
+        chain_id: ChainId,
+        lease: LeaseId,
+        height: Height,
+    ) -> Bytes {
+        let signer = key.get_public_key();
+        match self.tokens.get(&(signer, lease)) {
+            Some((renewal_height, token)) if height < *renewal_height => return token.clone(),
+            _ => self.tokens.retain(|_, (renewal_height, _)| height < *renewal_height),
+        }
+        let (valid_until_height, access) = (height + VALIDITY_BLOCKS, Access::Owner { lease });
+        let token = Token { chain_id, signer, valid_until_height, access }.sign(key);
+        self.tokens.insert((signer, lease), (height + VALIDITY_BLOCKS / 2, token.clone()));
+        token
+    }
+}

@@ -1,0 +1,136 @@
+//! How an application describes a writer's token. Every SDK and the command line use this.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Action, Rule, Scope};
+use crate::{Error, KeyList, OperationKind};
+
+/// What the holder of a writer's token may do. The default allows nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenOptions {
+    /// With `operations`, a short form of `rules` that allows each operation on each key.
+    pub keys: Option<Vec<String>>,
+    /// `Add` means the integer at offset 0, in both directions. `Transfer` needs a rule.
+    pub operations: Option<Vec<OperationKind>>,
+    pub rules: Vec<Rule>,
+    pub may_finish: bool,
+    /// The total size to which the holder may grow the records that it may `put`.
+    pub max_bytes: u32,
+    pub transactions_per_s: u32,
+    /// Counts the encoded operations.
+    pub bytes_per_s: u32,
+    pub validity: Duration,
+}
+
+impl Default for TokenOptions {
+    fn default() -> Self {
+        Self {
+            keys: None,
+            operations: None,
+            rules: Vec::new(),
+            may_finish: false,
+            max_bytes: 16 * 1024,
+            // About twice the input rate of the fastest games, which tick at 128 Hz.
+            transactions_per_s: 250,
+            bytes_per_s: 256 * 1024,
+            validity: Duration::from_secs(3600),
+        }
+    }
+}
+
+impl TokenOptions {
+    pub fn from_rules(rules: impl IntoIterator<Item = Rule>) -> Self {
+        Self { rules: rules.into_iter().collect(), ..Self::default() }
+    }
+
+    /// Checks the options against the `keys` of a delegation.
+    pub fn to_scope(&self, keys: &KeyList) -> Result<Scope, Error> {
+        let rules = merge_rules(self.expand_operations()?.into_iter().chain(self.rules.clone()));
+        if rules.is_empty() && !self.may_finish {
+            return Err(Error::Invalid(
+                "a token allows only what it lists, and this one lists nothing: pass `rules`, or \
+                 `keys` with `operations`, such as the player's key with the operation patch"
+                    .to_owned(),
+            ));
+        }
+        let known_keys = keys.iter().collect();
+        rules.iter().try_for_each(|rule| check_rule(rule, &known_keys))?;
+        let Self { may_finish, max_bytes, transactions_per_s, bytes_per_s, .. } = *self;
+        if transactions_per_s == 0 || bytes_per_s == 0 {
+            return Err(Error::Invalid(format!(
+                "a token's rates must not be 0, but are {transactions_per_s} transactions and \
+                 {bytes_per_s} bytes per second"
+            )));
+        }
+        let scope = Scope { rules, may_finish, max_bytes, transactions_per_s, bytes_per_s };
+        scope.check_limits()?;
+        scope.resolve_keys(keys).check_integer_fields(keys)?;
+        Ok(scope)
+    }
+
+    fn expand_operations(&self) -> Result<Vec<Rule>, Error> {
+        let problem = match (&self.keys, &self.operations) {
+            (None, None) => return Ok(Vec::new()),
+            (Some(_), None) => {
+                "a token allows only what it lists: pass `operations` with `keys`, such as patch \
+                 or put"
+            }
+            (_, Some(kinds)) if kinds.contains(&OperationKind::Transfer) => {
+                "a token must fix the direction of a transfer: remove transfer from `operations`, \
+                 and add a transfer rule to `rules` that names the source and the target"
+            }
+            (None, Some(_)) => {
+                "a token allows only what it lists: pass `keys` with `operations`, or `rules` \
+                 with a prefix"
+            }
+            (Some(keys), Some(kinds)) => {
+                let expand_kind = |kind: &OperationKind| match kind {
+                    OperationKind::Patch => vec![Rule::patch(keys.clone())],
+                    OperationKind::Put => vec![Rule::put(keys.clone())],
+                    OperationKind::Delete => vec![Rule::delete(keys.clone())],
+                    OperationKind::Add => {
+                        vec![Rule::increase(keys.clone()), Rule::decrease(keys.clone())]
+                    }
+                    _ => Vec::new(),
+                };
+                return Ok(kinds.iter().flat_map(expand_kind).collect());
+            }
+        };
+        Err(Error::Invalid(problem.to_owned()))
+    }
+}
+
+/// Combines the rules that have the same action, since each rule costs time in every operation.
+fn merge_rules(rules: impl Iterator<Item = Rule>) -> Vec<Rule> {
+    let mut merged: Vec<Rule> = Vec::new();
+    for rule in rules {
+        match merged.iter_mut().find(|other| other.action == rule.action) {
+            Some(other) => {
+                other.keys.keys.extend(rule.keys.keys);
+                other.keys.prefixes.extend(rule.keys.prefixes);
+            }
+            None => merged.push(rule),
+        }
+    }
+    merged
+}
+
+fn check_rule(rule: &Rule, known_keys: &HashSet<&str>) -> Result<(), Error> {
+    for set in rule.iterate_key_sets() {
+        if set.keys.is_empty() && set.prefixes.is_empty() {
+            return Err(Error::Invalid("a token's rule lists no key and no prefix".to_owned()));
+        }
+        if let Some(key) = set.keys.iter().find(|key| !known_keys.contains(key.as_str())) {
+            return Err(Error::Invalid(format!("key {key:?} is not in the delegation")));
+        }
+    }
+    match rule.action {
+        Action::Patch { start, end } if start >= end => {
+            Err(Error::Invalid(format!("a patch rule's byte range {start}..{end} is empty")))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,127 @@
+//! What a scope allows, and which token options are refused.
+
+use leasehold_protocol::*;
+
+const KEYS: [&str; 5] = ["wallet", "pool", "unit/1", "unit/2", "world"];
+const MAX_VALUE_BYTES: usize = 80_000;
+
+fn create_keys() -> KeyList {
+    KeyList::new(KEYS).unwrap()
+}
+
+/// Returns the code of the refusal, for records with the given `lengths`.
+fn find_refusal(
+    options: &TokenOptions,
+    lengths: [Option<usize>; 5],
+    operations: &[Operation<'_>],
+) -> Option<&'static str> {
+    let (keys, mut encoding) = (create_keys(), Vec::new());
+    operations.iter().for_each(|operation| operation.encode(&mut encoding));
+    let records: RecordSet = lengths.into_iter().map(|length| Some(vec![0; length?])).collect();
+    let scope = options.to_scope(&keys).unwrap().resolve_keys(&keys);
+    let result = scope.check_operations(&encoding, &records, &keys, MAX_VALUE_BYTES);
+    result.err().map(|error| error.get_code())
+}
+
+fn create_transfer(source: (RecordIndex, u32), target: (RecordIndex, u32)) -> Operation<'static> {
+    let ((record, offset), (target, target_offset)) = (source, target);
+    Operation::Transfer { record, offset, target, target_offset, amount: 1 }
+}
+
+#[test]
+fn allows_each_operation_only_with_the_rule_that_lists_it() {
+    let create_patch = |record, offset| Operation::Patch { record, offset, bytes: &[1; 4] };
+    let create_add = |offset, delta| Operation::Add { record: 0, offset, delta };
+    let cases = [
+        (Rule::patch_at("wallet", 4..8), create_patch(0, 4)),
+        (Rule::patch_at("wallet", 0..7), create_patch(0, 3)),
+        (Rule::patch_at("wallet", 5..9), create_patch(0, 5)),
+        (Rule::patch(KeySet::from_prefix("unit/")), create_patch(3, 9)),
+        (Rule::patch("world"), create_patch(4, 0)),
+        (Rule::put("wallet"), Operation::Put { record: 0, value: &[1; 16] }),
+        (Rule::delete("wallet"), Operation::Delete { record: 0 }),
+        (Rule::delete("pool"), Operation::Delete { record: 1 }),
+        (Rule::increase("wallet"), create_add(0, 1)),
+        (Rule::increase_at("wallet", 4), create_add(4, 1)),
+        (Rule::decrease("wallet"), create_add(0, i64::MIN)),
+        (Rule::transfer("wallet", "pool"), create_transfer((0, 0), (1, 0))),
+        (Rule::transfer("pool", "wallet"), create_transfer((1, 0), (0, 0))),
+        (Rule::transfer("wallet", "world"), create_transfer((0, 0), (4, 0))),
+        (Rule::transfer_at("wallet", 0, "pool", 4), create_transfer((0, 0), (1, 4))),
+        (Rule::transfer_at("wallet", 4, "pool", 0), create_transfer((0, 4), (1, 0))),
+    ];
+    for (rule, allowed) in &cases {
+        let options = TokenOptions::from_rules([rule.clone()]);
+        let guard = Operation::ExpectAbsent { record: 2 };
+        for (_, operation) in &cases {
+            let refusal = find_refusal(&options, [Some(16); 5], &[guard, *allowed, *operation]);
+            let expected = (operation != allowed).then_some("unauthorized");
+            assert_eq!(refusal, expected, "{rule:?} and {operation:?}");
+        }
+        let outside = Operation::Delete { record: 999 };
+        assert_eq!(find_refusal(&options, [Some(16); 5], &[outside]), Some("unauthorized"));
+    }
+}
+
+#[test]
+fn limits_growth_to_max_bytes_and_keeps_a_reserve_for_the_owner() {
+    let rules = [Rule::put(KeySet::from_prefix("unit/")), Rule::increase("wallet")];
+    let options = TokenOptions { max_bytes: 100, ..TokenOptions::from_rules(rules) };
+    let put = |record, length| Operation::Put { record, value: &[0; 200][..length] };
+    let small = [None, None, Some(40), None, Some(1000)];
+    let oversized = [None, None, Some(200), None, None];
+    let full = [None, Some(10_000), Some(40), None, Some(59_955)];
+    let cases = [
+        (small, vec![put(3, 60)], true),
+        (small, vec![put(3, 61)], false),
+        (small, vec![put(2, 0), put(3, 200), put(3, 100)], true),
+        (small, vec![put(2, 0), put(3, 100), put(2, 40)], false),
+        (oversized, vec![put(2, 199)], true),
+        (oversized, vec![put(3, 1)], false),
+        (full, vec![put(3, 5)], true),
+        (full, vec![put(3, 6)], false),
+        (full, vec![Operation::Add { record: 0, offset: 0, delta: 1 }], false),
+    ];
+    for (lengths, operations, is_allowed) in cases {
+        let expected = (!is_allowed).then_some("too_large");
+        assert_eq!(find_refusal(&options, lengths, &operations), expected, "{operations:?}");
+    }
+}
+
+#[test]
+fn refuses_options_that_leave_anything_open_and_says_what_to_write() {
+    let create_options = |has_keys: bool, operations: Option<&[OperationKind]>| TokenOptions {
+        keys: has_keys.then(|| vec!["wallet".to_owned()]),
+        operations: operations.map(<[_]>::to_vec),
+        ..TokenOptions::default()
+    };
+    let from_rule = |rule| TokenOptions::from_rules([rule]);
+    let round_trip = [Rule::transfer_at("wallet", 0, "pool", 4), Rule::transfer("pool", "wallet")];
+    let prefixes = (0..65).map(|index| Rule::put(KeySet::from_prefix(index.to_string())));
+    let cases = [
+        (create_options(false, None), "pass `rules`"),
+        (create_options(true, None), "pass `operations`"),
+        (create_options(false, Some(&[OperationKind::Put])), "pass `keys`"),
+        (create_options(true, Some(&[OperationKind::Transfer])), "add a transfer rule"),
+        (from_rule(Rule::transfer("wallet", "pol")), "\"pol\" is not in the delegation"),
+        (from_rule(Rule::put(KeySet::default())), "no key"),
+        (from_rule(Rule::patch_at("wallet", 4..4)), "is empty"),
+        (TokenOptions::from_rules(round_trip), "overlapping integers of key \"pool\""),
+        (TokenOptions::from_rules(prefixes), "prefixes in the token is 65"),
+        (TokenOptions { bytes_per_s: 0, ..from_rule(Rule::put("wallet")) }, "must not be 0"),
+    ];
+    for (options, expected) in cases {
+        let message = options.to_scope(&create_keys()).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    let scope = create_options(true, Some(&[OperationKind::Add])).to_scope(&create_keys());
+    assert_eq!(scope.unwrap().rules, [Rule::increase("wallet"), Rule::decrease("wallet")]);
+}
+
+#[test]
+fn parses_only_the_text_form_of_a_token() {
+    let text = format_token(&[2, 0xab]);
+    assert_eq!(text, "02ab");
+    assert_eq!(parse_token(format!("{text}\n").as_bytes()).unwrap(), [2, 0xab][..]);
+    assert!(matches!(parse_token(&[2, 0xab]), Err(Error::Malformed(_))));
+}
