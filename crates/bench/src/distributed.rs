@@ -89,7 +89,7 @@ pub fn run_on_existing_cluster(
     cluster: &ExistingCluster,
     options: &RunOptions,
 ) -> Result<PartialReport> {
-    leasehold_cluster::raise_open_file_limit();
+    leasehold_os::raise_open_file_limit();
     let (Share { index, count }, profile) = (cluster.share, Profile::load(&cluster.profile)?);
     ensure!(
         count == 1 || cluster.start_unix_s.is_some(),

@@ -179,7 +179,7 @@ impl Run {
                 let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
                 let (meter, pending_work) = (Meter::new(self, shard), self.add_pending_work());
                 threads.push(self.spawn_thread(scope, format!("meter-{shard}"), move || {
-                    leasehold_threads::mark_background();
+                    leasehold_os::mark_background();
                     meter.consume_batches(receiver);
                     Ok(())
                 }));

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand, ValueEnum};
-use leasehold_cluster::{raise_open_file_limit, reserve_cores};
+use leasehold_os::{raise_open_file_limit, reserve_cores};
 
 use crate::probe::ProbeOptions;
 use crate::workload::{Server, Shape};

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use leasehold_cluster::deployment::{
+use leasehold_deployment::{
     HostList, PrincipalChanges, RotationStep, advance_authority_rotation, generate_deployment,
     has_chain,
 };

@@ -58,7 +58,7 @@ pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
     let mut config = ExecutorConfig::load(&arguments.node.config_path)?;
     if let Some(number) = arguments.instance {
         config = config.derive_instance(number)?;
-        config.core = supervisor::find_core(number);
+        config.core = leasehold_os::find_core(number);
     } else if let Some(core_count) = arguments.per_core {
         return supervisor::supervise_executors(&config, core_count);
     }
@@ -66,8 +66,8 @@ pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
 }
 
 fn prepare_process(arguments: &NodeArguments) -> Result<()> {
-    leasehold_cluster::exit_with_parent()?;
-    leasehold_cluster::raise_open_file_limit();
+    leasehold_os::exit_with_parent()?;
+    leasehold_os::raise_open_file_limit();
     arguments.logging.start_logging()?;
     // In every build profile: peers handle a crashed node, but not one that lacks a thread.
     std::panic::set_hook(Box::new(|panic| {

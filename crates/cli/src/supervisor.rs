@@ -51,22 +51,9 @@ fn start_instance(number: u16) -> Result<Child> {
     // This path still names the running program after an upgrade has replaced its file.
     let program =
         if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
-    let mut command = leasehold_cluster::create_node_command(program);
+    let mut command = leasehold_os::create_node_command(program);
     let mut arguments = std::env::args_os();
     std::os::unix::process::CommandExt::arg0(&mut command, arguments.next().unwrap_or_default());
     command.args(arguments).arg(format!("--instance={number}"));
     command.spawn().with_context(|| format!("cannot start executor {number}"))
-}
-
-/// Returns the `number`th core that this process may use, if it has that many.
-#[cfg(target_os = "linux")]
-pub fn find_core(number: NonZeroU16) -> Option<usize> {
-    let allowed = rustix::thread::sched_getaffinity(None).ok()?;
-    let mut cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
-    cores.nth(usize::from(number.get() - 1))
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn find_core(_number: NonZeroU16) -> Option<usize> {
-    None
 }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use leasehold_cluster::{Cluster, ClusterOptions, NodeConnection, NodeId};
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Answer, Body, Error, Height, KeyList, Operation, Query, Transaction, WatchFilter,
 };
+use leasehold_rpc::NodeConnection;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 

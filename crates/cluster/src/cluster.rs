@@ -56,7 +56,7 @@ impl Cluster {
             "{executor_count} executors and {replica_count} replicas exceed the limits of \
              {MAX_EXECUTOR_COUNT} and {MAX_REPLICA_COUNT}"
         );
-        crate::raise_open_file_limit();
+        leasehold_os::raise_open_file_limit();
         options.binary = std::path::absolute(&options.binary)?;
         options.directory = std::path::absolute(&options.directory)?;
         let directory_lock = lock_directory(&options.directory)?;

@@ -12,12 +12,13 @@ use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
     TlsFiles, generate_signing_key, save_signing_key, save_toml,
 };
+use leasehold_deployment::{CertificateAuthority, CertificateRole};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex, Permission, Principal};
 
 use crate::ports::PortRange;
 use crate::proxy::ProxyNetwork;
-use crate::{CertificateAuthority, CertificateRole, ClusterOptions, Endpoint, NodeId, NodeInfo};
+use crate::{ClusterOptions, Endpoint, NodeId, NodeInfo};
 
 /// All connections come from loopback, and benchmarks open one for each player.
 const LIMITS: ListenerLimits =

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use leasehold_config::DEFAULT_EXECUTOR_CAPACITY;
+use leasehold_deployment::format_ledger_name;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{Parameters, Permission};
 use serde::Serialize;
@@ -100,8 +101,7 @@ pub enum NodeId {
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self::Ledger(index @ ..VOTER_COUNT) => write!(formatter, "ledger-{}", index + 1),
-            Self::Ledger(index) => write!(formatter, "replica-{}", index + 1 - VOTER_COUNT),
+            Self::Ledger(index) => formatter.write_str(&format_ledger_name(index)),
             Self::Executor(index) => write!(formatter, "executor-{}", index + 1),
         }
     }

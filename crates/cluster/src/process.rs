@@ -2,18 +2,15 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
+use leasehold_os::create_node_command;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::NodeInfo;
 use crate::runtime::BackgroundRuntime;
-
-/// Holds the process ID of the cluster's owner in each node's environment.
-const PARENT_VARIABLE: &str = "LEASEHOLD_PARENT_PID";
 
 /// Covers all processes of a node so far. Zero on a system without `/proc`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -125,54 +122,4 @@ fn read_usage(pid: u32) -> Option<ResourceUsage> {
         peak_memory_bytes: read_bytes("VmHWM:").unwrap_or(0),
         memory_bytes: read_bytes("VmRSS:").unwrap_or(0),
     })
-}
-
-/// Returns a command for a node that must not outlive the thread that spawns it.
-pub fn create_node_command(program: impl AsRef<std::ffi::OsStr>) -> Command {
-    let mut command = Command::new(program);
-    command.env(PARENT_VARIABLE, std::process::id().to_string()).stdin(Stdio::null());
-    // Ctrl-C then reaches only the parent, which stops the nodes in order.
-    command.process_group(0);
-    command
-}
-
-/// A node calls this first, on its main thread. If `create_node_command` started the node, Linux
-/// then kills it when its parent dies, even while the node is paused.
-pub fn exit_with_parent() -> io::Result<()> {
-    let Ok(expected_parent) = std::env::var(PARENT_VARIABLE) else {
-        return Ok(());
-    };
-    #[cfg(target_os = "linux")]
-    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    if std::os::unix::process::parent_id().to_string() != expected_parent {
-        return Err(io::Error::other(format!("parent process {expected_parent} has exited")));
-    }
-    Ok(())
-}
-
-/// Raises the soft limit to the hard one. The usual 1,024 is far below a node's connections.
-pub fn raise_open_file_limit() {
-    let mut limit = rustix::process::getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    // macOS refuses an unlimited value. The old limit then stays.
-    let _ = rustix::process::setrlimit(Resource::Nofile, limit);
-}
-
-/// Keeps this thread, and the threads and unpinned processes that it starts later, off `cores`.
-/// Does nothing if no other core is available.
-#[cfg(target_os = "linux")]
-pub fn reserve_cores(cores: &[usize]) -> std::io::Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-    let mut remaining = sched_getaffinity(None)?;
-    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| remaining.unset(core));
-    if remaining.count() > 0 {
-        sched_setaffinity(None, &remaining)?;
-    }
-    Ok(())
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn reserve_cores(_cores: &[usize]) -> std::io::Result<()> {
-    Ok(())
 }

@@ -8,8 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{Answer, LeaseInfo, NodeRole, NodeStatus, Query};
+use leasehold_rpc::{NodeConnection, limit_duration};
 
-use crate::{Cluster, NodeConnection, NodeId, limit_duration};
+use crate::{Cluster, NodeId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
 use leasehold_net::{FRAME_TIMEOUT, FrameBudget, FrameReader, HANDSHAKE_TIMEOUT, Listener, Stream};
+use leasehold_os::read_clock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_REQUEST_FRAME_BYTES};
 use leasehold_protocol::wire::{Hello, LedgerRequest, LedgerResponse, append_value, encode_value};
 use leasehold_protocol::{Error, Time};
@@ -148,10 +149,10 @@ impl<T: Transport> Connection<T> {
             true => node.0.limits.expensive_turns.acquire().await.ok(),
             false => None,
         };
-        let start_time = Time::read_clock();
+        let start_time = read_clock();
         let result = self.fill_output(start_time);
         self.session.release_view();
-        self.is_expensive = Time::read_clock() - start_time >= EXPENSIVE_TURN_DURATION;
+        self.is_expensive = read_clock() - start_time >= EXPENSIVE_TURN_DURATION;
         drop(permit);
         // The requests before a malformed one still get their responses.
         self.write_output(&node).await?;
@@ -166,7 +167,7 @@ impl<T: Transport> Connection<T> {
     fn fill_output(&mut self, start_time: Time) -> Result<bool, Closed> {
         let mut is_exchanged = false;
         loop {
-            let now = Time::read_clock();
+            let now = read_clock();
             if self.operation.is_some()
                 || self.output.len() >= TURN_OUTPUT_BYTES
                 || now - start_time >= TURN_DURATION

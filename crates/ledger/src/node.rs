@@ -95,7 +95,7 @@ pub fn run_ledger(
 
 fn create_runtime(name: &str, thread_count: usize) -> io::Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.on_thread_start(leasehold_threads::mark_interactive);
+    builder.on_thread_start(leasehold_os::mark_interactive);
     // A turn of a connection can take a millisecond, so sockets are polled after few of them.
     builder.worker_threads(thread_count).thread_name(name).event_interval(8).enable_all().build()
 }

@@ -97,7 +97,7 @@ async fn transfer_leadership(node: &NodeHandle, target: Option<NodeIndex>) -> Re
 fn serialize_state(state: State) -> mpsc::Receiver<Bytes> {
     let (sender, receiver) = mpsc::channel(CHUNK_QUEUE_LENGTH);
     thread::spawn(move || {
-        leasehold_threads::mark_background();
+        leasehold_os::mark_background();
         if let Err(error) = state.write_snapshot(ChunkWriter(sender)) {
             tracing::warn!(%error, "a backup ended early");
         }

@@ -10,6 +10,7 @@ use crossbeam_channel::{Receiver, Sender, select_biased};
 use leasehold_consensus::{Event, LogPosition};
 use leasehold_ledger_core::{Class, Command, Output, Sequencer, View};
 use leasehold_ledger_state::State;
+use leasehold_os::read_clock;
 use leasehold_protocol::Time;
 use leasehold_replication::{Application, SnapshotReader, WrittenSnapshot};
 
@@ -96,10 +97,10 @@ impl SequencerThread {
     pub fn run(mut self, inputs: Receiver<Input>, commands: Receiver<Command>) -> anyhow::Error {
         loop {
             let deadline = self.sequencer.get_deadline().unwrap_or(Time::MAX);
-            let timeout = deadline - Time::read_clock();
+            let timeout = deadline - read_clock();
             if timeout.is_zero() && inputs.is_empty() {
                 for command in commands.try_iter().take(commands.len()) {
-                    self.sequencer.handle_command(Time::read_clock(), command);
+                    self.sequencer.handle_command(read_clock(), command);
                 }
                 self.handle_timeout();
             } else {
@@ -111,7 +112,7 @@ impl SequencerThread {
                     }
                     recv(commands) -> command => {
                         let command = command.expect("the node has a sender");
-                        self.sequencer.handle_command(Time::read_clock(), command);
+                        self.sequencer.handle_command(read_clock(), command);
                     }
                     default(timeout.min(Duration::from_secs(60))) => {}
                 }
@@ -128,7 +129,7 @@ impl SequencerThread {
                     tracing::info!(?event, %height, "the node's role changed");
                 }
                 let is_block = matches!(&event, Event::Appended(entry) if !entry.data.is_empty());
-                let now = Time::read_clock();
+                let now = read_clock();
                 self.sequencer.handle_event(now, event).context("cannot execute a block")?;
                 if is_block && self.sequencer.get_view().leading_term.is_none() {
                     self.execution_time = Some(self.record_step("execute", now));
@@ -157,7 +158,7 @@ impl SequencerThread {
     }
 
     fn handle_timeout(&mut self) {
-        let now = Time::read_clock();
+        let now = read_clock();
         let unix_ms = self.convert_to_unix_ms(now);
         self.sequencer.handle_timeout(now, unix_ms);
         match self.sequencer.get_deadline() {
@@ -209,11 +210,11 @@ impl SequencerThread {
         let replication = self.node.0.replication.clone();
         let sender = InputSender(self.input_sender.clone());
         self.snapshot_thread = Some(thread::spawn(move || {
-            leasehold_threads::mark_background();
-            let start_time = Time::read_clock();
+            leasehold_os::mark_background();
+            let start_time = read_clock();
             let result =
                 replication.write_snapshot(position, |output| state.write_snapshot(output));
-            let duration = Time::read_clock() - start_time;
+            let duration = read_clock() - start_time;
             sender.send_input(match result.context("cannot write a snapshot") {
                 Ok(snapshot) => {
                     tracing::info!(height = %state.get_height(), ?duration, "wrote a snapshot");
@@ -226,7 +227,7 @@ impl SequencerThread {
 
     /// Returns the end of the step.
     fn record_step(&self, step: &'static str, start_time: Time) -> Time {
-        let now = Time::read_clock();
+        let now = read_clock();
         let histogram = self.node.0.metrics.block_steps.get_or_create(&[("step", step)]);
         histogram.observe((now - start_time).as_secs_f64());
         tracing::debug!(step, duration = ?(now - start_time), "finished a step of a block");
@@ -235,7 +236,7 @@ impl SequencerThread {
 
     fn convert_to_unix_ms(&mut self, now: Time) -> u64 {
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let offset = wall_clock.saturating_sub(Time::read_clock() - Time::ZERO);
+        let offset = wall_clock.saturating_sub(read_clock() - Time::ZERO);
         if offset.abs_diff(self.wall_clock_offset) > WALL_CLOCK_TOLERANCE {
             self.wall_clock_offset = offset;
         }

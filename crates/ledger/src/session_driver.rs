@@ -8,6 +8,7 @@ use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
 use leasehold_consensus::LogIndex;
 use leasehold_ledger_core::{Command, ConnectionId, ReadBatchId, Session, View};
+use leasehold_os::read_clock;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Error, Time};
@@ -48,7 +49,7 @@ impl SessionDriver {
 
     pub fn handle_request(&mut self, request: LedgerRequest, byte_count: usize) {
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
-        self.session.handle_request(Time::read_clock(), view, request, byte_count);
+        self.session.handle_request(read_clock(), view, request, byte_count);
         self.send_commands();
     }
 
@@ -90,7 +91,7 @@ impl SessionDriver {
     /// Returns when `poll_response` may have a new response. Cancel-safe.
     pub async fn wait_for_input(&mut self) {
         self.release_view();
-        let timeout = self.session.get_deadline().map(|deadline| deadline - Time::read_clock());
+        let timeout = self.session.get_deadline().map(|deadline| deadline - read_clock());
         let response = async { self.responses.as_mut()?.recv().await };
         tokio::select! {
             biased;
@@ -109,7 +110,7 @@ impl SessionDriver {
     pub async fn receive_response(&mut self) -> LedgerResponse {
         loop {
             self.exchange_read_indexes();
-            let response = self.poll_response(Time::read_clock());
+            let response = self.poll_response(read_clock());
             self.release_view();
             match response {
                 Some(response) => return response,

@@ -3,14 +3,6 @@
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
-/// Leases depend on a clock that also counts the time for which the machine was suspended.
-#[cfg(target_os = "linux")]
-const CLOCK: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const CLOCK: ClockId = ClockId::Monotonic;
-
 /// A reading of one machine's monotonic clock. Readings of different machines are not comparable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(u64);
@@ -18,12 +10,6 @@ pub struct Time(u64);
 impl Time {
     pub const ZERO: Self = Self(0);
     pub const MAX: Self = Self(u64::MAX);
-
-    /// Only drivers call this. Protocol logic receives the time as an argument.
-    pub fn read_clock() -> Self {
-        let reading = clock_gettime(CLOCK);
-        Self(reading.tv_sec as u64 * 1_000_000_000 + reading.tv_nsec as u64)
-    }
 
     pub const fn from_nanos(nanos: u64) -> Self {
         Self(nanos)

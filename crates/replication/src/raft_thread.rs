@@ -15,6 +15,7 @@ use leasehold_consensus::{
     Action, Consensus, Entry, Event, LogIndex, LogWrite, Message, READ_BATCH_INTERVAL, ReadId,
     Status, Term, WriteId,
 };
+use leasehold_os::read_clock;
 use leasehold_protocol::{NodeIndex, Time};
 use tokio::sync::oneshot;
 
@@ -104,8 +105,8 @@ impl RaftThread {
             }
             let read_time = if self.has_new_reads { self.next_read_time } else { Time::MAX };
             let deadline = self.consensus.get_deadline().min(read_time);
-            let first = inputs.recv_timeout(deadline - Time::read_clock());
-            let now = Time::read_clock();
+            let first = inputs.recv_timeout(deadline - read_clock());
+            let now = read_clock();
             for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUT_BATCH)) {
                 if self.handle_input(now, input).is_break() {
                     *lock(&self.status) = Status::default();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_consensus::{Config, Consensus, Event, LogIndex, LogPosition, Status, Term};
 use leasehold_net::{Connector, Listener, PEER_LIMITS, TlsFiles};
+use leasehold_os::read_clock;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex, StateHash, Time};
 use tokio::runtime::Runtime;
@@ -91,7 +92,7 @@ impl Replication {
             threads: Arc::default(),
         };
         let raft_thread = RaftThread {
-            consensus: Consensus::new(config.consensus, &stored, Time::read_clock()),
+            consensus: Consensus::new(config.consensus, &stored, read_clock()),
             transport,
             status: replication.status.clone(),
             writes,
@@ -115,7 +116,7 @@ impl Replication {
             run_writer(storage, &write_receiver, inputs)
         })?;
         let raft = replication.spawn_thread("raft", move |_| {
-            leasehold_threads::mark_interactive();
+            leasehold_os::mark_interactive();
             raft_thread.run(&input_receiver);
             drop(runtimes);
             Ok(())
@@ -218,7 +219,7 @@ fn start_transport(
     inputs: &InputSender,
 ) -> io::Result<(Arc<Transport>, [OwnedRuntime; 2])> {
     let (control_handle, control_runtime) = start_runtime("peer-control", 1)?;
-    control_handle.spawn(async { leasehold_threads::mark_interactive() });
+    control_handle.spawn(async { leasehold_os::mark_interactive() });
     // A leader encrypts each block once per follower.
     let (bulk_handle, bulk_runtime) = start_runtime("peer-bulk", VOTER_COUNT - 1)?;
     let server_tls = config.tls.as_ref().map(TlsFiles::load_peer_server_config).transpose()?;

@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_cluster::{Cluster, ClusterOptions, Proxies, reserve_cores};
+use leasehold_cluster::{Cluster, ClusterOptions, Proxies};
+use leasehold_os::reserve_cores;
 use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Permission, SigningKey};
 

@@ -7,14 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use leasehold_cluster::deployment::{
-    HostList, generate_deployment, list_principals, restore_genesis,
-};
-use leasehold_cluster::limit_duration;
 use leasehold_config::{Profile, load_signing_key};
+use leasehold_deployment::{HostList, generate_deployment, list_principals, restore_genesis};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
 use leasehold_protocol::{NodeRole, StateHash};
+use leasehold_rpc::limit_duration;
 
 use super::ProfileArguments;
 use super::nodes::{ConnectedNode, connect_to_nodes, take_named_node};

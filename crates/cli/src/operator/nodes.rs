@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::{join_all, try_join_all};
-use leasehold_cluster::{NodeConnection, limit_duration};
 use leasehold_config::Profile;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
 use leasehold_protocol::{NodeRole, NodeStatus, SignaturePurpose};
+use leasehold_rpc::{NodeConnection, limit_duration};
 
 use super::{CordonArguments, ProfileArguments};
 

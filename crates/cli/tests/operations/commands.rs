@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_client::{Client, Transaction};
-use leasehold_cluster::{Cluster, ClusterOptions, NodeId, create_node_command};
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
 use leasehold_config::{ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, Profile, save_toml};
+use leasehold_os::create_node_command;
 use leasehold_protocol::ChainId;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;

@@ -2,11 +2,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
-use leasehold_cluster::{NodeId, limit_duration};
+use leasehold_cluster::NodeId;
 use leasehold_config::LedgerConfig;
 use leasehold_net::{Connector, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT};
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{FRAME_HEADER_BYTES, Hello, append_frame};
+use leasehold_rpc::limit_duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{EXECUTOR, Fixture};

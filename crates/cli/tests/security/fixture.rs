@@ -2,13 +2,14 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use leasehold_cluster::{Cluster, ClusterOptions, NodeConnection, NodeId, limit_duration};
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
 use leasehold_net::Connector;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Answer, Assignment, Body, ChainId, Delegate, Effect, Error, Height, KeyList, Operation,
     Permission, Placement, Query, Receipt, SigningKey, Transaction,
 };
+use leasehold_rpc::{NodeConnection, limit_duration};
 use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);

@@ -1,11 +1,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use leasehold_cluster::NodeConnection;
 use leasehold_net::{FrameReader, write_frame};
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{Hello, LedgerRequest, encode_value};
 use leasehold_protocol::{Body, Consistency, Height, KeyList, Query, WatchFilter};
+use leasehold_rpc::NodeConnection;
 use tokio::task::JoinSet;
 
 use crate::fixture::{Fixture, TIMEOUT, encode_increment};

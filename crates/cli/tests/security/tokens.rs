@@ -1,6 +1,5 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use leasehold_cluster::limit_duration;
 use leasehold_net::{FrameReader, Stream, write_frame};
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{
@@ -10,6 +9,7 @@ use leasehold_protocol::wire::{
 use leasehold_protocol::{
     Access, Assignment, ChainId, Height, KeyList, Operation, Rule, Sequence, Token, TokenOptions,
 };
+use leasehold_rpc::limit_duration;
 
 use crate::fixture::{EXECUTOR, Fixture, TIMEOUT, assert_refused, encode_increment};
 

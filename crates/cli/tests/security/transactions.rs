@@ -1,12 +1,12 @@
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use leasehold_cluster::limit_duration;
 use leasehold_config::generate_signing_key;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
 use leasehold_protocol::{
     Body, ChainId, Checkpoint, Commit, Effect, Ending, KeyList, Permission, PrincipalChange,
     RecordSet, Sequence, SignaturePurpose, SigningKey, Transaction, truncate_checksum,
 };
+use leasehold_rpc::limit_duration;
 
 use crate::fixture::{Fixture, TIMEOUT, assert_refused, encode_increment};
 

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use leasehold_client::Transaction;
-use leasehold_cluster::{NodeId, create_node_command};
+use leasehold_cluster::NodeId;
+use leasehold_os::create_node_command;
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};

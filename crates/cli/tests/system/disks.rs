@@ -107,7 +107,7 @@ fn recovers_two_nodes_from_an_old_and_an_empty_disk_after_a_power_loss() {
 
 /// Runs a node's command after the shell commands in `setup`.
 fn create_node_command(system: &System, node: NodeId, setup: &str) -> tokio::process::Command {
-    let mut command: Command = leasehold_cluster::create_node_command("sh");
+    let mut command: Command = leasehold_os::create_node_command("sh");
     command
         .args(["-c", &format!("{setup}\nexec \"$@\""), "sh"])
         .args(&system.get_node(node).command);

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
 use leasehold_net::{Connector, Stream};
-use leasehold_protocol::Time;
+use leasehold_os::read_clock;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -140,7 +140,7 @@ impl Connection {
                 drop(shared);
                 return Pin::new(&mut self.stream).poll_flush(context);
             }
-            let interval = shared.core.record_write(Time::read_clock(), self.id);
+            let interval = shared.core.record_write(read_clock(), self.id);
             self.next_write_at = interval.map(|interval| Instant::now() + interval);
         }
     }

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker};
 
 use connection::FinalOutput;
 use leasehold_net::Connector;
+use leasehold_os::read_clock;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
     self as protocol, Answer, Body, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
@@ -97,7 +98,7 @@ impl Driver {
             seed: rand::random(),
         };
         let shared = Mutex::new(Shared {
-            core: Core::new(config, Time::read_clock()),
+            core: Core::new(config, read_clock()),
             connections: SecondaryMap::new(),
             requests: FxHashMap::default(),
             watches: FxHashMap::default(),
@@ -129,7 +130,7 @@ impl Driver {
     /// time never decreases.
     fn update<T>(&self, update: impl FnOnce(&mut Shared, Time) -> T) -> T {
         let mut shared = self.lock();
-        let output = update(&mut shared, Time::read_clock());
+        let output = update(&mut shared, read_clock());
         shared.deliver_outputs();
         self.perform_actions(&mut shared);
         output

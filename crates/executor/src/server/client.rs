@@ -5,6 +5,7 @@ use std::net::Shutdown;
 use std::time::Duration;
 
 use leasehold_net::{ConnectionPermit, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT};
+use leasehold_os::read_clock;
 use leasehold_protocol::wire::{ExecutorResponse, Hello, append_value};
 use leasehold_protocol::{ChainId, Error, Time};
 use mio::net::TcpStream;
@@ -111,7 +112,7 @@ impl Client {
             Err(error) => return Err(error),
         };
         // The self-fence needs a reading from after the input was received.
-        context.now = Time::read_clock();
+        context.now = read_clock();
         let is_full = length == context.read_buffer.len();
         self.is_readable = is_full || (length > 0 && self.is_read_closed);
         let queue_delay = if is_full {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use leasehold_config::ExecutorConfig;
 use leasehold_net::rustls::ServerConfig;
 use leasehold_net::{ConnectionLimiter, bind_socket, configure_socket};
+use leasehold_os::read_clock;
 use leasehold_protocol::{Time, prefetch_memory};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
@@ -85,7 +86,7 @@ impl EventLoop {
             chain_id: config.chain_id,
             read_buffer: vec![0; READ_BYTES].into(),
             write_buffer: Vec::new(),
-            now: Time::read_clock(),
+            now: read_clock(),
         };
         Ok(Self {
             context,
@@ -138,7 +139,7 @@ impl EventLoop {
         let timeout = if is_busy { Duration::ZERO } else { deadline - self.context.now };
         match self.poll.poll(events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-            _ => self.context.now = Time::read_clock(),
+            _ => self.context.now = read_clock(),
         }
         for event in events.iter() {
             match event.token() {
@@ -274,11 +275,11 @@ impl EventLoop {
     /// Does one step of everything other than reading from clients.
     fn run_tasks(&mut self) {
         while let Ok(event) = self.events.try_recv() {
-            self.context.now = Time::read_clock();
+            self.context.now = read_clock();
             self.handle_event(event);
         }
         if self.context.now >= self.context.engine.get_deadline() {
-            self.context.now = Time::read_clock();
+            self.context.now = read_clock();
             self.context.engine.run_tasks(self.context.now);
         }
         while let Some(action) = self.context.engine.poll_ledger_action() {
@@ -297,7 +298,7 @@ impl EventLoop {
             let Some(id) = self.context.engine.poll_notice_connection() else { break };
             self.write_client(self.connection_clients[id]);
         }
-        self.context.now = Time::read_clock();
+        self.context.now = read_clock();
         self.tasks_at = self.context.now + TASK_PERIOD;
     }
 

@@ -54,7 +54,7 @@ impl EventSender {
 /// A second signal ends it at once, which reverts the remaining delegations.
 pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     if let Some(core) = config.core {
-        process::pin_to_core(core)?;
+        leasehold_os::pin_to_core(core)?;
     }
     let huge_pages = process::HugePagePolicy::new();
     let engine = Engine::new(EngineConfig {

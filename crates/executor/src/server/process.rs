@@ -1,25 +1,5 @@
 //! Settings of the executor's process.
 
-use std::io;
-
-/// Threads that start later inherit the affinity.
-#[cfg(target_os = "linux")]
-pub(super) fn pin_to_core(core: usize) -> io::Result<()> {
-    use rustix::thread::{CpuSet, sched_setaffinity};
-
-    let mut cores = CpuSet::new();
-    if core < CpuSet::MAX_CPU {
-        cores.set(core);
-    }
-    sched_setaffinity(None, &cores)
-        .map_err(|error| io::Error::other(format!("cannot pin to core {core}: {error}")))
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(super) fn pin_to_core(core: usize) -> io::Result<()> {
-    Err(io::Error::other(format!("cannot pin to core {core}: only Linux supports pinning")))
-}
-
 /// Uses huge pages only while a large executor grows.
 ///
 /// They make applying a quarter faster. But they waste about 20 MB, and creating one can stall the

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use leasehold_cluster::{NodeConnection, NodeId};
+use leasehold_cluster::NodeId;
 use leasehold_net::{FrameReader, Stream, write_frame};
 use leasehold_protocol::limits::{MAX_RESPONSE_FRAME_BYTES, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::{
@@ -13,6 +13,7 @@ use leasehold_protocol::{
     Access, Assignment, Body, Error, Height, LeaseId, Operation, SignaturePurpose,
     SignedTransaction, SigningKey, Token, Transaction, wire::SlotClaim,
 };
+use leasehold_rpc::NodeConnection;
 use tokio::time::timeout;
 
 use super::{System, TIMEOUT};

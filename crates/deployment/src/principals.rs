@@ -10,8 +10,8 @@ use leasehold_config::{
 use leasehold_protocol::{Permission, Principal};
 use serde::{Deserialize, Serialize};
 
-use super::SIGNING_KEY_FILE;
-use super::host_list::{ADMINISTRATOR, HostList};
+use crate::SIGNING_KEY_FILE;
+use crate::host_list::{ADMINISTRATOR, HostList};
 
 const PRINCIPALS_FILE: &str = "principals.toml";
 

@@ -2,9 +2,9 @@
 //!
 //! The host list allows no character in a name or a host that either format would interpret.
 
-use super::host_list::{HostList, join_address};
+use crate::host_list::{HostList, join_address};
 
-pub const ALERT_RULES: &str = include_str!("../../monitoring/alerts.yml");
+pub const ALERT_RULES: &str = include_str!("../monitoring/alerts.yml");
 pub const MANAGE_SCRIPT: &str = include_str!("manage.sh");
 pub const STATE_DIRECTORY: &str = "/var/lib/leasehold";
 

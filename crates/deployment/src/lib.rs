@@ -4,6 +4,7 @@
 //! everything else anew. A deployment therefore changes by an edit of its host list.
 
 mod authority;
+mod certificates;
 mod host_list;
 mod principals;
 mod templates;
@@ -14,16 +15,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub use authority::{RotationStep, advance_authority_rotation};
-pub use host_list::HostList;
+pub use certificates::{CertificateAuthority, CertificateRole};
 use host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_address};
+pub use host_list::{HostList, format_ledger_name};
 use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
     TlsFiles, save_toml, write_file,
 };
 use leasehold_protocol::{ChainId, Parameters};
 pub use principals::{PrincipalChanges, list_principals};
-
-use crate::{CertificateAuthority, CertificateRole};
 
 const GENESIS_FILE: &str = "genesis.toml";
 const SIGNING_KEY_FILE: &str = "signing.key";

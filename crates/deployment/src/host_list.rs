@@ -10,8 +10,6 @@ use leasehold_protocol::limits::{MAX_KEY_BYTES, VOTER_COUNT};
 use leasehold_protocol::{NodeIndex, Parameters};
 use serde::Deserialize;
 
-use crate::NodeId;
-
 /// The names of the two profiles that every deployment has.
 pub const ADMINISTRATOR: &str = "admin";
 pub const READER: &str = "reader";
@@ -117,7 +115,7 @@ impl HostList {
             .iter()
             .map(|replica| (VOTER_COUNT - 1 + usize::from(replica.number.get()), &replica.host));
         self.voters.iter().enumerate().chain(replicas).map(|(index, host)| LedgerHost {
-            name: NodeId::Ledger(index).to_string(),
+            name: format_ledger_name(index),
             index: index as NodeIndex,
             host,
         })
@@ -209,6 +207,14 @@ fn enumerate_keys<'a, T>(
 ) -> Vec<(String, &'a String)> {
     let entries = entries.iter().enumerate();
     entries.map(|(index, entry)| (format!("{array}[{index}]{field}"), get_field(entry))).collect()
+}
+
+/// The voters have the first indexes, and the replicas the rest.
+pub fn format_ledger_name(index: usize) -> String {
+    match index.checked_sub(VOTER_COUNT) {
+        None => format!("ledger-{}", index + 1),
+        Some(replica_index) => format!("replica-{}", replica_index + 1),
+    }
 }
 
 pub fn join_address(host: &str, port: u16) -> String {

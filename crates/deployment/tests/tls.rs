@@ -2,8 +2,8 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use leasehold_cluster::{CertificateAuthority, CertificateRole};
 use leasehold_config::TlsFiles;
+use leasehold_deployment::{CertificateAuthority, CertificateRole};
 use leasehold_net::rustls::RootCertStore;
 use leasehold_net::rustls::pki_types::pem::PemObject;
 use leasehold_net::rustls::pki_types::{CertificateDer, UnixTime};

@@ -1,0 +1,41 @@
+//! Starts a node's process, and prepares it from the inside.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use rustix::process::Resource;
+
+/// Holds the process ID of the parent in each node's environment.
+const PARENT_VARIABLE: &str = "LEASEHOLD_PARENT_PID";
+
+/// Returns a command for a node that must not outlive the thread that spawns it.
+pub fn create_node_command(program: impl AsRef<std::ffi::OsStr>) -> Command {
+    let mut command = Command::new(program);
+    command.env(PARENT_VARIABLE, std::process::id().to_string()).stdin(Stdio::null());
+    // Ctrl-C then reaches only the parent, which stops the nodes in order.
+    command.process_group(0);
+    command
+}
+
+/// A node calls this first, on its main thread. If `create_node_command` started the node, Linux
+/// then kills it when its parent dies, even while the node is paused.
+pub fn exit_with_parent() -> io::Result<()> {
+    let Ok(expected_parent) = std::env::var(PARENT_VARIABLE) else {
+        return Ok(());
+    };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    if std::os::unix::process::parent_id().to_string() != expected_parent {
+        return Err(io::Error::other(format!("parent process {expected_parent} has exited")));
+    }
+    Ok(())
+}
+
+/// Raises the soft limit to the hard one. The usual 1,024 is far below a node's connections.
+pub fn raise_open_file_limit() {
+    let mut limit = rustix::process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // macOS refuses an unlimited value. The old limit then stays.
+    let _ = rustix::process::setrlimit(Resource::Nofile, limit);
+}
