@@ -6,6 +6,7 @@
 
 mod connector;
 mod frame;
+mod handshake;
 mod limiter;
 mod listener;
 mod stream;
@@ -14,6 +15,7 @@ pub mod websocket;
 
 pub use connector::*;
 pub use frame::*;
+pub use handshake::*;
 pub use limiter::*;
 pub use listener::*;
 pub use rustls;

@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use leasehold_net::{Connector, FrameReader, Stream, write_frame};
-use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
-use leasehold_protocol::wire::{
-    Hello, LedgerRequest, LedgerResponse, decode_messages, encode_value,
-};
+use leasehold_net::{ClientConnection, Connector, FrameReader, Stream, write_frame};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
 use leasehold_protocol::{Answer, ChainId, Consistency, NodeStatus, Query};
+use tokio::io::{ReadHalf, WriteHalf};
 
 pub struct NodeConnection {
-    reader: FrameReader<Stream>,
+    reader: FrameReader<ReadHalf<Stream>>,
+    writer: WriteHalf<Stream>,
     /// The nonce of the node's `Hello`.
     pub nonce: [u8; 16],
     received: std::vec::IntoIter<LedgerResponse>,
@@ -19,17 +18,15 @@ pub struct NodeConnection {
 
 impl NodeConnection {
     pub async fn open(connector: &Connector, address: &str, chain_id: ChainId) -> Result<Self> {
-        let mut stream = connector.connect(address).await?;
-        write_frame(&mut stream, &Hello { chain_id, nonce: rand::random() }.encode()).await?;
-        let mut reader = FrameReader::new(stream, MAX_RESPONSE_FRAME_BYTES);
-        let payload = reader.read_frame().await?.context("the node closed the connection")?;
-        let nonce = Hello::decode(&payload, chain_id)?.nonce;
-        Ok(Self { reader, nonce, received: Default::default() })
+        let stream = connector.connect(address).await?;
+        let ClientConnection { reader, writer, nonce } =
+            ClientConnection::open(stream, chain_id).await?;
+        Ok(Self { reader, writer, nonce, received: Default::default() })
     }
 
     /// A refusal is an error that downcasts to `leasehold_protocol::Error`.
     pub async fn send_request(&mut self, request: &LedgerRequest) -> Result<LedgerResponse> {
-        write_frame(self.reader.get_mut(), &encode_value(request)).await?;
+        write_frame(&mut self.writer, &encode_value(request)).await?;
         self.receive_response().await
     }
 

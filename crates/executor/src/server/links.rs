@@ -3,11 +3,8 @@
 use std::io;
 
 use leasehold_config::ExecutorConfig;
-use leasehold_net::{Connector, FrameReader, write_frame};
-use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
-use leasehold_protocol::wire::{
-    Hello, LedgerRequest, LedgerResponse, decode_messages, encode_value,
-};
+use leasehold_net::{ClientConnection, Connector, write_frame};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
 use leasehold_protocol::{ChainId, Error, NodeIndex};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -122,17 +119,14 @@ impl LinkTask {
         mut requests: mpsc::Receiver<LedgerRequest>,
     ) -> io::Result<()> {
         let to_io_error = |error: Error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let (input, mut output) = tokio::io::split(self.connector.connect(&self.address).await?);
-        let hello = Hello { chain_id: self.chain_id, nonce: rand::random() };
-        write_frame(&mut output, &hello.encode()).await?;
-        let mut reader = FrameReader::new(input, MAX_RESPONSE_FRAME_BYTES);
-        let payload = reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-        let Hello { nonce, .. } = Hello::decode(&payload, self.chain_id).map_err(to_io_error)?;
+        let stream = self.connector.connect(&self.address).await?;
+        let ClientConnection { mut reader, mut writer, nonce } =
+            ClientConnection::open(stream, self.chain_id).await?;
         self.send_event(LinkEvent::Connected { nonce }).await?;
 
         let write_requests = async {
             while let Some(request) = requests.recv().await {
-                write_frame(&mut output, &encode_value(&request)).await?;
+                write_frame(&mut writer, &encode_value(&request)).await?;
             }
             Ok(())
         };

@@ -7,11 +7,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use leasehold_api::{self as api, Base64, ReceiptResponse};
-use leasehold_net::{FrameReader, write_frame};
-use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
-use leasehold_protocol::wire::{
-    Hello, LedgerRequest, LedgerResponse, decode_messages, encode_value,
-};
+use leasehold_net::{ClientConnection, write_frame};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
 use leasehold_protocol::{
     self as protocol, Answer, Error, Height, NodeIndex, Receipt, SignedTransaction, TransactionId,
 };
@@ -110,16 +107,12 @@ async fn wait_for_other_leader(server: &Server, leader: NodeIndex) {
 
 async fn forward_transaction(
     server: &Server,
-    mut stream: leasehold_net::Stream,
+    stream: leasehold_net::Stream,
     transaction: Bytes,
 ) -> io::Result<LedgerResponse> {
-    let chain_id = server.node.get_chain_id();
-    // A client's nonce challenges nothing.
-    write_frame(&mut stream, &Hello { chain_id, nonce: [0; 16] }.encode()).await?;
-    write_frame(&mut stream, &encode_value(&LedgerRequest::Submit { id: 0, transaction })).await?;
-    let mut reader = FrameReader::new(stream, MAX_RESPONSE_FRAME_BYTES);
-    let hello = reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-    Hello::decode(&hello, chain_id).map_err(io::Error::other)?;
+    let ClientConnection { mut reader, mut writer, .. } =
+        ClientConnection::open(stream, server.node.get_chain_id()).await?;
+    write_frame(&mut writer, &encode_value(&LedgerRequest::Submit { id: 0, transaction })).await?;
     let payload = reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     let response = decode_messages(&payload).next().ok_or(io::ErrorKind::InvalidData)?;
     response.map_err(io::Error::other)
