@@ -15,7 +15,7 @@ import { hello } from "./wire/types.js";
 import { MAX_TRANSACTION_BYTES } from "./limits.js";
 
 const MAGIC = encodeText("LSHD");
-const WIRE_VERSION = Uint8Array.of(1, 0);
+const WIRE_VERSION = Uint8Array.of(2, 0);
 
 export interface Transport {
   chainId: string;

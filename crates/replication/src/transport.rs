@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::files::lock;
-use crate::handshake::{GenesisMismatch, Hello, PEER_VERSION};
+use crate::handshake::{GenesisMismatch, Hello};
 use crate::raft_thread::{Input, InputSender};
 use crate::snapshot::SnapshotStore;
 
@@ -147,24 +147,19 @@ impl Transport {
     pub(crate) async fn connect(&self, voter: NodeIndex, lane: Lane) -> io::Result<Connection> {
         let address = (self.voter_addresses.get(usize::from(voter)))
             .ok_or_else(|| io::Error::other(format!("node {voter} is not a voter")))?;
-        let mut hello = self.create_hello(PEER_VERSION, lane);
-        loop {
-            let mut connection = Connection::new(self.connector.connect(address).await?);
-            write_frame(&mut connection.writer, &hello.encode()).await?;
-            let peer = Hello::decode(&read_frame(&mut connection.reader, Lane::Control).await?)?;
-            if peer.node != voter {
-                return Err(io::Error::other(format!(
-                    "the node at {address} has index {}, not {voter}",
-                    peer.node
-                )));
-            }
-            hello.check_peer(&peer)?;
-            if peer.version >= hello.version {
-                connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
-                return Ok(connection);
-            }
-            hello.version = peer.version;
+        let hello = self.create_hello(lane);
+        let mut connection = Connection::new(self.connector.connect(address).await?);
+        write_frame(&mut connection.writer, &hello.encode()).await?;
+        let peer = Hello::decode(&read_frame(&mut connection.reader, Lane::Control).await?)?;
+        if peer.node != voter {
+            return Err(io::Error::other(format!(
+                "the node at {address} has index {}, not {voter}",
+                peer.node
+            )));
         }
+        hello.check_peer(&peer)?;
+        connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+        Ok(connection)
     }
 
     async fn accept_peers(self: Arc<Self>, mut listener: Listener) {
@@ -182,12 +177,10 @@ impl Transport {
     async fn serve_peer(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let mut connection = Connection::new(stream);
         let frame = read_frame(&mut connection.reader, Lane::Control).await?;
-        let peer = Hello::decode(&frame);
-        let version = peer.as_ref().map_or(PEER_VERSION, |peer| peer.version);
-        let hello = self.create_hello(version, Lane::Control);
+        let hello = self.create_hello(Lane::Control);
         // The answer precedes the checks, so that the peer can report a mismatch.
         write_frame(&mut connection.writer, &hello.encode()).await?;
-        let peer @ Hello { node, lane, .. } = peer?;
+        let peer @ Hello { node, lane, .. } = Hello::decode(&frame)?;
         hello.check_peer(&peer)?;
         connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
         if lane == Lane::Snapshot {
@@ -202,9 +195,9 @@ impl Transport {
         Err(runtime.spawn(exchange).await?)
     }
 
-    fn create_hello(&self, version: u16, lane: Lane) -> Hello {
+    fn create_hello(&self, lane: Lane) -> Hello {
         let Self { chain_id, node, first_state_hash, .. } = *self;
-        Hello { version, chain_id, node, lane, first_state_hash }
+        Hello { chain_id, node, lane, first_state_hash }
     }
 
     /// Returns why the connection ended. Unless `is_outgoing`, it sends only keepalives.

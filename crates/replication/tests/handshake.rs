@@ -1,4 +1,4 @@
-//! A node and a peer of protocol version 1, which the test plays, connect in both directions.
+//! A node refuses a peer of another protocol version, which the test plays, in both directions.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -10,6 +10,7 @@ use leasehold_replication::{Application, Replication, ReplicationConfig, Snapsho
 
 const CHAIN_ID: ChainId = ChainId([7; 8]);
 const CONTROL_LANE: u8 = 0;
+const NO_STATE_HASH: u8 = 0;
 
 struct IdleApplication;
 
@@ -26,7 +27,7 @@ impl Application for IdleApplication {
 }
 
 fn encode_old_hello(node: u8) -> Vec<u8> {
-    [&b"LSHP\x01\0"[..], &CHAIN_ID.0, &[node, CONTROL_LANE]].concat()
+    [&b"LSHP\x02\0"[..], &CHAIN_ID.0, &[node, CONTROL_LANE, NO_STATE_HASH]].concat()
 }
 
 fn write_frame(socket: &mut TcpStream, payload: &[u8]) {
@@ -43,7 +44,7 @@ fn read_frame(socket: &mut TcpStream) -> Vec<u8> {
 }
 
 #[test]
-fn connects_to_and_accepts_a_peer_of_version_1() {
+fn sends_only_its_own_version_to_a_peer_of_another_version() {
     // An address of its own keeps outgoing connections, which use 127.0.0.1, off these ports.
     let host = format!("127.2.{}.{}:0", rand::random::<u8>(), rand::random_range(1..255));
     let mut listeners: Vec<_> = (0..5).map(|_| TcpListener::bind(&host).unwrap()).collect();
@@ -55,19 +56,11 @@ fn connects_to_and_accepts_a_peer_of_version_1() {
     config.first_state_hash = Some(StateHash([1; 16]));
     let replication = Replication::start(config, storage, IdleApplication).unwrap();
 
-    let mut incoming = TcpStream::connect(address).unwrap();
-    write_frame(&mut incoming, &encode_old_hello(1));
-    assert_eq!(read_frame(&mut incoming), encode_old_hello(0));
-    assert!(read_frame(&mut incoming).is_empty(), "expected a keepalive");
-
-    // Each of the two lanes connects with version 2, and then with version 1.
-    let outgoing = listeners[0].incoming().take(100).find_map(|socket| {
-        let mut socket = socket.unwrap();
-        let hello = read_frame(&mut socket);
+    let incoming = TcpStream::connect(address).unwrap();
+    for mut socket in [incoming, listeners[0].accept().unwrap().0] {
         write_frame(&mut socket, &encode_old_hello(1));
-        (hello == encode_old_hello(0)).then_some(socket)
-    });
-    let mut outgoing = outgoing.expect("the node did not connect with version 1");
-    assert!((0..100).any(|_| !read_frame(&mut outgoing).is_empty()), "expected a poll");
+        assert!(read_frame(&mut socket).starts_with(b"LSHP\x03\0"));
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0, "expected the connection to close");
+    }
     replication.stop();
 }

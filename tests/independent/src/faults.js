@@ -94,18 +94,6 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
   }
 }
 
-/** Restarts each node on `binary` as `manage restart` does: by name, each once that is safe. */
-export async function upgradeNodes(context, binary) {
-  const { cluster, profile } = context;
-  cluster.binary = binary;
-  for (const node of [...cluster.executors, ...cluster.voters]) {
-    await cluster.runCommand("status", "--wait-until-safe", node.name, "--profile", profile);
-    node.command[0] = binary;
-    await injectFault(context, [node], { action: "drain", durationMs: 0 });
-    await sleep(2000);
-  }
-}
-
 /** Uses every fault before it repeats one. It begins with `faults[0]`, so short runs have a kill. */
 async function runSequence(context, name, faults, deadline, resolveFault) {
   const random = createRandom(`${context.seed}/${name}`);

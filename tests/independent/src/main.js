@@ -12,7 +12,7 @@ import { loadProfile } from "@leasehold/client/node";
 import { parse, stringify } from "smol-toml";
 import { checkHistory } from "./checks.js";
 import { Cluster } from "./cluster.js";
-import { runFaults, upgradeNodes } from "./faults.js";
+import { runFaults } from "./faults.js";
 import { runSlotHolders } from "./holders.js";
 import { recordFinalState, startObservers } from "./observers.js";
 import { createRandom, sleep, waitUntil } from "./support.js";
@@ -26,8 +26,6 @@ const USAGE = `Usage: npm run independent-check -- [OPTIONS]
   --executors COUNT   Executor processes (4)
   --tables COUNT      Concurrent recorded matches (48)
   --dir DIRECTORY     A new directory for the history and the logs. A temporary one is kept on failure.
-  --upgrade-from FILE An older binary. The nodes start on it, and are upgraded under load before the
-                      faults. The background load stays on it.
   --check FILE        Only check this recorded history
 LEASEHOLD_BINARY names the binary (target/release/leasehold).`;
 const DEFAULTS = { duration: 300, seed: 1, matches: 5000, executors: 4, tables: 48 };
@@ -38,7 +36,7 @@ function getBinaryPath() {
 }
 
 function parseOptions() {
-  const names = [...Object.keys(DEFAULTS), "dir", "check", "upgrade-from"];
+  const names = [...Object.keys(DEFAULTS), "dir", "check"];
   const options = Object.fromEntries(names.map((name) => [name, { type: "string" }]));
   try {
     const { values } = parseArgs({ options });
@@ -129,7 +127,6 @@ async function runCluster(cluster, recordEvent, options, context) {
   const writers = [...startWorkload(context), dropConnections(context, sockets)];
   const tasks = writers.map((task) => task.catch(recordFailure));
   await sleep(2000);
-  if (options["upgrade-from"]) await upgradeNodes(context, getBinaryPath());
   const workload = Promise.all([...tasks, runSlotHolders(context).catch(recordFailure)]);
   await runFaults(context, options.duration * 1000);
   context.isStopping = true;
@@ -151,8 +148,7 @@ async function recordHistory(options, directory) {
     return event;
   };
   recordEvent("run", { version: 1, ...options, unixMs: performance.timeOrigin });
-  const binary = resolve(options["upgrade-from"] ?? getBinaryPath());
-  const cluster = new Cluster(binary, `${directory}/cluster`, recordEvent);
+  const cluster = new Cluster(getBinaryPath(), `${directory}/cluster`, recordEvent);
   await mkdir(cluster.directory);
   await runCluster(cluster, recordEvent, options, context).catch((error) =>
     recordEvent("failure", { message: error.stack, cause: error.cause?.message }),

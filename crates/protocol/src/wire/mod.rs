@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChainId, Error, check_limit};
 
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 pub const FRAME_HEADER_BYTES: usize = 4;
 const MAGIC: [u8; 4] = *b"LSHD";
 
@@ -42,7 +42,8 @@ impl Hello {
         let version = u16::from_le_bytes([*low, *high]);
         if version != WIRE_VERSION {
             return Err(Error::Invalid(format!(
-                "the peer has protocol version {version}, and this program has {WIRE_VERSION}"
+                "the peer has protocol version {version}, and this program has {WIRE_VERSION}: \
+                 clients and nodes need the same release"
             )));
         }
         let hello: Self = decode_value(fields)?;
