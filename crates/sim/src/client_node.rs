@@ -17,6 +17,8 @@ struct Link {
     is_ledger: bool,
     /// The simulated handshake replaces the first frame.
     has_skipped_hello: bool,
+    /// The bytes of the next frame that have arrived in segments.
+    received_bytes: usize,
 }
 
 pub struct ClientNode {
@@ -54,7 +56,8 @@ impl ClientNode {
         connection: ConnectionId,
         payload: Payload,
     ) {
-        let Some(&Link { id, .. }) = self.links.get(&connection) else { return };
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        let id = link.id;
         let mut input = Vec::new();
         match payload {
             Payload::Accept(nonce) => append_frame(&mut input, |output| {
@@ -65,12 +68,17 @@ impl ClientNode {
                 append_frame(&mut input, |output| append_value(output, &response));
             }
             Payload::Frame(frame) => append_frame(&mut input, |output| output.extend(frame)),
+            Payload::Segment(segment) => {
+                link.received_bytes += segment.len();
+                return self.workload.core.handle_input(now, id, &segment);
+            }
             Payload::Close => {
                 self.links.remove(&connection);
                 return self.workload.core.handle_disconnect(now, id, "closed".to_owned());
             }
             Payload::Connect | Payload::Request(_) => unreachable!("a client is not a server"),
         }
+        input.drain(..std::mem::take(&mut link.received_bytes));
         let (first, second) = input.split_at(context.rng.random_range(0..input.len()));
         self.workload.core.handle_input(now, id, first);
         self.workload.core.handle_input(now, id, second);
@@ -87,7 +95,10 @@ impl ClientNode {
                     };
                     let connection = context.open_connection(self.process, server);
                     context.write_trace(self.process, format_args!("c{connection} to p{server}"));
-                    self.links.insert(connection, Link { id, is_ledger, has_skipped_hello: false });
+                    self.links.insert(
+                        connection,
+                        Link { id, is_ledger, has_skipped_hello: false, received_bytes: 0 },
+                    );
                 }
                 Action::Transmit(id) => self.transmit_output(context, id),
                 Action::Disconnect(id) => {

@@ -12,6 +12,7 @@ use leasehold_protocol::{Checkpoint, DelegationNumber, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::bandwidth::LinkId;
 use crate::checker::Checker;
 use crate::ledger_node::NodeTask;
 use crate::network::{ConnectionId, Network, Side};
@@ -38,6 +39,11 @@ pub enum Input {
     /// A payload may be ready at this end of the connection.
     Stream(ConnectionId, Side),
     ConnectTimeout(ConnectionId),
+    /// Is for the network, so a paused process does not defer it.
+    SegmentSent {
+        link: LinkId,
+        byte_count: usize,
+    },
     /// Asynchronous work of the ledger process with this incarnation has completed.
     Task(u64, NodeTask),
 }

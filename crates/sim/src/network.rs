@@ -14,13 +14,14 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
+use crate::bandwidth::Bandwidth;
 use crate::context::{Context, Input, PROCESS_COUNT, ProcessIndex};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub type ConnectionId = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Side {
     Client,
     Server,
@@ -41,6 +42,8 @@ pub enum Payload {
     Response(LedgerResponse),
     /// Encoded messages between a client and an executor.
     Frame(Vec<u8>),
+    /// The next bytes of a frame on a slow link. The whole payload follows its last segment.
+    Segment(Vec<u8>),
     Close,
 }
 
@@ -68,6 +71,7 @@ pub struct Network {
     pub delay_fault_counts: [u32; PROCESS_COUNT],
     /// The number of faults that drop the credits for each executor.
     pub credit_fault_counts: [u32; PROCESS_COUNT],
+    pub bandwidth: Bandwidth,
     connections: BTreeMap<ConnectionId, Connection>,
     connection_count: u64,
 }
@@ -81,6 +85,7 @@ impl Network {
             loss_fault_count: 0,
             delay_fault_counts: Default::default(),
             credit_fault_counts: Default::default(),
+            bandwidth: Bandwidth::default(),
             connections: BTreeMap::new(),
             connection_count: 0,
         }
@@ -96,6 +101,13 @@ impl Network {
 
     pub fn block_link(&mut self, from: ProcessIndex, to: ProcessIndex) {
         self.block_counts[from][to] += 1;
+    }
+
+    /// Whether this end of the connection still receives.
+    pub fn is_open(&self, id: ConnectionId, side: Side) -> bool {
+        self.connections
+            .get(&id)
+            .is_some_and(|it| !it.is_reset && it.endpoints[side as usize].is_open)
     }
 
     /// Lists the endpoints that `process` has open.
@@ -173,13 +185,21 @@ impl Context {
     }
 
     pub fn send_payload(&mut self, id: ConnectionId, sender: Side, payload: Payload) {
+        let Some(connection) = self.network.connections.get(&id) else { return };
+        let sides = [sender, sender.get_opposite()];
+        let processes = sides.map(|side| connection.endpoints[side as usize].process);
+        self.queue_payload((id, sender), processes, payload);
+    }
+
+    /// Delivers a payload that has left its sender, after the network's latency.
+    pub(crate) fn transmit_payload(&mut self, id: ConnectionId, sender: Side, payload: Payload) {
         let Some(connection) = self.network.connections.get(&id).filter(|it| !it.is_reset) else {
             return;
         };
         let delay_fault_counts = &self.network.delay_fault_counts;
         let is_delayed = connection.endpoints.iter().any(|end| delay_fault_counts[end.process] > 0);
         let mut time = self.now + self.draw_latency();
-        if is_delayed && self.rng.random_ratio(1, 4) {
+        if is_delayed && !matches!(payload, Payload::Segment(_)) && self.rng.random_ratio(1, 4) {
             self.increment_counter("network.stream_delay");
             time += self.draw_duration(0..2_500_000);
         }

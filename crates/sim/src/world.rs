@@ -148,9 +148,12 @@ impl World {
         while !is_done(&self.context)
             && let Some((index, input)) = self.context.pop_input(end)
         {
-            match &mut self.processes[index].deferred_inputs {
-                Some(deferred_inputs) => deferred_inputs.push(input),
-                None => self.handle_input(index, input),
+            match (input, &mut self.processes[index].deferred_inputs) {
+                (Input::SegmentSent { link, byte_count }, _) => {
+                    self.context.finish_segment(link, byte_count);
+                }
+                (input, Some(deferred_inputs)) => deferred_inputs.push(input),
+                (input, None) => self.handle_input(index, input),
             }
         }
     }

@@ -24,7 +24,7 @@ const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 27] = [
+pub const FAULTS: [(&str, StartFault); 28] = [
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
@@ -48,6 +48,7 @@ pub const FAULTS: [(&str, StartFault); 27] = [
     ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
     ("fault.executor_cut_from_leader", Faults::cut_executor_from_leader),
     ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
+    ("fault.executor_slow_link", Faults::limit_executor_bandwidth),
     ("fault.client_kill", |faults, world| faults.kill(pick_running(CLIENTS, world)?, world)),
     ("fault.client_pause", |faults, world| faults.pause(pick_running(CLIENTS, world)?, world)),
     ("fault.client_cut_from_ledger", |faults, world| faults.cut(CLIENTS, LEDGER_NODES, world)),
@@ -288,6 +289,15 @@ impl Faults {
         let index = pick_running(EXECUTORS, world)?;
         world.context.network.credit_fault_counts[index] += 1;
         self.add_undo(Undo::RestoreCredits(index))
+    }
+
+    /// The executor stays healthy, however long its delegations and checkpoints take to transfer.
+    fn limit_executor_bandwidth(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(EXECUTORS, world)?;
+        let bytes_per_s = [200_000, 1_000_000][world.context.rng.random_range(0..2)];
+        world.context.write_trace(index, format_args!("limit to {bytes_per_s} B/s"));
+        let links = world.context.limit_bandwidth(index, VOTERS, bytes_per_s);
+        self.add_undo(Undo::RestoreBandwidth(links))
     }
 
     fn delay_connections(&mut self, world: &mut World) -> Option<()> {

@@ -12,6 +12,7 @@ use leasehold_protocol::{Height, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::bandwidth::LinkId;
 use crate::context::{
     EXECUTORS, LEDGER_NODES, NORMAL_DISK_LATENCY, PROCESS_COUNT, ProcessIndex, VOTERS,
 };
@@ -26,6 +27,7 @@ enum Undo {
     RestoreDatagrams,
     RestoreConnections(ProcessIndex),
     RestoreCredits(ProcessIndex),
+    RestoreBandwidth([LinkId; 2]),
     EndExecutorFault(ProcessIndex),
     KillDraining(ProcessIndex),
     /// The second step of a fault: this voter loses its disk, and can reach only the listed ones.
@@ -134,6 +136,7 @@ impl Faults {
             Undo::RestoreDatagrams => context.network.loss_fault_count -= 1,
             Undo::RestoreConnections(index) => context.network.delay_fault_counts[index] -= 1,
             Undo::RestoreCredits(index) => context.network.credit_fault_counts[index] -= 1,
+            Undo::RestoreBandwidth(links) => context.lift_bandwidth_limit(links),
             Undo::EndExecutorFault(_) => {}
             Undo::KillDraining(index) => {
                 context.checker.record_executor_fault(index);
