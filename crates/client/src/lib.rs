@@ -1,23 +1,17 @@
 //! The Rust SDK of Leasehold.
 //!
 //! [`Client`] reads and writes the ledger, and creates [`Delegation`] handles, which apply
-//! transactions on an executor. All protocol logic is in [`core`], which does no I/O.
+//! transactions on an executor. The protocol logic is in `leasehold-client-core`.
 
 mod api;
-pub mod core;
 mod driver;
-mod error;
-mod event;
-mod options;
-mod state;
-mod transaction;
 
 pub use api::*;
-pub use error::*;
-pub use event::*;
+pub use leasehold_client_core::{
+    ClientOptions, Committed, Conflict, Error, Event, HandleOptions, NodeChoice, ReadOptions,
+    Record, Records, RequestOptions, Result, Rollback, Started, State, Submitted, Transaction,
+    TransactionBuffer, TransactionNumber, Update,
+};
 pub use leasehold_config::Profile;
 pub use leasehold_protocol as protocol;
 pub use leasehold_protocol::{KeySet, Rule, TokenOptions};
-pub use options::*;
-pub use state::*;
-pub use transaction::*;

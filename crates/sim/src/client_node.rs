@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_client::core::{self, Action, Core, CoreConfig, Peer};
+use leasehold_client_core::{self as core, Action, Core, CoreConfig, Peer};
 use leasehold_protocol::Time;
 use leasehold_protocol::wire::{Hello, append_frame, append_value, decode_messages, take_frame};
 use rand::Rng;

@@ -12,9 +12,9 @@ use leasehold_protocol::{
     SlotIndex, Token, check_limit, parse_token,
 };
 
-use crate::core::{Credential, Target};
 use crate::driver::{Driver, StreamId};
 use crate::{Client, Delegation, Error, EventStream, HandleOptions, Result, Transaction};
+use leasehold_client_core::{Credential, Target};
 
 /// Configures a handle. Awaiting it returns the open [`Delegation`].
 #[must_use = "a builder does nothing until it is awaited"]

@@ -11,9 +11,9 @@ use leasehold_protocol::{
     PrincipalChange, PublicKey, Query, Receipt, SigningKey, TransactionId, Version,
 };
 
-use crate::core::Submitted;
 use crate::driver::Driver;
 use crate::{ClientOptions, Error, Profile, ReadOptions, RequestOptions, Result, Transaction};
+use leasehold_client_core::Submitted;
 
 /// A set of connections to one deployment. Clones share them, and they close with the last clone,
 /// handle and stream.

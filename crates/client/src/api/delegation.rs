@@ -11,13 +11,13 @@ use leasehold_protocol::{
 };
 use tokio::sync::oneshot;
 
-use crate::core::{Credential, HandleId, Target};
 use crate::driver::{Driver, StreamId, receive_result};
-use crate::state::find_key;
 use crate::{
     Client, Committed, Error, HandleOptions, Result, Rollback, Started, State, Transaction,
     TransactionBuffer, TransactionNumber,
 };
+use leasehold_client_core::find_key;
+use leasehold_client_core::{Credential, HandleId, Target};
 
 /// One writer slot, or an observer, of a delegation. It reconnects and follows successors.
 ///

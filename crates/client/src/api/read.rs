@@ -5,8 +5,8 @@ use leasehold_protocol::{
     NodeStatus, Parameters, PrincipalInfo, PublicKey, Query,
 };
 
-use crate::core::to_committed_state;
 use crate::{Client, Error, ReadOptions, Records, Result, State};
+use leasehold_client_core::to_committed_state;
 
 const PAGE_LENGTH: u32 = 1024;
 

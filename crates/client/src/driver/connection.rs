@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Driver;
-use crate::core::ConnectionId;
+use leasehold_client_core::ConnectionId;
 
 const READ_BUFFER_BYTES: usize = 64 * 1024;
 /// After this many reads the task yields, so that a burst on one connection delays no other.
@@ -79,6 +79,7 @@ pub(super) async fn run_connection(
         }
         Err(error) => error,
     };
+    tracing::debug!(address, %error, "a connection ended");
     if let Some(driver) = driver.upgrade() {
         driver.update_core(|core, now| core.handle_disconnect(now, id, error.to_string()));
     }

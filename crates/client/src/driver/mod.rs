@@ -24,12 +24,12 @@ use waiters::{Stream, Waiters};
 pub(crate) use waiters::{StreamId, Ticket};
 
 use crate::api::to_configuration_error;
-use crate::core::{
-    Action, ConnectionId, Core, CoreConfig, Credential, HandleId, Peer, Reply, Submitted, Target,
-};
 use crate::{
     ClientOptions, Error, HandleOptions, Profile, ReadOptions, RequestOptions, Result, TaggedEvent,
     TransactionBuffer, TransactionNumber,
+};
+use leasehold_client_core::{
+    Action, ConnectionId, Core, CoreConfig, Credential, HandleId, Peer, Reply, Submitted, Target,
 };
 
 const WATCH_QUEUE_BLOCKS: usize = 64;

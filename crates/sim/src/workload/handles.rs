@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_client::core::{Credential, HandleId, Target};
-use leasehold_client::{
+use leasehold_client_core::{Credential, HandleId, Target};
+use leasehold_client_core::{
     Error, Event, HandleOptions, Rollback, State, Transaction, TransactionNumber,
 };
 use leasehold_protocol::{

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_client::core::{Core, HandleId, Reply};
-use leasehold_client::{Error, ReadOptions, RequestOptions, Transaction};
+use leasehold_client_core::{Core, HandleId, Reply};
+use leasehold_client_core::{Error, ReadOptions, RequestOptions, Transaction};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
     Body, Consistency, Height, KeyList, Query, SigningKey, Time, WatchFilter,
@@ -154,7 +154,7 @@ impl Workload {
         // Otherwise the SDK would avoid a node that is cut off, which is the one to test.
         if context.rng.random() {
             let node = context.rng.random_range(crate::context::LEDGER_NODES) as u16;
-            read.node = leasehold_client::NodeChoice::Only(node);
+            read.node = leasehold_client_core::NodeChoice::Only(node);
         }
         let id =
             self.core.start_query(now, query.clone(), read, Self::draw_request_options(context));

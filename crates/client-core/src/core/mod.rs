@@ -342,7 +342,7 @@ impl Core {
     }
 }
 
-pub(crate) fn to_committed_state(delegation: DelegationNumber, state: CommittedState) -> State {
+pub fn to_committed_state(delegation: DelegationNumber, state: CommittedState) -> State {
     let CommittedState { sequence, keys, records } = state;
     let values = Arc::unwrap_or_clone(records);
     State { delegation, sequence, is_committed: true, keys, values, versions: Vec::new() }

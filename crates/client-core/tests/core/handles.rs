@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use leasehold_client::core::{Credential, HandleId, Target};
-use leasehold_client::{Event, HandleOptions, TransactionBuffer};
+use leasehold_client_core::{Credential, HandleId, Target};
+use leasehold_client_core::{Event, HandleOptions, TransactionBuffer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{
     CloseReason, ExecutorRequest, ExecutorResponse, LedgerResponse, Open, Opened, SlotGrant,
@@ -242,7 +242,7 @@ fn reports_no_state_for_a_rollback_whose_checkpoint_the_ledger_has_dropped() {
     let reason = fixture.core.get_close_reason(handles[0]);
     assert!(matches!(
         reason,
-        Some(leasehold_client::Error::CheckpointExpired { sequence: Sequence(1), .. })
+        Some(leasehold_client_core::Error::CheckpointExpired { sequence: Sequence(1), .. })
     ));
     assert!(fixture.core.acknowledge_rollback(handles[0]).is_none());
 }

@@ -41,7 +41,6 @@ impl Core {
     }
 
     fn drop_connection(&mut self, connection: ConnectionId, reason: String) {
-        tracing::debug!(?connection, reason, "a connection ended");
         match self.context.ledger.network.get_node(connection) {
             Some(node) => self.context.ledger.drop_connection(node, reason),
             None => self.drop_link(connection),

@@ -66,26 +66,26 @@ impl Error {
     }
 
     /// Keeps a failure that follows the grant of `delegation` from reading as a refusal.
-    pub(crate) fn into_incomplete(self, delegation: DelegationNumber) -> Self {
+    pub fn into_incomplete(self, delegation: DelegationNumber) -> Self {
         match self {
             Self::Refused(cause) => Self::Incomplete { delegation, cause },
             error => error,
         }
     }
 
-    pub(crate) fn invalid(message: impl Into<String>) -> Self {
+    pub fn invalid(message: impl Into<String>) -> Self {
         protocol::Error::Invalid(message.into()).into()
     }
 
-    pub(crate) fn unknown_key(key: &str) -> Self {
+    pub fn unknown_key(key: &str) -> Self {
         Self::invalid(format!("key {key:?} is not one of the delegation's keys"))
     }
 
-    pub(crate) fn not_found(subject: impl Into<String>) -> Self {
+    pub fn not_found(subject: impl Into<String>) -> Self {
         protocol::Error::NotFound(subject.into()).into()
     }
 
-    pub(crate) fn unexpected_response() -> Self {
+    pub fn unexpected_response() -> Self {
         protocol::Error::Malformed("the response does not match the request".to_owned()).into()
     }
 }

@@ -118,7 +118,7 @@ impl State {
     }
 }
 
-pub(crate) fn find_key(keys: &KeyList, key: &str) -> Option<RecordIndex> {
+pub fn find_key(keys: &KeyList, key: &str) -> Option<RecordIndex> {
     keys.iter().position(|candidate| candidate == key).map(|index| index as RecordIndex)
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_client::core::{Action, ConnectionId, Core, CoreConfig, Peer};
+use leasehold_client_core::{Action, ConnectionId, Core, CoreConfig, Peer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{
     ExecutorRequest, ExecutorResponse, Hello, LedgerRequest, LedgerResponse, RequestId,

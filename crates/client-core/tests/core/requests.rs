@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_client::{NodeChoice, ReadOptions, RequestOptions};
+use leasehold_client_core::{NodeChoice, ReadOptions, RequestOptions};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{Body, DelegationNumber, Error, Query};
