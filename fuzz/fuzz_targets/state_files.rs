@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert!(!key.is_empty());
         Ok(())
     });
-    let _ = State::read_snapshot(&[b"LSHDSTA\x01", input].concat()[..]);
+    let _ = State::read_snapshot(&[b"LSHDSTA", input].concat()[..]);
 
     // With a valid checksum, `input` reaches the decoders of the rows and pages.
     let principal = Principal {

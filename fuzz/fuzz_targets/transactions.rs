@@ -31,7 +31,12 @@ fn create_state() -> State {
         principals,
         import_hash: None,
     };
-    let register = Body::Register { executor: "e".into(), address: "h:1".into(), capacity: 9 };
+    let register = Body::Register {
+        executor: "e".into(),
+        address: "h:1".into(),
+        capacity: 9,
+        capacity_bytes: u64::MAX,
+    };
     let delegate = Body::Delegate(Delegate {
         name: "m".into(),
         keys: KeyList::new(["a", "b"]).unwrap(),

@@ -81,7 +81,12 @@ impl Bench {
         let create = |(signer, body)| ledger.create_transaction(signer, body);
         let signed: Vec<_> = requests.into_iter().map(create).collect();
         let transactions = signed.into_iter().map(|signed| signed.encoding).collect();
-        let block = Block { height: ledger.get_height() + 1, sealed_unix_ms: 0, transactions };
+        let block = Block {
+            version: BlockVersion::CURRENT,
+            height: ledger.get_height() + 1,
+            sealed_unix_ms: 0,
+            transactions,
+        };
         let ((state, effects), time) =
             measure_duration(|| ledger.state.apply_block(&block).unwrap());
         let has_failures = |included: &leasehold_ledger_state::IncludedTransaction| matches!(&included.receipt.result, Ok(Effect::Batch { failures }) if !failures.is_empty());

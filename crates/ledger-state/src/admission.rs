@@ -93,7 +93,7 @@ impl State {
             Body::Commit(commit) => {
                 check_batch(commit.checkpoints.iter().map(|checkpoint| checkpoint.delegation))
             }
-            Body::Register { executor, address, capacity } => {
+            Body::Register { executor, address, capacity, .. } => {
                 check_name("executor name", executor)?;
                 check_name("executor address", address)?;
                 check_positive("capacity", (*capacity).into())

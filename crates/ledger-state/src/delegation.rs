@@ -110,6 +110,10 @@ impl Delegation {
         self.assignment.number
     }
 
+    pub fn get_value_bytes(&self) -> u64 {
+        self.contents.records.get_value_bytes() as u64
+    }
+
     pub fn is_active(&self) -> bool {
         self.end.is_none()
     }

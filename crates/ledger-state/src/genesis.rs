@@ -8,6 +8,7 @@ use leasehold_protocol::{Error, FileHash, Genesis, Height, Permission, Principal
 use crate::State;
 use crate::records::{encode_value_header, pack_version};
 use crate::snapshot::to_io_error;
+use crate::snapshot::version_1::compute_genesis_hash;
 use crate::state::{Chain, Header};
 use crate::store::{ByteMap, Digest, Page};
 
@@ -27,6 +28,7 @@ impl State {
                 return Err(to_io_error("an import file is given, but genesis has no import_hash"));
             }
         }
+        state.version_1_hash = compute_genesis_hash(&state);
         Ok(state)
     }
 }
@@ -35,13 +37,7 @@ fn create_state(genesis: &Genesis) -> Result<State, Error> {
     genesis.parameters.validate()?;
     let mut state = State::new(
         Chain { id: genesis.chain_id, start_height: Height(0) },
-        Header {
-            parameters: genesis.parameters,
-            height: Height(0),
-            last_delegation_number: 0,
-            last_lease_id: 0,
-            last_outcome_cursor: 0,
-        },
+        Header::new(genesis.parameters),
     );
     for principal in &genesis.principals {
         let name = &principal.name;

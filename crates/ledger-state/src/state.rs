@@ -2,8 +2,9 @@
 
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
-    ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo, Parameters, Principal,
-    PrincipalId, PrincipalInfo, PublicKey, Receipt, StateHash, TransactionId,
+    BlockVersion, ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo,
+    Parameters, Principal, PrincipalId, PrincipalInfo, PublicKey, Receipt, StateHash,
+    TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub struct State {
     /// Those that are active, and ended ones until cleanup moves them to `Maps::archive`.
     pub(crate) delegations: Table<Delegation>,
     pub(crate) maps: Maps,
+    /// The hash that format version 1 gave this very state: see `get_recorded_hash`.
+    pub(crate) version_1_hash: Option<StateHash>,
 }
 
 /// Outside the state hash, so that a restored backup has the hash of its original.
@@ -35,72 +38,80 @@ pub(crate) struct Chain {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub parameters: Parameters,
+    /// That of the last block. It is the oldest version before the first block.
+    pub block_version: BlockVersion,
     pub height: Height,
     pub last_delegation_number: u64,
     pub last_lease_id: u64,
     pub last_outcome_cursor: u64,
 }
 
-/// A parenthesized key is a tuple of `encode_tuple`.
-#[derive(Clone, Default)]
-pub(crate) struct Maps {
-    /// Key to value or lock: see [`crate::records`].
-    pub records: ByteMap,
-    /// `(origin)` to the latest number, for the names that have had a successor.
-    pub latest_numbers: ByteMap,
-    /// `encode_name` to [`NameEntry`].
-    pub names: ByteMap,
-    /// `(number)` to `DelegationInfo`.
-    pub archive: ByteMap,
-    /// The set of `(lease, owner, number)` of active delegations.
-    pub lease_delegations: ByteMap,
-    /// The set of `(owner, number)` of active and resumable delegations.
-    pub owner_delegations: ByteMap,
-    /// The set of `(lease, owner, revoke_height, number)` of revoked, active delegations.
-    pub revocations: ByteMap,
-    /// `(cursor)` to `OutcomeEntry`.
-    pub outcomes: ByteMap,
-    /// The set of `(owner, cursor)`.
-    pub owner_outcomes: ByteMap,
-    /// Transaction ID to `Receipt`.
-    pub receipts: ByteMap,
-    /// `(task, due_height)` and the task's subject: see `execute::cleanup`.
-    pub tasks: ByteMap,
-    /// Public key to `PrincipalId`.
-    pub principal_keys: ByteMap,
-    /// Name to `PrincipalId`.
-    pub principal_names: ByteMap,
-    /// The set of cordoned executor names.
-    pub cordons: ByteMap,
+impl Header {
+    pub fn new(parameters: Parameters) -> Self {
+        Self {
+            parameters,
+            block_version: BlockVersion::Two,
+            height: Height(0),
+            last_delegation_number: 0,
+            last_lease_id: 0,
+            last_outcome_cursor: 0,
+        }
+    }
 }
 
-impl Maps {
-    pub const COUNT: usize = 14;
+/// Defines `Maps`, so that its fields are listed once.
+macro_rules! define_maps {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        #[derive(Clone, Default)]
+        pub(crate) struct Maps {
+            $($(#[$attribute])* pub $name: ByteMap,)*
+        }
 
-    /// The order is part of the snapshot format and of the state hash.
-    pub fn into_array(self) -> [ByteMap; Self::COUNT] {
-        let mut maps = self;
-        maps.list_fields().map(std::mem::take)
-    }
+        impl Maps {
+            pub const COUNT: usize = [$(stringify!($name)),*].len();
 
-    pub fn list_fields(&mut self) -> [&mut ByteMap; Self::COUNT] {
-        [
-            &mut self.records,
-            &mut self.latest_numbers,
-            &mut self.names,
-            &mut self.archive,
-            &mut self.lease_delegations,
-            &mut self.owner_delegations,
-            &mut self.revocations,
-            &mut self.outcomes,
-            &mut self.owner_outcomes,
-            &mut self.receipts,
-            &mut self.tasks,
-            &mut self.principal_keys,
-            &mut self.principal_names,
-            &mut self.cordons,
-        ]
-    }
+            /// The order is part of the snapshot format and of the state hash.
+            pub fn list_fields(&self) -> [&ByteMap; Self::COUNT] {
+                [$(&self.$name),*]
+            }
+
+            pub fn list_fields_mut(&mut self) -> [&mut ByteMap; Self::COUNT] {
+                [$(&mut self.$name),*]
+            }
+        }
+    };
+}
+
+// A parenthesized key is a tuple of `encode_tuple`.
+define_maps! {
+    /// Key to value or lock: see [`crate::records`].
+    records,
+    /// `(origin)` to the latest number, for the names that have had a successor.
+    latest_numbers,
+    /// `encode_name` to [`NameEntry`].
+    names,
+    /// `(number)` to `DelegationInfo`.
+    archive,
+    /// The set of `(lease, owner, number)` of active delegations.
+    lease_delegations,
+    /// The set of `(owner, number)` of active and resumable delegations.
+    owner_delegations,
+    /// The set of `(lease, owner, revoke_height, number)` of revoked, active delegations.
+    revocations,
+    /// `(cursor)` to `OutcomeEntry`.
+    outcomes,
+    /// The set of `(owner, cursor)`.
+    owner_outcomes,
+    /// Transaction ID to `Receipt`.
+    receipts,
+    /// `(task, due_height)` and the task's subject: see `execute::cleanup`.
+    tasks,
+    /// Public key to `PrincipalId`.
+    principal_keys,
+    /// Name to `PrincipalId`.
+    principal_names,
+    /// The set of cordoned executor names.
+    cordons,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,6 +132,10 @@ pub struct Lease {
     /// The key that registered the lease, and that signs its commits.
     pub key: PublicKey,
     pub principal: PrincipalId,
+    /// The total bytes of all its grants.
+    pub granted_bytes: u64,
+    /// That of its latest commit.
+    pub intake_limit: u64,
 }
 
 impl Lease {
@@ -164,6 +179,7 @@ impl State {
             leases: Table::default(),
             delegations: Table::default(),
             maps: Maps::default(),
+            version_1_hash: None,
         }
     }
 
@@ -175,14 +191,7 @@ impl State {
 
     /// Returns a state at height 0 with this one's chain and parameters, and nothing else.
     pub fn to_empty(&self) -> Self {
-        let header = Header {
-            parameters: self.header.parameters,
-            height: Height(0),
-            last_delegation_number: 0,
-            last_lease_id: 0,
-            last_outcome_cursor: 0,
-        };
-        Self::new(self.chain, header)
+        Self::new(self.chain, Header::new(self.header.parameters))
     }
 
     pub fn get_height(&self) -> Height {
@@ -201,8 +210,21 @@ impl State {
     pub fn get_hash(&self) -> StateHash {
         let tables =
             [self.principals.get_digest(), self.leases.get_digest(), self.delegations.get_digest()];
-        let maps = self.maps.clone().list_fields().map(|map| map.get_digest());
-        StateHash(compute_digest(&(&self.header, tables, maps)).to_le_bytes())
+        let maps = self.maps.list_fields().map(ByteMap::get_digest);
+        StateHash(compute_digest(&(&self.header, tables, &maps[..])).to_le_bytes())
+    }
+
+    /// Returns the hash by which other files and nodes know a genesis or a loaded backup. For one
+    /// that format version 1 can express, it is the hash of that version.
+    pub fn get_recorded_hash(&self) -> StateHash {
+        self.version_1_hash.unwrap_or_else(|| self.get_hash())
+    }
+
+    /// Whether the block in progress was logged before the upgrade to version 3. Such a block must
+    /// have its original effects, error messages in receipts included, and may write only such new
+    /// state as `snapshot::version_1` derives.
+    pub fn is_replaying_version_2(&self) -> bool {
+        self.header.block_version == BlockVersion::Two
     }
 
     /// Counts the keys that have a value or a lock.

@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use leasehold_config::{LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
 use leasehold_protocol::StateHash;
 
@@ -40,6 +40,14 @@ fn read_hash(path: &Path) -> Result<Option<StateHash>> {
     // Before version 1, the file had only the hash.
     if let Ok(hash) = text.trim().parse() {
         return write_hash(path, hash).map(|()| Some(hash));
+    }
+    let version = text.split_once(' ').and_then(|(field, _)| field.parse::<u32>().ok());
+    if let Some(version) = version.filter(|&version| version > FORMAT_VERSION) {
+        bail!(
+            "{} has format version {version}, and this program reads {FORMAT_VERSION}: run the \
+             release that wrote it, or delete the file if it is corrupt",
+            path.display()
+        );
     }
     let hash = text.split(' ').nth(1).and_then(|field| field.parse().ok());
     Ok(hash.filter(|&hash| text == encode_hash(hash)))
@@ -81,8 +89,18 @@ mod tests {
             let mut corrupt = contents.clone();
             corrupt[bit / 8] ^= 1 << (bit % 8);
             fs::write(file.path(), corrupt).unwrap();
-            assert_eq!(read_hash(file.path()).unwrap(), None, "bit {bit}");
+            // A flip in the first byte can give a later version, which is refused.
+            let result = read_hash(file.path());
+            assert!(matches!(result, Ok(None)) || (bit < 8 && result.is_err()), "bit {bit}");
         }
+    }
+
+    #[test]
+    fn refuses_a_later_version_and_leaves_its_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), "2 later layout\n").unwrap();
+        assert!(read_hash(file.path()).unwrap_err().to_string().contains("format version 2"));
+        assert_eq!(fs::read_to_string(file.path()).unwrap(), "2 later layout\n");
     }
 
     #[test]

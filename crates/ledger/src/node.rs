@@ -121,7 +121,7 @@ fn load_checked_state(
     let mut first_state_hash = read_first_state_hash(config)?.filter(|_| !storage.is_empty());
     if first_state_hash.is_none() && snapshot.is_some() {
         // A node with a snapshot does not need the import or the backup, which may be gone.
-        match load_state(genesis, None).map(|(_, state)| state.get_hash()) {
+        match load_state(genesis, None).map(|(_, state)| state.get_recorded_hash()) {
             Ok(hash) => first_state_hash = Some(check_first_state(config, None, hash)?),
             Err(error) => tracing::warn!("peers cannot compare this node's genesis: {error:#}"),
         }
@@ -135,7 +135,8 @@ fn load_checked_state(
     let state_hash = state.get_hash();
     tracing::info!(%height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
     if position == LogPosition::default() {
-        first_state_hash = Some(check_first_state(config, first_state_hash, state_hash)?);
+        let hash = state.get_recorded_hash();
+        first_state_hash = Some(check_first_state(config, first_state_hash, hash)?);
     }
     Ok((position, state, first_state_hash))
 }

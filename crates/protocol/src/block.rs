@@ -1,14 +1,26 @@
 //! The encoding of a block, which is one Raft entry.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::varint::{Reader, write_bytes, write_varint};
 use crate::{Error, Height};
 
-const BLOCK_VERSION: u8 = 2;
+/// The format of a block, which also selects the rules by which it executes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BlockVersion {
+    /// Only in logs from before an upgrade. Its transactions have version 1.
+    Two = 2,
+    Three = 3,
+}
+
+impl BlockVersion {
+    pub const CURRENT: Self = Self::Three;
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
+    pub version: BlockVersion,
     pub height: Height,
     /// The leader's wall clock at the seal, for audits and display. No rule depends on it.
     pub sealed_unix_ms: u64,
@@ -21,7 +33,7 @@ impl Block {
         let capacity =
             self.transactions.iter().map(|transaction| transaction.len() + 3).sum::<usize>();
         let mut output = Vec::with_capacity(capacity + 21);
-        output.push(BLOCK_VERSION);
+        output.push(self.version as u8);
         write_varint(&mut output, self.height.0);
         write_varint(&mut output, self.sealed_unix_ms);
         self.transactions.iter().for_each(|transaction| write_bytes(&mut output, transaction));
@@ -30,13 +42,17 @@ impl Block {
 
     /// The transactions share the memory of `encoding`.
     pub fn decode(encoding: &Bytes) -> Result<Self, Error> {
-        let [BLOCK_VERSION, fields @ ..] = &encoding[..] else {
-            return Err(Error::Malformed(format!(
-                "the block does not have format version {BLOCK_VERSION}"
-            )));
+        let (version, fields) = match &encoding[..] {
+            [2, fields @ ..] => (BlockVersion::Two, fields),
+            [3, fields @ ..] => (BlockVersion::Three, fields),
+            _ => {
+                let message = "the block has neither format version 2 nor 3";
+                return Err(Error::Malformed(message.to_owned()));
+            }
         };
         let mut reader = Reader(fields);
         let mut block = Self {
+            version,
             height: Height(reader.read_varint()?),
             sealed_unix_ms: reader.read_varint()?,
             transactions: Vec::new(),

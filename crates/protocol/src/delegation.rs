@@ -137,6 +137,9 @@ pub struct LeaseInfo {
     pub address: String,
     pub capacity: u32,
     pub delegation_count: u32,
+    pub capacity_bytes: u64,
+    /// The committed values of the active delegations.
+    pub byte_count: u64,
     /// The block of the last commit or of the registration.
     pub renewal_height: Height,
     pub expiry_height: Height,

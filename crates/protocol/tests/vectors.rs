@@ -266,6 +266,8 @@ fn encode_ledger_responses() -> Vec<u8> {
         address: "h:1".into(),
         capacity: 10,
         delegation_count: 2,
+        capacity_bytes: u64::MAX,
+        byte_count: 0,
         renewal_height: Height(8),
         expiry_height: Height(9),
         is_draining: true,

@@ -94,7 +94,7 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     restore_genesis(directory, &arguments.file, hosts.parameters)?;
     let deployment = generate_deployment(&hosts, directory)?;
     let chain_id = deployment.chain_id;
-    let (height, hash) = (state.get_height(), state.get_hash());
+    let (height, hash) = (state.get_height(), state.get_recorded_hash());
     println!("restored height {height} with state hash {hash} as chain {chain_id}");
     for (_, path) in list_principals(&hosts, directory) {
         if state.find_principal(&load_signing_key(&path)?.get_public_key()).is_none() {

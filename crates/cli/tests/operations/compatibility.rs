@@ -1,11 +1,12 @@
-//! Opens the files of a released build, which `scripts/record-compatibility-fixture` recorded.
+//! Opens the files of released builds, which `scripts/record-compatibility-fixture` recorded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use leasehold_cluster::{Cluster, ClusterOptions};
 use leasehold_config::{ExecutorConfig, LedgerConfig, Profile};
 use leasehold_ledger_state::State;
@@ -14,13 +15,10 @@ use tempfile::TempDir;
 
 use crate::{BINARY, run_leasehold, wait_until};
 
-const FIXTURE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/fixtures/7770fcd.tar.gz");
-
-fn extract_fixture() -> Result<TempDir> {
+fn extract_fixture(release: &str) -> Result<TempDir> {
+    let path = format!("{}/tests/operations/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let directory = TempDir::new()?;
-    let status = Command::new("tar").args(["-xzf", FIXTURE]).current_dir(&directory).status()?;
-    assert!(status.success());
+    assert!(Command::new("tar").args(["-xzf", &path]).current_dir(&directory).status()?.success());
     Ok(directory)
 }
 
@@ -30,39 +28,71 @@ fn run_as_client(chain_directory: &Path, arguments: &str) -> Value {
 }
 
 #[test]
-fn continues_a_released_chain_with_the_same_state_hashes() -> Result<()> {
-    let directory = extract_fixture()?;
-    let read_text = |name| fs::read_to_string(directory.path().join(name)).unwrap();
-    let hash_lines = read_text("state-hashes.txt");
-    let expected_hashes: BTreeMap<_, _> =
-        hash_lines.lines().filter_map(|line| line.split_once(' ')).collect();
+fn continues_a_chain_of_7770fcd() -> Result<()> {
+    continue_chain("7770fcd", 2)
+}
+
+/// Its nodes were killed under load, with active, resumable and ended delegations.
+#[test]
+fn continues_a_chain_of_a4b9bbc() -> Result<()> {
+    continue_chain("a4b9bbc", 11)
+}
+
+#[test]
+fn opens_a_deployment_and_a_backup_of_7770fcd() -> Result<()> {
+    open_deployment("7770fcd", 2)
+}
+
+#[test]
+fn opens_a_deployment_and_a_backup_of_a4b9bbc() -> Result<()> {
+    open_deployment("a4b9bbc", 10)
+}
+
+fn continue_chain(release: &str, delegation_count: usize) -> Result<()> {
+    let directory = extract_fixture(release)?;
+    let read_text = |name: &str| fs::read_to_string(directory.path().join(name)).unwrap();
     let chain = directory.path().join("chain");
     let options = ClusterOptions::new(BINARY, &chain);
+    // This node computes the hash of the genesis, which its peers compare with the recorded one,
+    // and then fetches a snapshot of the old format.
+    fs::remove_dir_all(chain.join("ledger-5"))?;
 
-    // The released build continued without executors too, so its blocks were as empty as these.
     let cluster = Cluster::start(ClusterOptions { executor_count: 0, ..options.clone() })?;
-    for node in cluster.list_ledgers() {
-        // The recording lacks a few heights.
-        wait_until(|| {
-            let status = cluster.get_status(node).unwrap();
-            let expected_hash = expected_hashes.get(status.height.to_string().as_str());
-            let hash = status.state_hash.to_string();
-            expected_hash.inspect(|&&expected| assert_eq!(hash, expected, "{node}")).is_some()
-        });
+    let nodes: Vec<_> = cluster.list_ledgers().collect();
+    for &node in &nodes[..4] {
         let log = cluster.read_log_tail(node, usize::MAX);
         let line = log.lines().find(|line| line.contains("loaded the state")).unwrap();
         assert!(!line.contains("height=0 "), "{node} did not load its snapshot: {line}");
     }
-    for (command, field, file) in
-        [("list", "records", "records.json"), ("outcomes", "outcomes", "outcomes.json")]
-    {
-        assert_eq!(run_as_client(&chain, command)[field], read_text(file).parse::<Value>()?);
+    wait_until(|| run_as_client(&chain, "status")["executors"] == Value::Array(Vec::new()));
+    wait_until(|| {
+        let statuses = nodes.iter().map(|&node| cluster.get_status(node).unwrap());
+        let states: BTreeSet<_> = statuses.map(|it| (it.height, it.state_hash)).collect();
+        let heights: BTreeSet<_> = states.iter().map(|(height, _)| height).collect();
+        assert_eq!(states.len(), heights.len(), "the state hashes differ: {states:?}");
+        states.len() == 1
+    });
+    let listing = run_as_client(&chain, "list");
+    let (loaded, others): (Vec<_>, Vec<_>) = (listing["records"].as_array().unwrap().iter())
+        .partition(|record| record["key"].as_str().unwrap().starts_with("load/"));
+    assert_fields_equal(others, &read_text("records.json"));
+    let outcomes = run_as_client(&chain, "outcomes");
+    assert_fields_equal(outcomes["outcomes"].as_array().unwrap(), &read_text("outcomes.json"));
+    let confirmed_files = fs::read_dir(directory.path().join("confirmed/load"));
+    assert_eq!(loaded.len(), confirmed_files.map_or(0, Iterator::count));
+    for record in loaded {
+        let key = record["key"].as_str().unwrap();
+        let confirmed: u64 = read_text(&format!("confirmed/{key}")).trim().parse()?;
+        let value = BASE64_STANDARD.decode(record["value"].as_str().unwrap())?;
+        // One more write may have been in flight.
+        let expected = confirmed..=confirmed + 1;
+        assert!(expected.contains(&String::from_utf8(value)?.parse()?), "{record}");
     }
     drop(cluster);
 
     let _cluster = Cluster::start(options)?;
     let delegations = run_as_client(&chain, "delegations");
-    assert_eq!(delegations["delegations"].as_array().unwrap().len(), 2);
+    assert_eq!(delegations["delegations"].as_array().unwrap().len(), delegation_count);
     for delegation in delegations["delegations"].as_array().unwrap() {
         let (name, number) = (delegation["name"].as_str().unwrap(), &delegation["number"]);
         let successor = &run_as_client(&chain, &format!("resume {number}"))["number"];
@@ -71,9 +101,18 @@ fn continues_a_released_chain_with_the_same_state_hashes() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn opens_a_released_deployment_and_restores_its_backup() -> Result<()> {
-    let directory = extract_fixture()?;
+/// Compares the fields that the released build printed. This build may print more.
+#[track_caller]
+fn assert_fields_equal<'a>(objects: impl IntoIterator<Item = &'a Value>, expected_json: &str) {
+    let expected: Vec<BTreeMap<String, Value>> = serde_json::from_str(expected_json).unwrap();
+    let select_fields = |object: &Value| -> BTreeMap<_, _> {
+        expected[0].keys().map(|field| (field.clone(), object[field].clone())).collect()
+    };
+    assert_eq!(objects.into_iter().map(select_fields).collect::<Vec<_>>(), expected);
+}
+
+fn open_deployment(release: &str, active_count: usize) -> Result<()> {
+    let directory = extract_fixture(release)?;
     let (path, deployment) = (directory.path(), directory.path().join("deployment"));
     let ledger = LedgerConfig::load(&deployment.join("nodes/ledger-1/node.toml"))?;
     ledger.create_peer_connector()?;
@@ -93,8 +132,9 @@ fn opens_a_released_deployment_and_restores_its_backup() -> Result<()> {
     assert_eq!(run_leasehold(path, "init").unwrap(), expected);
 
     let state = State::read_snapshot(File::open(path.join("chain.backup"))?)?;
-    assert_eq!(state.get_active_delegation_count(), 2);
-    let identity = format!("height {} with state hash {}", state.get_height(), state.get_hash());
+    assert_eq!(state.get_active_delegation_count(), active_count);
+    let identity =
+        format!("height {} with state hash {}", state.get_height(), state.get_recorded_hash());
     assert!(fs::read_to_string(path.join("backup.txt"))?.contains(&identity), "{identity}");
     assert!(run_leasehold(path, "restore chain.backup").unwrap().contains(&identity));
     Ok(())

@@ -68,7 +68,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
     let assignment = fixture.delegate_keys("game", &["game/gold"]).await?;
     let key = fixture.load_key("other-executor");
     let (executor, address) = ("other".to_owned(), "127.0.0.1:1".to_owned());
-    let registration = Body::Register { executor, address, capacity: 1 };
+    let registration = Body::Register { executor, address, capacity: 1, capacity_bytes: u64::MAX };
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?
     else {
@@ -91,7 +91,8 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
     let reference_height = fixture.get_height();
     let sign_commit = |lease| {
         let checkpoints = vec![checkpoint.clone()];
-        let commit = Commit { lease, reference_height, is_draining: false, checkpoints };
+        let commit =
+            Commit { lease, reference_height, is_draining: false, intake_limit: 0, checkpoints };
         fixture.create_transaction(&key, Body::Commit(commit)).sign(&key)
     };
 

@@ -187,7 +187,12 @@ fn accepts_nothing_from_a_paused_executor_after_its_revert() {
 async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
     let executor = "scripted".to_owned();
     let address = system.get_node(EXECUTORS[0]).address.clone();
-    let body = Body::Register { executor: executor.clone(), address, capacity: 10_000 };
+    let body = Body::Register {
+        executor: executor.clone(),
+        address,
+        capacity: 10_000,
+        capacity_bytes: u64::MAX,
+    };
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect
     else {
@@ -217,8 +222,13 @@ async fn sign_commit(
         delta: delta.clone().into(),
     });
     let reference_height = system.client.get_height().await?;
-    let commit =
-        Commit { lease, reference_height, is_draining: false, checkpoints: checkpoints.collect() };
+    let commit = Commit {
+        lease,
+        reference_height,
+        is_draining: false,
+        intake_limit: 0,
+        checkpoints: checkpoints.collect(),
+    };
     system.sign_body("executor", Body::Commit(commit)).await
 }
 

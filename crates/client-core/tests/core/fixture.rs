@@ -218,6 +218,8 @@ impl Fixture {
             address: "executor:1".to_owned(),
             capacity: 0,
             delegation_count: 0,
+            capacity_bytes: u64::MAX,
+            byte_count: 0,
             renewal_height: self.renewal_height.unwrap_or(self.get_height()),
             expiry_height: Height::MAX,
             is_draining: false,

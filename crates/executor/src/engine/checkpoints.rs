@@ -290,7 +290,8 @@ impl Engine {
         // A plan can outlast its block, and a commit that has expired would never be resolved.
         let target_height = plan.target_height.max(reference_height + 1);
         self.checkpointer.commit_count += 1;
-        let commit = Commit { lease: lease.id, reference_height, is_draining, checkpoints };
+        let commit =
+            Commit { lease: lease.id, reference_height, is_draining, intake_limit: 0, checkpoints };
         let transaction = Transaction {
             chain_id: self.config.chain_id,
             signer: self.config.key.get_public_key(),

@@ -191,6 +191,7 @@ impl Engine {
                 executor: self.config.name.clone(),
                 address: self.config.address.clone(),
                 capacity: self.config.capacity,
+                capacity_bytes: u64::MAX,
             },
         };
         self.registration.transaction = Some((transaction.sign(&self.config.key).encoding, now));

@@ -159,7 +159,10 @@ impl Node {
     /// Registers a lease, and follows it on the executor's connection.
     pub fn register_lease(&mut self) -> LeaseId {
         let (executor, address) = ("executor-1".to_owned(), "localhost:1".to_owned());
-        self.submit_body(EXECUTOR, Body::Register { executor, address, capacity: 10_000 });
+        self.submit_body(
+            EXECUTOR,
+            Body::Register { executor, address, capacity: 10_000, capacity_bytes: u64::MAX },
+        );
         self.run_block();
         let lease = self.get_view().state.iterate_leases().last().unwrap().info.id;
         self.follow_lease(EXECUTOR, lease, self.get_view().get_height());
@@ -183,8 +186,13 @@ impl Node {
     /// The commit costs one write.
     pub fn send_commit(&mut self, lease: LeaseId, is_renewal: bool) {
         let reference_height = self.get_view().get_height();
-        let commit =
-            Commit { lease, reference_height, is_draining: false, checkpoints: Vec::new() };
+        let commit = Commit {
+            lease,
+            reference_height,
+            is_draining: false,
+            intake_limit: 0,
+            checkpoints: Vec::new(),
+        };
         let transaction = self.sign_body(EXECUTOR, Body::Commit(commit));
         let request = LedgerRequest::Commit { id: self.nonce, transaction, is_renewal };
         self.send_request(EXECUTOR, request);

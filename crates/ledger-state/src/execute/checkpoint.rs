@@ -25,6 +25,8 @@ pub(super) struct PreparedCheckpoint {
     /// These are derived here so that storing the checkpoint reads neither row.
     pub previous_committed_height: Height,
     pub change: DelegationChange,
+    /// The change of the values' total size in bytes.
+    pub value_growth: i64,
 }
 
 impl PendingBlock {
@@ -118,6 +120,7 @@ fn prepare_checkpoint(
     Ok(PreparedCheckpoint {
         base: base.clone(),
         version,
+        value_growth: row.get_value_bytes() as i64 - base.get_value_bytes() as i64,
         row: row.into_shared(),
         previous_committed_height: base.committed_height,
         change,

@@ -42,7 +42,9 @@ impl PendingBlock {
             return Err(error.clone());
         }
 
+        let value_growth = accepted.iter().map(|(_, prepared)| prepared.value_growth).sum();
         self.update_lease(lease, |info| {
+            info.byte_count = info.byte_count.strict_add_signed(value_growth);
             (info.renewal_height, info.expiry_height) = (height, expiry_height);
             info.is_draining = is_draining;
         });

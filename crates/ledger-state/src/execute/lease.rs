@@ -72,7 +72,7 @@ impl PendingBlock {
         (principal, key): (PrincipalId, PublicKey),
         executor: &str,
         address: &str,
-        capacity: u32,
+        (capacity, capacity_bytes): (u32, u64),
     ) -> Result<Effect, Error> {
         let parameters = self.state.header.parameters;
         if self.state.leases.len() >= parameters.max_leases as usize {
@@ -88,12 +88,14 @@ impl PendingBlock {
             address: address.to_owned(),
             capacity,
             delegation_count: 0,
+            capacity_bytes,
+            byte_count: 0,
             renewal_height: self.get_height(),
             expiry_height,
             is_draining: false,
             is_cordoned: self.state.maps.cordons.get_value(executor.as_bytes()).is_some(),
         };
-        let lease = Lease { info, key, principal };
+        let lease = Lease { info, key, principal, granted_bytes: 0, intake_limit: 0 };
         if let Some(ranking) = &mut self.ranking {
             ranking.insert_lease(&lease);
         }

@@ -35,6 +35,7 @@ impl PendingBlock {
             let keys = self.state.get_principal(owner).keys.clone();
             self.log.push_event(lease, LeaseEvent::OwnerKeys { owner, keys });
         }
+        self.update_lease(lease, |info| info.byte_count += row.get_value_bytes());
         let row = row.into_shared();
         self.log.push_grant(row.clone());
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
@@ -94,7 +95,11 @@ impl PendingBlock {
     ) {
         let end = End { height: self.get_height(), is_reverted, reason, continuation };
         let lease = self.end_delegation(number, end.clone());
-        self.update_lease(lease, |info| info.delegation_count -= 1);
+        let byte_count = self.get_row(number).get_value_bytes();
+        self.update_lease(lease, |info| {
+            info.delegation_count -= 1;
+            info.byte_count -= byte_count;
+        });
         self.log.push_event(lease, LeaseEvent::Ended { number, end });
     }
 

@@ -17,8 +17,8 @@ use std::collections::BTreeSet;
 
 use leasehold_protocol::limits::RECEIPT_RETENTION_BLOCKS;
 use leasehold_protocol::{
-    Block, Body, Effect, Error, Height, LeaseId, PrincipalId, Receipt, SignedTransaction,
-    Transaction,
+    Block, BlockVersion, Body, Effect, Error, Height, LeaseId, PrincipalId, Receipt,
+    SignedTransaction, Transaction,
 };
 
 use self::checkpoint::PreparedCheckpoint;
@@ -46,11 +46,17 @@ pub struct PendingBlock {
 
 impl State {
     pub fn begin_block(&self) -> PendingBlock {
-        let mut state = self.clone();
+        self.begin_versioned_block(BlockVersion::CURRENT)
+    }
+
+    fn begin_versioned_block(&self, version: BlockVersion) -> PendingBlock {
+        let mut state = Self { version_1_hash: None, ..self.clone() };
+        state.header.block_version = version;
         state.header.height += 1;
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock {
             block: Block {
+                version,
                 height: state.get_height(),
                 sealed_unix_ms: 0,
                 transactions: Vec::new(),
@@ -62,6 +68,9 @@ impl State {
             announced_owners: BTreeSet::new(),
             created_work: 0,
         };
+        if self.header.block_version < version {
+            pending.start_version_3();
+        }
         if self.get_height() == self.chain.start_height {
             self.iterate_leases().for_each(|lease| pending.end_lease(lease.info.id));
         }
@@ -71,15 +80,20 @@ impl State {
     /// Executes a block that a leader built. A leader includes only transactions that succeed and
     /// fit the budget, so an error means that this node has diverged and must stop.
     pub fn apply_block(&self, block: &Block) -> Result<(State, BlockEffects), Error> {
-        let mut pending = self.begin_block();
         let height = block.height;
+        if block.version < self.header.block_version {
+            return Err(Error::Invalid(format!(
+                "block {height} has version 2, but follows one of version 3"
+            )));
+        }
+        let mut pending = self.begin_versioned_block(block.version);
         if height != pending.get_height() {
             let current = self.get_height();
             return Err(Error::Invalid(format!("block {height} does not follow height {current}")));
         }
         let byte_count = block.transactions.iter().map(|encoding| encoding.len()).sum();
         let decoded = map_inputs(&block.transactions, byte_count, |encoding| {
-            SignedTransaction::decode(encoding.clone())
+            SignedTransaction::decode_logged(encoding.clone(), block.version)
         });
         let decoded = decoded.into_iter().collect::<Result<Vec<_>, _>>()?;
         let results = pending.apply_transactions(&decoded.iter().collect::<Vec<_>>());
@@ -132,6 +146,10 @@ impl PendingBlock {
         let block = Block { sealed_unix_ms, ..self.block };
         (self.state.clone(), block, BlockEffects::new(self.state, self.log))
     }
+
+    /// Initializes the state that blocks of version 2 do not maintain. It runs once per chain,
+    /// before the transactions of the first block of version 3.
+    fn start_version_3(&mut self) {}
 
     fn get_next_index(&self) -> u32 {
         self.block.transactions.len() as u32
@@ -202,8 +220,9 @@ impl PendingBlock {
             Body::CloseSlots { delegation, slots } => {
                 self.apply_close_slots(signer, *delegation, *slots)
             }
-            Body::Register { executor, address, capacity } => {
-                self.apply_register((signer, transaction.signer), executor, address, *capacity)
+            Body::Register { executor, address, capacity, capacity_bytes } => {
+                let signer = (signer, transaction.signer);
+                self.apply_register(signer, executor, address, (*capacity, *capacity_bytes))
             }
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),
             Body::Administer { principal, changes } => self.apply_administer(principal, changes),

@@ -34,7 +34,12 @@ fn follower_refuses_a_block_that_no_leader_builds() {
     let unauthorized = ledger.create_transaction(OTHER_OWNER, create_put("a", "1"));
     let apply = |height, transactions: &[SignedTransaction]| {
         let transactions = transactions.iter().map(|signed| signed.encoding.clone()).collect();
-        let result = ledger.state.apply_block(&Block { height, sealed_unix_ms: 0, transactions });
+        let result = ledger.state.apply_block(&Block {
+            version: BlockVersion::CURRENT,
+            height,
+            sealed_unix_ms: 0,
+            transactions,
+        });
         result.err().map(|error| error.to_string()).unwrap_or_default()
     };
     assert_eq!(apply(Height(1), &puts[..10]), "");

@@ -70,7 +70,12 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
 }
 
 pub fn create_register(executor: &str, capacity: u32) -> Body {
-    Body::Register { executor: executor.to_owned(), address: "127.0.0.1:1".to_owned(), capacity }
+    Body::Register {
+        executor: executor.to_owned(),
+        address: "127.0.0.1:1".to_owned(),
+        capacity,
+        capacity_bytes: u64::MAX,
+    }
 }
 
 pub fn create_resume(numbers: &[DelegationNumber]) -> Body {
@@ -248,7 +253,13 @@ impl Ledger {
 
     pub fn create_commit(&self, lease: LeaseId, checkpoints: Vec<Checkpoint>) -> Body {
         let reference_height = self.get_height();
-        Body::Commit(Commit { lease, reference_height, is_draining: false, checkpoints })
+        Body::Commit(Commit {
+            lease,
+            reference_height,
+            is_draining: false,
+            intake_limit: 0,
+            checkpoints,
+        })
     }
 
     pub fn commit_checkpoint(

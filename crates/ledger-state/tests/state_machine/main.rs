@@ -3,6 +3,7 @@
 mod blocks;
 mod fixture;
 mod life_cycle;
+mod migration;
 mod model;
 mod permissions;
 mod placement;

@@ -75,7 +75,13 @@ fn delayed_renewal_gains_nothing_and_a_commit_precedes_the_expiry() {
     assert_matches!(&ledger.run_block(&transactions)[..], [Ok(_), Err(Error::Invalid(_))]);
 
     let reference_height = ledger.get_height() + 1;
-    let ahead = Commit { lease, reference_height, is_draining: false, checkpoints: vec![] };
+    let ahead = Commit {
+        lease,
+        reference_height,
+        is_draining: false,
+        intake_limit: 0,
+        checkpoints: vec![],
+    };
     assert_matches!(ledger.submit(EXECUTOR, Body::Commit(ahead)), Err(Error::Invalid(_)));
 }
 

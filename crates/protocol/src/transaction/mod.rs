@@ -2,6 +2,8 @@
 //!
 //! The encoding is `TRANSACTION_VERSION`, the postcard encoding of [`Transaction`], and a signature.
 
+mod version_1;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -9,12 +11,12 @@ use crate::limits::MAX_TRANSACTION_BYTES;
 use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
-    Assignment, ChainId, Checkpoint, DelegationNumber, Error, Footprint, Height, KeyList, LeaseId,
-    Placement, PrincipalChange, PrincipalId, PublicKey, SIGNATURE_BYTES, SignaturePurpose,
-    SigningKey, TransactionId, check_limit,
+    Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, Height,
+    KeyList, LeaseId, Placement, PrincipalChange, PrincipalId, PublicKey, SIGNATURE_BYTES,
+    SignaturePurpose, SigningKey, TransactionId, check_limit,
 };
 
-pub const TRANSACTION_VERSION: u8 = 1;
+pub const TRANSACTION_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -56,6 +58,8 @@ pub enum Body {
         executor: String,
         address: String,
         capacity: u32,
+        /// The limit on `LeaseInfo::byte_count`.
+        capacity_bytes: u64,
     },
     /// Signed with the key that registered the lease.
     Commit(Commit),
@@ -91,6 +95,8 @@ pub struct Commit {
     pub reference_height: Height,
     /// Once true, the lease gets no new delegations.
     pub is_draining: bool,
+    /// The total bytes of grants up to which the executor can receive them.
+    pub intake_limit: u64,
     /// For distinct delegations.
     pub checkpoints: Vec<Checkpoint>,
 }
@@ -181,15 +187,28 @@ pub struct SignedTransaction {
 impl SignedTransaction {
     /// Does not check the signature: the leader calls `verify_signature`, and followers trust it.
     pub fn decode(encoding: Bytes) -> Result<Self, Error> {
+        Self::decode_logged(encoding, BlockVersion::CURRENT)
+    }
+
+    /// Decodes a transaction of a block that has `block_version`.
+    pub fn decode_logged(encoding: Bytes, block_version: BlockVersion) -> Result<Self, Error> {
         check_limit("the transaction's size in bytes", encoding.len(), MAX_TRANSACTION_BYTES)?;
         let (message, _) = split_signature(&encoding)?;
-        let [TRANSACTION_VERSION, fields @ ..] = message else {
-            return Err(Error::Malformed(format!(
-                "the transaction does not have format version {TRANSACTION_VERSION}"
-            )));
+        let transaction = match (block_version, message) {
+            (BlockVersion::Three, [TRANSACTION_VERSION, fields @ ..]) => decode_value(fields)?,
+            (BlockVersion::Two, [version_1::VERSION, fields @ ..]) => {
+                version_1::decode_transaction(fields)?
+            }
+            _ => {
+                return Err(Error::Malformed(format!(
+                    "the transaction has format version {}, not {TRANSACTION_VERSION}: sign it \
+                     with an SDK of the ledger's release",
+                    encoding[0]
+                )));
+            }
         };
         let id = TransactionId(SignaturePurpose::Transaction.compute_digest(message));
-        Ok(Self { id, transaction: decode_value(fields)?, encoding })
+        Ok(Self { id, transaction, encoding })
     }
 
     pub fn verify_signature(&self) -> Result<(), Error> {

@@ -1,0 +1,164 @@
+//! The serialization of a state.
+//!
+//! After `MAGIC` and the format version come [`frames`]. The first has the header and the state
+//! hash. The reader recomputes the hash from the contents, which also detects a missing frame.
+
+mod frames;
+pub(crate) mod version_1;
+
+use std::io::{self, Read, Write};
+
+use leasehold_protocol::varint::Reader;
+use leasehold_protocol::wire::{append_value, decode_messages, decode_value};
+use leasehold_protocol::{Error, PrincipalInfo, StateHash};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::frames::{Frame, read_frame, read_frames, write_last_frame, write_section};
+use crate::delegation::Delegation;
+use crate::state::Maps;
+use crate::store::{ByteMap, Digest, Page, Row, Table};
+use crate::{Lease, State};
+
+const MAGIC: [u8; 7] = *b"LSHDSTA";
+const VERSION: u8 = 2;
+
+/// The sections below `Maps::COUNT` are the pages of those maps.
+const SECTION_HEADER: u8 = 128;
+const SECTION_PRINCIPALS: u8 = 129;
+const SECTION_LEASES: u8 = 130;
+const SECTION_DELEGATIONS: u8 = 131;
+
+enum Elements {
+    Pages(Pages),
+    Principals(Vec<PrincipalInfo>),
+    Leases(Vec<Lease>),
+    Delegations(Vec<Delegation>),
+}
+
+/// Consecutive pages of one map, with the sum of their digests.
+#[derive(Default)]
+struct Pages {
+    map_index: usize,
+    pages: Vec<Page>,
+    digest: Digest,
+}
+
+pub(crate) fn to_io_error(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+impl State {
+    /// Writes in chunks of about 1 MiB from the calling thread alone, so that it does not compete
+    /// with the execution of blocks.
+    pub fn write_snapshot(&self, mut output: impl Write) -> io::Result<()> {
+        output.write_all(&[&MAGIC[..], &[VERSION]].concat())?;
+        let header = (self.chain, &self.header, self.get_hash());
+        write_rows(&mut output, SECTION_HEADER, [header].iter())?;
+        write_rows(&mut output, SECTION_PRINCIPALS, self.principals.iterate_rows())?;
+        write_rows(&mut output, SECTION_LEASES, self.leases.iterate_rows())?;
+        write_rows(&mut output, SECTION_DELEGATIONS, self.delegations.iterate_rows())?;
+        for (section, map) in (0..).zip(self.maps.list_fields()) {
+            write_section(&mut output, section, map.iterate_pages(), Page::encode)?;
+        }
+        write_last_frame(&mut output)?;
+        output.flush()
+    }
+
+    /// Reads what `write_snapshot` of this or an earlier release wrote. A corrupt snapshot is an
+    /// `InvalidData` or an `UnexpectedEof` error.
+    pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
+        let mut prefix = [0; MAGIC.len() + 1];
+        input.read_exact(&mut prefix)?;
+        match prefix.strip_prefix(&MAGIC) {
+            Some([VERSION]) => read_state(&mut input),
+            Some([version_1::VERSION]) => version_1::read_state(&mut input),
+            Some([version]) => Err(to_io_error(format!(
+                "the snapshot has format version {version}, and this program reads up to {VERSION}"
+            ))),
+            _ => Err(to_io_error("the input is not a Leasehold state snapshot")),
+        }
+    }
+}
+
+fn write_rows<'a, R: Serialize + 'a>(
+    output: &mut impl Write,
+    section: u8,
+    rows: impl Iterator<Item = &'a R>,
+) -> io::Result<()> {
+    write_section(output, section, rows, |row, frame| append_value(frame, row))
+}
+
+fn read_state(input: &mut impl Read) -> io::Result<State> {
+    let (chain, header, expected_hash) = read_header(input)?;
+    let mut state = State::new(chain, header);
+    let mut pages: [Pages; Maps::COUNT] = std::array::from_fn(|_| Pages::default());
+    let decode_elements = |section, input: &[u8]| match section {
+        SECTION_PRINCIPALS => decode_rows(input).map(Elements::Principals),
+        SECTION_LEASES => decode_rows(input).map(Elements::Leases),
+        SECTION_DELEGATIONS => decode_rows(input).map(Elements::Delegations),
+        _ => Pages::decode(section, Maps::COUNT, input).map(Elements::Pages),
+    };
+    read_frames(input, decode_elements, |elements| {
+        match elements {
+            Elements::Pages(more) => pages[more.map_index].append_pages(more),
+            Elements::Principals(rows) => insert_rows(&mut state.principals, rows),
+            Elements::Leases(rows) => insert_rows(&mut state.leases, rows),
+            Elements::Delegations(rows) => insert_rows(&mut state.delegations, rows),
+        }
+        Ok(())
+    })?;
+    for (map, pages) in state.maps.list_fields_mut().into_iter().zip(pages) {
+        *map = pages.into_map()?;
+    }
+    check_hash(state.get_hash(), expected_hash)?;
+    Ok(state)
+}
+
+fn read_header<H: DeserializeOwned>(input: &mut impl Read) -> io::Result<H> {
+    let frame = read_frame(input)?;
+    match frame.as_ref().map(Frame::verify_payload).transpose().map_err(to_io_error)? {
+        Some((SECTION_HEADER, fields)) => decode_value(fields).map_err(to_io_error),
+        _ => Err(to_io_error("the snapshot does not begin with its header")),
+    }
+}
+
+fn decode_rows<R: DeserializeOwned>(input: &[u8]) -> Result<Vec<R>, Error> {
+    decode_messages(input).collect()
+}
+
+fn insert_rows<R: Row>(table: &mut Table<R>, rows: impl IntoIterator<Item = R>) {
+    rows.into_iter().for_each(|row| table.insert_row(row.into_shared()));
+}
+
+fn check_hash(hash: StateHash, expected_hash: StateHash) -> io::Result<()> {
+    if hash == expected_hash {
+        return Ok(());
+    }
+    Err(to_io_error(format!("the snapshot's contents have state hash {hash}, not {expected_hash}")))
+}
+
+impl Pages {
+    fn decode(section: u8, map_count: usize, input: &[u8]) -> Result<Self, Error> {
+        if usize::from(section) >= map_count {
+            return Err(Error::Malformed(format!("unknown snapshot section {section}")));
+        }
+        let (mut reader, mut pages, mut digest) = (Reader(input), Vec::new(), 0);
+        while !reader.0.is_empty() {
+            let page = Page::decode(&mut reader)?;
+            digest = page.compute_digest().wrapping_add(digest);
+            pages.push(page);
+        }
+        Ok(Self { map_index: section.into(), pages, digest })
+    }
+
+    fn append_pages(&mut self, more: Self) {
+        self.pages.extend(more.pages);
+        self.digest = self.digest.wrapping_add(more.digest);
+    }
+
+    fn into_map(self) -> io::Result<ByteMap> {
+        ByteMap::from_pages(self.pages, self.digest)
+            .ok_or_else(|| to_io_error("the snapshot's pages are out of order"))
+    }
+}

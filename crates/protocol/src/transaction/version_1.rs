@@ -1,0 +1,108 @@
+//! Decodes the transactions in the logged blocks of version 2.
+//!
+//! These layouts are frozen. A type that is used here without a copy may only gain variants at its
+//! end: copy it here before any other change.
+
+use bytes::Bytes;
+use serde::Deserialize;
+
+use crate::wire::decode_value;
+use crate::{
+    ChainId, Checkpoint, DelegationNumber, Error, Expiry, Height, KeyList, LeaseId,
+    PrincipalChange, PublicKey,
+};
+
+pub(super) const VERSION: u8 = 1;
+
+#[derive(Deserialize)]
+enum Body {
+    Write { keys: KeyList, operations: Bytes },
+    Delegate(Delegate),
+    Extend(Vec<(DelegationNumber, Height)>),
+    Revoke(Vec<DelegationNumber>),
+    RevokeLease(LeaseId),
+    Resume { delegations: Vec<DelegationNumber>, placement: Placement },
+    Close(Vec<DelegationNumber>),
+    CloseSlots { delegation: DelegationNumber, slots: u64 },
+    Register { executor: String, address: String, capacity: u32 },
+    Commit(Commit),
+    Expire(Expiry),
+    Administer { principal: String, changes: Vec<PrincipalChange> },
+    Cordon { executor: String, is_cordoned: bool },
+}
+
+#[derive(Deserialize)]
+struct Delegate {
+    name: String,
+    keys: KeyList,
+    operations: Bytes,
+    placement: Placement,
+    duration_blocks: u64,
+    checkpoint_interval_ms: u32,
+    weight: u8,
+}
+
+#[derive(Deserialize)]
+struct Placement {
+    executor: Option<String>,
+    is_required: bool,
+    avoid: Vec<LeaseId>,
+}
+
+#[derive(Deserialize)]
+struct Commit {
+    lease: LeaseId,
+    reference_height: Height,
+    is_draining: bool,
+    checkpoints: Vec<Checkpoint>,
+}
+
+pub(super) fn decode_transaction(fields: &[u8]) -> Result<super::Transaction, Error> {
+    let (chain_id, signer, valid_until_height, nonce, body): (ChainId, PublicKey, _, _, Body) =
+        decode_value(fields)?;
+    Ok(super::Transaction { chain_id, signer, valid_until_height, nonce, body: body.into() })
+}
+
+impl From<Body> for super::Body {
+    fn from(body: Body) -> Self {
+        match body {
+            Body::Write { keys, operations } => Self::Write { keys, operations },
+            Body::Delegate(old) => Self::Delegate(super::Delegate {
+                name: old.name,
+                keys: old.keys,
+                operations: old.operations,
+                placement: old.placement.into(),
+                duration_blocks: old.duration_blocks,
+                checkpoint_interval_ms: old.checkpoint_interval_ms,
+                weight: old.weight,
+            }),
+            Body::Extend(extensions) => Self::Extend(extensions),
+            Body::Revoke(numbers) => Self::Revoke(numbers),
+            Body::RevokeLease(lease) => Self::RevokeLease(lease),
+            Body::Resume { delegations, placement } => {
+                Self::Resume { delegations, placement: placement.into() }
+            }
+            Body::Close(numbers) => Self::Close(numbers),
+            Body::CloseSlots { delegation, slots } => Self::CloseSlots { delegation, slots },
+            Body::Register { executor, address, capacity } => {
+                Self::Register { executor, address, capacity, capacity_bytes: u64::MAX }
+            }
+            Body::Commit(old) => Self::Commit(super::Commit {
+                lease: old.lease,
+                reference_height: old.reference_height,
+                is_draining: old.is_draining,
+                intake_limit: 0,
+                checkpoints: old.checkpoints,
+            }),
+            Body::Expire(expiry) => Self::Expire(expiry),
+            Body::Administer { principal, changes } => Self::Administer { principal, changes },
+            Body::Cordon { executor, is_cordoned } => Self::Cordon { executor, is_cordoned },
+        }
+    }
+}
+
+impl From<Placement> for crate::Placement {
+    fn from(old: Placement) -> Self {
+        Self { executor: old.executor, is_required: old.is_required, avoid: old.avoid }
+    }
+}
