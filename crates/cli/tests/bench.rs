@@ -86,6 +86,25 @@ fn every_fault_keeps_the_promises_with_tls() {
 }
 
 #[test]
+fn resume_time_does_not_wait_for_the_next_tick() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    // Nearly every next tick is after the run, which would make `resume_s` infinite or unmeasured.
+    let text = r#"
+        name = "rare-ticks"
+        seed = 1
+        warmup_s = 4
+        duration_s = 2
+        drain_s = 60
+        match_group = [{ count = 300, record_count = [2, 2], ticks_per_s = 0.002 }]
+        event = [{ at_s = 1, action = "kill", target = "executor_busiest", duration_s = 1 }]
+        expect = { max_violations = 0, min_reverts = 51, min_resume_s = 0.1, max_resume_s = 40 }
+    "#;
+    fs::write(&scenario, text).unwrap();
+    assert!(run_command(directory, "bench", &scenario, "--report report.json --quiet"));
+}
+
+#[test]
 fn a_run_ends_when_a_node_exits_by_itself() {
     let temporary = tempfile::tempdir().unwrap();
     let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));

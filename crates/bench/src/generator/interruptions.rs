@@ -1,4 +1,4 @@
-//! Follows matches from an executor's fault until they acknowledge a tick again.
+//! Follows matches from an executor's fault until they can apply a transaction again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +8,10 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::Generator;
-use super::matches::{Match, MatchId, MatchInterruption, Session};
+use super::matches::{Match, MatchId, MatchInterruption};
 use super::traffic::WriteOutcome;
-use crate::clock::SECOND;
+use super::{Generator, WATERMARK_INTERVAL};
+use crate::clock::{SECOND, to_seconds};
 use crate::meter::{Entry, InterruptionKey};
 use crate::report::Interruption;
 use crate::run::lock;
@@ -34,7 +34,7 @@ pub struct FaultTracker {
     active_faults: FxHashMap<String, usize>,
     /// When the present sampling period ends, and the matches that may still be sampled in it.
     sampling: (Nanos, u32),
-    /// Interrupted matches that may never get the ack that ends an interruption.
+    /// Interrupted matches whose ticks may not provide the ack that ends an interruption.
     watched_matches: Vec<MatchId>,
 }
 
@@ -156,9 +156,10 @@ impl Generator<'_> {
             fault_index,
             is_probing: is_sampled,
             was_probed: false,
+            refused_at: None,
         });
-        if is_sampled || self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s == 0.0
-        {
+        let ticks_per_s = self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s;
+        if is_sampled || ticks_per_s * to_seconds(WATERMARK_INTERVAL) < 1.0 {
             self.faults.watched_matches.push(id);
         }
         if is_sampled {
@@ -223,22 +224,20 @@ impl Generator<'_> {
         self.interrupt_if_faulted(id);
     }
 
-    /// A match that sends no more ticks continues as soon as it could send one.
+    /// Ends an interruption when the match can apply again, however far away its next tick is.
     pub(super) fn continue_silent_matches(&mut self) {
         for id in std::mem::take(&mut self.faults.watched_matches) {
             let Some(game) = self.matches.get(&id).filter(|game| game.interruption.is_some())
             else {
                 continue;
             };
-            let is_idle =
-                self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s == 0.0;
-            let is_ready =
-                |session: &&Session| session.is_open() && !session.has_unanswered_transactions();
-            if let Some(session) = game.session.as_ref().filter(is_ready)
-                && (is_idle || game.ended_at.is_some())
-            {
-                self.continue_match(id, session.delegation);
-                self.finish_if_ready(id);
+            match game.session.as_ref().filter(|session| session.is_idle()) {
+                Some(session) if game.ended_at.is_some() => {
+                    self.continue_match(id, session.delegation);
+                    self.finish_if_ready(id);
+                }
+                Some(_) => self.send_empty_transaction(id),
+                None => {}
             }
             self.faults.watched_matches.push(id);
         }
@@ -277,14 +276,22 @@ impl Generator<'_> {
         let interrupted = self.matches.values().filter(|game| game.interruption.is_some());
         for id in interrupted.map(|game| game.id).collect::<Vec<_>>() {
             let game = &self.matches[&id];
-            let was_probed = game.interruption.as_ref().is_some_and(|i| i.was_probed);
-            let is_waiting = game.waiting_since.is_some_and(|since| self.now - since > SECOND);
-            let never =
-                (is_waiting && !was_probed && game.ended_at.is_none()).then_some(Nanos::MAX);
+            let Some(interruption) = &game.interruption else { continue };
+            let was_probed = interruption.was_probed;
+            let waiting_since = game.waiting_since.unwrap_or(interruption.key.began_at);
+            let is_waiting = self.now - waiting_since > SECOND && game.ended_at.is_none();
+            let never = (is_waiting && !was_probed).then_some(Nanos::MAX);
             let addition = match game.is_sampled() {
-                true => Interruption { latest_writable_at: never, ..Interruption::default() },
+                true => Interruption {
+                    latest_writable_at: never,
+                    latest_unserved_lock_at: never.and(interruption.refused_at),
+                    ..Interruption::default()
+                },
                 false => Interruption { latest_resume_at: never, ..Interruption::default() },
             };
+            if is_waiting && game.waiting_since.is_some() {
+                self.output.statistics.longest_pause = Nanos::MAX;
+            }
             self.add_to_interruption(id, &addition);
             if !was_probed {
                 self.stop_probing(id);
@@ -306,9 +313,13 @@ impl Generator<'_> {
             match (outcome, interruption) {
                 (WriteOutcome::Accepted, Some(interruption)) => {
                     interruption.was_probed = true;
+                    addition.latest_unserved_lock_at = interruption.refused_at;
                     (addition.confirmed_probes, addition.latest_writable_at) = (1, Some(this.now));
                 }
-                (WriteOutcome::Delegated, _) => {
+                (WriteOutcome::Delegated(number), Some(interruption))
+                    if number == interruption.delegation =>
+                {
+                    interruption.refused_at = Some(sent_at);
                     addition.latest_refused_probe_at = Some(sent_at);
                     this.send_probe(id);
                 }

@@ -70,6 +70,8 @@ pub struct MatchInterruption {
     pub is_probing: bool,
     /// Such a write succeeded, so the match does not count toward `resume_s`.
     pub was_probed: bool,
+    /// The send time of the last such write that `delegation` refused.
+    pub refused_at: Option<Nanos>,
 }
 
 #[derive(Default)]
@@ -118,8 +120,26 @@ impl Session {
         self.writers.iter().any(|writer| writer.answered_count < writer.submitted_count)
     }
 
+    /// Whether the next transaction would be sent at once, and be the only one in flight.
+    pub fn is_idle(&self) -> bool {
+        self.is_open() && !self.has_unanswered_transactions()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.is_established && self.writers.iter().all(|writer| writer.is_closed)
+    }
+
+    /// Returns the history's event for the owner's transaction `number`, which is not a tick.
+    pub fn note_empty_transaction(&mut self, number: u64, scheduled_at: Nanos) -> Event {
+        self.writers[0].submitted_count = number;
+        let (lineage, transaction_counts) = (self.lineage, [1, 0, 0, 0, 0]);
+        Event::Submitted {
+            lineage,
+            tick: None,
+            scheduled_at,
+            transaction_counts,
+            is_complete: true,
+        }
     }
 
     pub fn get_owner_handle(&self) -> Option<&Delegation> {

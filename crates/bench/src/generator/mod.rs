@@ -197,8 +197,7 @@ impl<'a> Generator<'a> {
         let window = &self.run.plan.timeline.window;
         if self.pending_work.is_some() && oldest_request_at >= window.end {
             let is_pending = |game: &Match| {
-                game.interruption.is_some() && (game.waiting_since.is_some() || game.is_sampled())
-                    || game.ended_at.is_some_and(|time| time < window.end)
+                game.interruption.is_some() || game.ended_at.is_some_and(|time| time < window.end)
             };
             self.pending_work.take_if(|_| !self.matches.values().any(|game| is_pending(game)));
         }

@@ -176,25 +176,30 @@ impl Generator<'_> {
         let (Some(scheduled_at), Some(session)) = (game.ended_at, &mut game.session) else {
             return;
         };
-        if !session.is_open() || session.is_finishing || session.has_unanswered_transactions() {
+        if !session.is_idle() || session.is_finishing {
             return;
         }
         let Some(handle) = session.get_owner_handle() else { return };
         match handle.submit_finish(&TransactionBuffer::new(), &[]) {
             Ok(number) => {
-                (session.writers[0].submitted_count, session.is_finishing) = (number, true);
-                let (lineage, transaction_counts) = (session.lineage, [1, 0, 0, 0, 0]);
-                let is_complete = true;
-                self.record_event(Event::Submitted {
-                    lineage,
-                    tick: None,
-                    scheduled_at,
-                    transaction_counts,
-                    is_complete,
-                });
+                session.is_finishing = true;
+                let event = session.note_empty_transaction(number, scheduled_at);
+                self.record_event(event);
             }
             // The handle's next event leads here again.
             Err(_) => self.output.increment_counter("finishes_postponed"),
+        }
+    }
+
+    /// Its ack shows that the match can apply a tick. It counts in no figure of the ticks.
+    pub(super) fn send_empty_transaction(&mut self, id: MatchId) {
+        let session = self.matches.get_mut(&id).and_then(|game| game.session.as_mut());
+        if let Some(session) = session
+            && let Some(handle) = session.get_owner_handle()
+            && let Ok(number) = handle.submit(&TransactionBuffer::new())
+        {
+            let event = session.note_empty_transaction(number, self.now);
+            self.record_event(event);
         }
     }
 }

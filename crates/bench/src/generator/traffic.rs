@@ -59,7 +59,8 @@ struct ReadableMatch {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WriteOutcome {
     Accepted,
-    Delegated,
+    /// The delegation with this number had the record.
+    Delegated(u64),
     Failed,
 }
 
@@ -308,10 +309,10 @@ impl<'a> Generator<'a> {
                     this.record_event(Event::Written { record, write_id, height: height.0, index });
                     WriteOutcome::Accepted
                 }
-                Err(Error::Refused(protocol::Error::Delegated { .. })) => {
+                Err(Error::Refused(protocol::Error::Delegated { delegation, .. })) => {
                     this.output.increment_counter("write_delegated");
                     this.record_event(Event::Refused { record });
-                    WriteOutcome::Delegated
+                    WriteOutcome::Delegated(delegation.0)
                 }
                 Err(error @ Error::Refused(_)) => {
                     this.output.count_error(name, &error);

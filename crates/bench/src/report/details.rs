@@ -23,13 +23,16 @@ pub(super) fn describe_run(
     let timeline = Timeline::new(scenario);
     let to_offset = |time: Nanos| Figure(to_seconds(time) - scenario.warmup_s);
     let faults = exclusions.0.iter().map(|fault| {
+        let effects = totals.fault_effects.get(&fault.start);
         json!({
             "action": fault.action,
             "nodes": fault.executors.iter().chain(&fault.voters).collect::<Vec<_>>(),
             "start_s": to_offset(fault.start),
             "end_s": to_offset(fault.end),
             "recovered_s": to_offset(fault.recovered_at),
-            "effects": totals.fault_effects.get(&fault.start).map(|e| describe_effects(fault.start, e)),
+            "effects": effects.map(|effects| describe_effects(fault.start, effects)),
+            "locked_with_quorum_s":
+                effects.map(|effects| Figure(to_seconds(exclusions.measure_lock(fault, effects)))),
         })
     });
     let unexplained = totals.unexplained.iter().map(|(executor, began_at, interruption)| {

@@ -8,6 +8,7 @@ use leasehold_config::{ConfigError, InvalidKey, load_toml};
 use leasehold_protocol::limits::VOTER_COUNT;
 use serde::Deserialize;
 
+use super::Interruption;
 use crate::clock::{SECOND, to_nanos};
 use crate::scenario::Action;
 
@@ -98,6 +99,15 @@ impl<'a> Exclusions<'a> {
             active.map(|fault| fault.voters.len()).sum::<usize>() > VOTER_COUNT / 2
         };
         (range.start..end).step_by(STEP as usize).filter(lacks_quorum).count() as Nanos * STEP
+    }
+
+    /// Returns the time that P4 bounds: for how long, with a quorum, probes showed records to be
+    /// locked by a delegation that was not being served.
+    pub fn measure_lock(&self, fault: &Fault, effects: &Interruption) -> Nanos {
+        // A delegation that continued was served again from the fault's end. Others never were.
+        let continued_until = effects.latest_refused_probe_at.map(|time| time.min(fault.end));
+        let end = continued_until.max(effects.latest_unserved_lock_at).unwrap_or(0);
+        end.saturating_sub(fault.start + self.measure_quorum_loss(fault.start..end))
     }
 
     /// Returns the fault that explains an interruption of `executor`. A lease can outlive its

@@ -73,12 +73,14 @@ pub struct Interruption {
     pub reverted_ticks: u64,
     /// Without the matches that were sampled for probes.
     pub lost_ticks: u64,
-    /// When the last match that was not sampled acknowledged a tick again.
+    /// When the last match that was not sampled acknowledged a transaction again.
     pub latest_resume_at: Option<Nanos>,
     pub confirmed_probes: u64,
     pub latest_writable_at: Option<Nanos>,
-    /// The send time of the last probe that found its record still delegated.
+    /// The send time of the last probe that an interrupted delegation refused.
     pub latest_refused_probe_at: Option<Nanos>,
+    /// The same, among the delegations that never served their match again.
+    pub latest_unserved_lock_at: Option<Nanos>,
 }
 
 impl Interruption {
@@ -96,6 +98,8 @@ impl Interruption {
         self.latest_writable_at = self.latest_writable_at.max(other.latest_writable_at);
         self.latest_refused_probe_at =
             self.latest_refused_probe_at.max(other.latest_refused_probe_at);
+        self.latest_unserved_lock_at =
+            self.latest_unserved_lock_at.max(other.latest_unserved_lock_at);
     }
 }
 

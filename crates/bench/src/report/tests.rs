@@ -98,6 +98,16 @@ fn counts_a_late_revert_unless_the_ledger_had_no_quorum() {
 }
 
 #[test]
+fn counts_a_lock_that_outlasts_its_fault_unless_the_delegation_continued() {
+    let mut partial = create_partial_with_revert();
+    let faults = [create_fault(Action::Kill, 10.0, 4.0)];
+    partial.get_interruption_mut(EXECUTOR, 10 * SECOND).latest_refused_probe_at = Some(32 * SECOND);
+    assert_eq!(measure(partial.clone(), &faults, ["violations"]), [0.0]);
+    partial.get_interruption_mut(EXECUTOR, 10 * SECOND).latest_unserved_lock_at = Some(32 * SECOND);
+    assert_eq!(measure(partial, &faults, ["violations", "writable_s"]), [1.0, 22.0]);
+}
+
+#[test]
 fn a_late_generator_invalidates_only_limits_in_milliseconds() {
     let mut partial = Partial::default();
     partial.get_bucket_mut(0).samples.record(Metric::SchedulingDelay, 3 * MILLISECOND);

@@ -126,14 +126,7 @@ impl Totals {
             self.worst_commit_lag =
                 self.worst_commit_lag.max(fault.start.saturating_sub(applied_at));
         }
-        // A refusal after the fault's end may come from a match that continued.
-        let locked_until =
-            effects.latest_refused_probe_at.unwrap_or(0).min(fault.end).max(fault.start);
-        let locked = locked_until
-            - fault.start
-            - exclusions
-                .measure_quorum_loss(fault.start..locked_until)
-                .min(locked_until - fault.start);
+        let locked = exclusions.measure_lock(fault, effects);
         let is_late = locked > REVERT_DEADLINE;
         if is_late {
             let message = format!(
