@@ -127,7 +127,7 @@ pub fn run_merge(arguments: MergeArguments) -> Result<()> {
 
 pub fn run_check_history(arguments: CheckHistoryArguments) -> Result<()> {
     let verdict = check_history(&arguments.history)?;
-    println!("{}", serde_json::to_string_pretty(&verdict)?);
+    print_line!("{}", serde_json::to_string_pretty(&verdict)?);
     ensure!(verdict.violation_count == 0, "the history has {} violations", verdict.violation_count);
     let (late_count, unjudged_count) = (verdict.late_explanation_count, verdict.unjudged_count);
     ensure!(
@@ -138,7 +138,7 @@ pub fn run_check_history(arguments: CheckHistoryArguments) -> Result<()> {
 }
 
 fn publish_report(report: &Report, path: &Path) -> Result<()> {
-    println!("{report}");
+    print_line!("{report}");
     write_output(path, &(serde_json::to_string_pretty(report)? + "\n"))?;
     ensure!(report.passed, "the run did not pass; {} has the details", path.display());
     Ok(())

@@ -29,7 +29,7 @@ pub fn run_demo() -> Result<()> {
     let directory = tempfile::Builder::new().prefix("leasehold-demo-").tempdir()?;
     print_step(1, "Start five ledger nodes and two executors, each in its own process");
     let cluster = Cluster::start(ClusterOptions::new(std::env::current_exe()?, directory.path()))?;
-    println!("   dashboard: {}", cluster.get_node(NodeId::Ledger(0)).http);
+    print_line!("   dashboard: {}", cluster.get_node(NodeId::Ledger(0)).http);
     runtime.block_on(async {
         tokio::select! {
             result = play_demo(&cluster) => result,
@@ -37,12 +37,12 @@ pub fn run_demo() -> Result<()> {
             _ = terminate.recv() => bail!("terminated"),
         }
     })?;
-    println!("\nTo keep a cluster running, use `leasehold dev`.");
+    print_line!("\nTo keep a cluster running, use `leasehold dev`.");
     Ok(())
 }
 
 fn print_step(number: u8, title: &str) {
-    println!("\n{number}. {title}");
+    print_line!("\n{number}. {title}");
 }
 
 async fn play_demo(cluster: &Cluster) -> Result<()> {
@@ -51,7 +51,7 @@ async fn play_demo(cluster: &Cluster) -> Result<()> {
     play_ticks(&client, &game).await?;
     print_step(5, "A marketplace tries to sell the sword while it is in play");
     match client.write(Transaction::new().put(SWORD, "carol")).await {
-        Err(error) if error.get_code() == "delegated" => println!("   refused: {error}"),
+        Err(error) if error.get_code() == "delegated" => print_line!("   refused: {error}"),
         result => bail!("expected the direct write to be refused, but it returned {result:?}"),
     }
     kill_executor(cluster, &client, &game).await?;
@@ -63,7 +63,10 @@ async fn start_matches(client: &Client) -> Result<(Delegation, Vec<OtherMatch>)>
     let start_time = Instant::now();
     let wallets = Transaction::new().add(ANN, INITIAL_COINS).add(BOB, INITIAL_COINS);
     client.write(wallets.put(SWORD, "ann")).await?;
-    println!("   final after {:.0?}: the ledger seals one block per 400 ms", start_time.elapsed());
+    print_line!(
+        "   final after {:.0?}: the ledger seals one block per 400 ms",
+        start_time.elapsed()
+    );
 
     print_step(3, "Delegate the records of match/42, with its entry fees in the same transaction");
     let game = (client.delegate("match/42").keys([ANN, BOB, POOL, TICK, SWORD]))
@@ -71,8 +74,10 @@ async fn start_matches(client: &Client) -> Result<(Delegation, Vec<OtherMatch>)>
         .transfer(BOB, POOL, ENTRY_FEE);
     let others = try_join_all((0..OTHER_MATCH_COUNT).map(|index| OtherMatch::start(client, index)));
     let (game, others) = tokio::try_join!(game.into_future(), others)?;
-    println!("   delegation {} runs on {}", game.get_number(), game.get_placement().executor);
-    println!("   {OTHER_MATCH_COUNT} other matches play at 10 ticks a second, with replay enabled");
+    print_line!("   delegation {} runs on {}", game.get_number(), game.get_placement().executor);
+    print_line!(
+        "   {OTHER_MATCH_COUNT} other matches play at 10 ticks a second, with replay enabled"
+    );
     Ok((game, others))
 }
 
@@ -86,11 +91,11 @@ async fn play_ticks(client: &Client, game: &Delegation) -> Result<()> {
         let latency = start_time.elapsed();
         if tick % 10 == 0 {
             let visible = client.read([TICK]).await?.get_integer(TICK).unwrap_or(0);
-            println!("   tick {tick} applied in {latency:.0?}; spectators see tick {visible}");
+            print_line!("   tick {tick} applied in {latency:.0?}; spectators see tick {visible}");
         }
         if tick == 30 {
             let height = applied.committed().await?.height;
-            println!(
+            print_line!(
                 "   tick {tick} committed at height {height}, after {:.1?}",
                 start_time.elapsed()
             );
@@ -106,15 +111,15 @@ async fn kill_executor(cluster: &Cluster, client: &Client, game: &Delegation) ->
     let kill_time = Instant::now();
     cluster
         .kill_node(cluster.find_node(&executor).context("the executor is not in the cluster")?)?;
-    println!("   tick 31 was applied; waiting for the lease to expire");
+    print_line!("   tick 31 was applied; waiting for the lease to expire");
     match applied.committed().await {
-        Err(Error::RolledBack(rollback)) => println!(
+        Err(Error::RolledBack(rollback)) => print_line!(
             "   rolled back after {:.1?}: tick {} was kept, so the sword belongs to {}",
             kill_time.elapsed(),
             rollback.state.get_integer(TICK).unwrap_or(0),
             String::from_utf8_lossy(rollback.state.get_value(SWORD).unwrap_or_default()),
         ),
-        Ok(_) => println!("   its checkpoint had just been sent, so tick 31 was committed"),
+        Ok(_) => print_line!("   its checkpoint had just been sent, so tick 31 was committed"),
         Err(error) => return Err(error.into()),
     }
 
@@ -122,7 +127,7 @@ async fn kill_executor(cluster: &Cluster, client: &Client, game: &Delegation) ->
     let records = client.wait_until_writable([SWORD, POOL]).await?;
     let sale = Transaction::new().expect_unchanged(&records).put(SWORD, "carol");
     client.write(sale.transfer(POOL, ANN, ENTRY_FEE).transfer(POOL, BOB, ENTRY_FEE)).await?;
-    println!("   written {:.1?} after the kill", kill_time.elapsed());
+    print_line!("   written {:.1?} after the kill", kill_time.elapsed());
     Ok(())
 }
 
@@ -132,13 +137,13 @@ async fn finish_matches(client: &Client, game: &Delegation, others: Vec<OtherMat
     let moved_count = others.iter().filter(|other| other.has_moved()).count();
     let counts = try_join_all(others.into_iter().map(|other| other.finish(client))).await?;
     let (played, stored) = counts.iter().fold((0, 0), |sums, (p, s)| (sums.0 + p, sums.1 + s));
-    println!(
+    print_line!(
         "   {moved_count} matches resumed on the surviving executor, and replayed their ticks"
     );
-    println!("   {played} ticks were played, and the ledger has {stored}");
+    print_line!("   {played} ticks were played, and the ledger has {stored}");
     let records = client.read([ANN, BOB, POOL]).await?;
     let coins: u64 = [ANN, BOB, POOL].iter().filter_map(|key| records.get_integer(key)).sum();
-    println!("   {} coins were minted, and the ledger has {coins}", 2 * INITIAL_COINS);
+    print_line!("   {} coins were minted, and the ledger has {coins}", 2 * INITIAL_COINS);
     ensure!(played == stored && coins == 2 * INITIAL_COINS as u64, "the ledger's totals are wrong");
     let outcome = client.get_delegation(game.get_number()).await?;
     ensure!(outcome.end.is_some_and(|end| end.is_reverted), "match/42 did not revert");

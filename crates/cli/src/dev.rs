@@ -1,7 +1,6 @@
 //! `leasehold dev`: a local cluster in the foreground.
 
 use std::collections::HashSet;
-use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,6 +9,7 @@ use clap::Args;
 use leasehold_cluster::{BasePort, Cluster, ClusterOptions};
 
 use crate::logging::LogArguments;
+use crate::lossy_writer::LossyWriter;
 use crate::signals::StopSignals;
 
 const DEFAULT_BASE_PORT: u16 = 7100;
@@ -59,7 +59,7 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         cluster.get_profile_path("client").display(),
     );
     // In one write, because a script may close the pipe after the first line.
-    std::io::stdout().write_all(banner.as_bytes())?;
+    LossyWriter::start(rustix::stdio::stdout(), |_| {})?.queue_message(banner.as_bytes());
     let mut reported_nodes = HashSet::new();
     while !signals.wait_for_signal(EXIT_POLL_INTERVAL) {
         for (node, status) in cluster.list_unexpected_exits() {

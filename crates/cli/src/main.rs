@@ -1,5 +1,10 @@
 //! The `leasehold` binary.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+mod standard_output;
+
 mod allocator;
 mod bench;
 mod client;
@@ -7,6 +12,7 @@ mod demo;
 mod dev;
 mod init;
 mod logging;
+mod lossy_writer;
 mod node;
 mod operator;
 mod signals;
@@ -68,11 +74,8 @@ fn main() -> ExitCode {
         Command::BenchMerge(arguments) => bench::run_merge(arguments),
         Command::CheckHistory(arguments) => bench::run_check_history(arguments),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    let result = result.and_then(|()| standard_output::check_output());
+    let result = result.inspect_err(logging::print_error);
+    logging::flush_logs();
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

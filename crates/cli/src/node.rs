@@ -66,13 +66,8 @@ pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
 }
 
 fn prepare_process(arguments: &NodeArguments) -> Result<()> {
+    arguments.logging.start_logging()?;
     leasehold_os::exit_with_parent()?;
     leasehold_os::raise_open_file_limit();
-    arguments.logging.start_logging()?;
-    // In every build profile: peers handle a crashed node, but not one that lacks a thread.
-    std::panic::set_hook(Box::new(|panic| {
-        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::capture(), "aborting");
-        std::process::abort();
-    }));
     Ok(())
 }

@@ -39,3 +39,17 @@ pub fn raise_open_file_limit() {
     // macOS refuses an unlimited value. The old limit then stays.
     let _ = rustix::process::setrlimit(Resource::Nofile, limit);
 }
+
+/// Keeps a write by this thread from stopping the process (a background write to a terminal) or
+/// from killing it (a file at `RLIMIT_FSIZE`). The first then succeeds, and the second fails.
+#[expect(unsafe_code, reason = "rustix does not wrap pthread_sigmask")]
+pub fn block_output_signals() {
+    let mut signals = std::mem::MaybeUninit::uninit();
+    // SAFETY: `sigemptyset` initializes the set, which outlives the calls that use it.
+    unsafe {
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGTTOU);
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGXFSZ);
+        libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), std::ptr::null_mut());
+    }
+}
