@@ -6,10 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use leasehold_deployment::{
-    HostList, PrincipalChanges, RotationStep, advance_authority_rotation, generate_deployment,
-    has_chain,
+    HostList, PrincipalEdit, RotationStep, advance_authority_rotation, generate_deployment,
+    has_deployment,
 };
-use leasehold_protocol::Permission;
 
 #[derive(Args)]
 pub struct DeploymentArguments {
@@ -34,7 +33,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     let DeploymentArguments { hosts_path, directory } = &arguments.deployment;
     let hosts = HostList::load(hosts_path)?;
     if let Some(path) = &hosts.import
-        && !has_chain(directory)?
+        && !has_deployment(directory)
     {
         // Otherwise the chain would be fixed to a file with which no node can start.
         (File::open(path).and_then(leasehold_ledger_state::check_import))
@@ -43,40 +42,60 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     let mut deployment = generate_deployment(&hosts, directory)?;
     // After a first pass, so that an error in the host list cannot skip a step.
     if arguments.rotate_authority {
-        let step = advance_authority_rotation(directory)?;
+        let step = advance_authority_rotation(&hosts, directory)?;
         deployment.unlisted_nodes = generate_deployment(&hosts, directory)?.unlisted_nodes;
         let effect = match step {
             RotationStep::TrustNext => "the new authority is trusted",
             RotationStep::SignWithNext => "the new authority has signed all certificates",
             RotationStep::DistrustPrevious => "the old authority is no longer trusted",
         };
-        println!("rotation step {} of 3: {effect}; install all nodes and profiles", step as u8);
+        print_line!("rotation step {} of 3: {effect}; install all nodes and profiles", step as u8);
     }
     let verb = if deployment.is_new_chain { "created" } else { "updated" };
-    println!("{verb} the deployment of chain {} in {}", deployment.chain_id, directory.display());
-    print_principal_commands(&deployment.principal_changes);
+    print_line!(
+        "{verb} the deployment of chain {} in {}",
+        deployment.chain_id,
+        directory.display()
+    );
+    if deployment.has_new_constraints {
+        print_line!(
+            "ca.pem is now limited to the domains of these hosts; before you install a host in a \
+             new domain, give it to all clients and nodes"
+        );
+    }
+    let heading = "the host list changes the chain's principals only through these commands:";
+    print_principal_commands(heading, &deployment.principal_edits);
     for name in deployment.unlisted_nodes {
         let script = directory.join("manage");
-        println!("{name} is no longer in the host list; run `{} remove {name}`", script.display());
+        print_line!(
+            "{name} is no longer in the host list; run `{} remove {name}`",
+            script.display()
+        );
     }
     Ok(())
 }
 
-pub fn print_principal_commands(PrincipalChanges { grants, withdrawals }: &PrincipalChanges) {
-    if grants.len() + withdrawals.len() > 0 {
-        println!("the host list changes the chain's principals only through these commands:");
+/// Prints nothing if `edits` is empty.
+pub fn print_principal_commands(heading: &str, edits: &[PrincipalEdit]) {
+    if !edits.is_empty() {
+        print_line!("{heading}");
     }
-    for (subcommand, principals) in [("grant", grants), ("withdraw", withdrawals)] {
-        for principal in principals {
-            let keys = principal.keys.iter().map(|key| format!("--key {key}"));
-            let words: Vec<_> =
-                principal.permissions.iter().map(quote_permission).chain(keys).collect();
-            println!("  leasehold principal {subcommand} {} {}", principal.name, words.join(" "));
-        }
+    for edit in edits {
+        let (subcommand, principal) = match edit {
+            PrincipalEdit::Grant(principal) => ("grant", principal),
+            PrincipalEdit::Withdraw(principal) => ("withdraw", principal),
+        };
+        let permissions = principal.permissions.iter().map(|held| quote_word(&held.to_string()));
+        let keys = principal.keys.iter().map(|key| format!("--key {key}"));
+        let words: Vec<_> = permissions.chain(keys).collect();
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        let name = &principal.name;
+        let name = if name.bytes().all(is_plain) { name } else { &quote_word(name) };
+        print_line!("  leasehold principal {subcommand} {name} {}", words.join(" "));
     }
 }
 
 /// Returns one word for a POSIX shell.
-fn quote_permission(permission: &Permission) -> String {
-    format!("'{}'", permission.to_string().replace('\'', r"'\''"))
+fn quote_word(text: &str) -> String {
+    format!("'{}'", text.replace('\'', r"'\''"))
 }

@@ -32,7 +32,7 @@ pub struct Cluster {
     pub(crate) network: ProxyNetwork,
     pub(crate) runtime: BackgroundRuntime,
     _ports: PortRange,
-    _directory_lock: File,
+    _directory_lock: DirectoryLock,
 }
 
 impl Cluster {
@@ -194,11 +194,20 @@ impl Drop for Cluster {
     }
 }
 
-fn lock_directory(directory: &Path) -> Result<File> {
+struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing would not release the lock while a child of another thread awaits its `exec`.
+    fn drop(&mut self) {
+        drop(self.0.unlock());
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
     let lock = fs::create_dir_all(directory).and_then(|()| File::create(directory.join("lock")));
     let lock = lock.with_context(|| format!("cannot write to {}", directory.display()))?;
     lock.try_lock().ok().with_context(|| {
         format!("another process is running the cluster in {}", directory.display())
     })?;
-    Ok(lock)
+    Ok(DirectoryLock(lock))
 }

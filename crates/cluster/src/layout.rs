@@ -12,7 +12,8 @@ use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
     TlsFiles, generate_signing_key, save_signing_key, save_toml,
 };
-use leasehold_deployment::{CertificateAuthority, CertificateRole};
+use leasehold_deployment::{CertificateAuthority, require_file};
+use leasehold_net::NodeIdentity;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex, Permission, Principal};
 
@@ -20,6 +21,7 @@ use crate::ports::PortRange;
 use crate::proxy::ProxyNetwork;
 use crate::{ClusterOptions, Endpoint, NodeId, NodeInfo};
 
+const HOST: &str = "127.0.0.1";
 /// All connections come from loopback, and benchmarks open one for each player.
 const LIMITS: ListenerLimits =
     ListenerLimits { max_connections: 65_536, max_connections_per_host: 65_536 };
@@ -36,8 +38,7 @@ pub struct Layout<'a> {
     ports: &'a PortRange,
     network: &'a ProxyNetwork,
     genesis: GenesisFile,
-    ledger_tls: Option<TlsFiles>,
-    executor_tls: Option<TlsFiles>,
+    authority: Option<CertificateAuthority>,
 }
 
 pub fn count_ports(options: &ClusterOptions) -> usize {
@@ -59,27 +60,18 @@ impl<'a> Layout<'a> {
         network: &'a ProxyNetwork,
     ) -> Result<Self> {
         let genesis_path = options.directory.join("genesis.toml");
-        if !genesis_path.try_exists()? {
+        if options.directory.join("config").try_exists()? {
+            require_file(&genesis_path, "the start of the chain in this directory")?;
+        } else if !genesis_path.try_exists()? {
             create_genesis(options)?.save(&genesis_path)?;
         }
         fs::create_dir_all(options.directory.join("logs"))?;
-        let issue_certificate = |role, name| {
-            let directory = options.directory.join("tls");
-            CertificateAuthority::open(&directory)?.issue_certificate(
-                role,
-                "127.0.0.1",
-                &directory,
-                name,
-            )
-        };
-        let create_tls = |role, name| options.use_tls.then(|| issue_certificate(role, name));
         Ok(Self {
             options,
             ports,
             network,
             genesis: GenesisFile::load(&genesis_path)?,
-            ledger_tls: create_tls(CertificateRole::Ledger, "ledger").transpose()?,
-            executor_tls: create_tls(CertificateRole::Executor, "executor").transpose()?,
+            authority: options.use_tls.then(|| open_authority(&options.directory)).transpose()?,
         })
     }
 
@@ -127,7 +119,7 @@ impl<'a> Layout<'a> {
             peers: self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Peer)?,
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
             snapshot_interval_bytes: self.options.snapshot_interval_bytes,
-            tls: self.ledger_tls.clone(),
+            tls: self.issue_certificate(id, NodeIdentity::Ledger(index as NodeIndex))?,
             limits: LIMITS,
         };
         save_toml(&node.config, &config)?;
@@ -148,11 +140,17 @@ impl<'a> Layout<'a> {
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
             capacity: self.options.executor_capacity,
             core: self.options.executor_cores.get(index).copied(),
-            tls: self.executor_tls.clone(),
+            tls: self.issue_certificate(id, NodeIdentity::Executor)?,
             limits: LIMITS,
         };
         save_toml(&node.config, &config)?;
         Ok(node)
+    }
+
+    fn issue_certificate(&self, node: NodeId, identity: NodeIdentity) -> Result<Option<TlsFiles>> {
+        let Some(authority) = &self.authority else { return Ok(None) };
+        let directory = self.options.directory.join("tls");
+        authority.issue_certificate(identity, HOST, &directory, &node.to_string()).map(Some)
     }
 
     fn describe_node(&self, id: NodeId, subcommand: &'static str) -> NodeInfo {
@@ -214,6 +212,14 @@ impl<'a> Layout<'a> {
             address = self.network.add_proxy((source, target.into()), address)?;
         }
         Ok(address.to_string())
+    }
+}
+
+fn open_authority(directory: &Path) -> Result<CertificateAuthority> {
+    let directory = directory.join("tls");
+    match directory.try_exists()? {
+        true => CertificateAuthority::open(&directory, &[HOST]),
+        false => CertificateAuthority::create(&directory, &[HOST]),
     }
 }
 

@@ -15,8 +15,9 @@ pub fn resolve_path(file: &Path, path: &mut PathBuf) {
 }
 
 pub fn resolve_tls_paths(file: &Path, tls: &mut Option<TlsFiles>) {
-    if let Some(TlsFiles { ca, certificate, key }) = tls {
-        [ca, certificate, key].into_iter().for_each(|path| resolve_path(file, path));
+    if let Some(TlsFiles { ca, certificate, key, public }) = tls {
+        let public = public.iter_mut().flat_map(|files| [&mut files.certificate, &mut files.key]);
+        [ca, certificate, key].into_iter().chain(public).for_each(|path| resolve_path(file, path));
     }
 }
 

@@ -9,8 +9,7 @@ use leasehold_protocol::{ChainId, FileHash, Genesis, Parameters, Permission, Pri
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{check_name, resolve_path};
-use crate::writer::encode_toml;
-use crate::{ConfigError, InvalidKey, PUBLIC_FILE_MODE, load_versioned_toml, write_durable_file};
+use crate::{ConfigError, InvalidKey, load_versioned_toml, save_durable_toml};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,8 +20,9 @@ pub struct GenesisFile {
     pub parameters: Parameters,
     /// The records that the chain starts with, in the format of `leasehold_protocol::import`.
     pub import: Option<HashedFile>,
-    /// The state that a restored chain starts with, which has its own parameters and principals.
+    /// The state that a restored chain starts with, which has its own parameters.
     pub backup: Option<HashedFile>,
+    /// With a backup, these replace its keys and permissions, unless the list is empty.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub principals: Vec<Principal>,
 }
@@ -66,7 +66,7 @@ impl GenesisFile {
     }
 
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        write_durable_file(path, encode_toml(self)?.as_bytes(), PUBLIC_FILE_MODE)
+        save_durable_toml(path, self)
     }
 
     pub fn to_genesis(&self) -> Genesis {
@@ -80,10 +80,10 @@ impl GenesisFile {
 
     fn validate(&self) -> Result<(), InvalidKey> {
         self.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
-        if self.backup.is_some() {
-            if self.import.is_some() || !self.principals.is_empty() {
-                return Err(InvalidKey::new("backup", "excludes `import` and `principals`"));
-            }
+        if self.backup.is_some() && self.import.is_some() {
+            return Err(InvalidKey::new("backup", "excludes `import`"));
+        }
+        if self.backup.is_some() && self.principals.is_empty() {
             return Ok(());
         }
         let (mut names, mut keys) = (HashSet::new(), HashSet::new());

@@ -14,7 +14,7 @@ mod writer;
 pub use executor::*;
 pub use genesis::*;
 pub use keys::*;
-pub use leasehold_net::{ListenerLimits, TlsFiles};
+pub use leasehold_net::{ListenerLimits, PublicTlsFiles, TlsFiles};
 pub use ledger::*;
 pub use loader::*;
 pub use profile::*;

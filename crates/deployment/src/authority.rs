@@ -1,11 +1,12 @@
 //! A deployment's certificate authorities: the current one, and a second during a rotation.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use crate::CertificateAuthority;
+use crate::certificates::CERTIFICATE_FILE;
+use crate::{CertificateAuthority, HostList};
 
 const CURRENT: &str = "authority/current";
 const NEXT: &str = "authority/next";
@@ -20,27 +21,51 @@ pub enum RotationStep {
 }
 
 /// Takes the next step of a rotation. The deployment must then be generated and installed.
-pub fn advance_authority_rotation(directory: &Path) -> Result<RotationStep> {
+pub fn advance_authority_rotation(hosts: &HostList, directory: &Path) -> Result<RotationStep> {
     let [current, next, previous] = [CURRENT, NEXT, PREVIOUS].map(|name| directory.join(name));
     if next.try_exists()? {
-        if !previous.try_exists()? {
-            fs::rename(&current, previous)?;
-        }
+        fs::rename(&current, previous)?;
         fs::rename(next, current)?;
         Ok(RotationStep::SignWithNext)
     } else if previous.try_exists()? {
         fs::remove_dir_all(previous)?;
         Ok(RotationStep::DistrustPrevious)
     } else {
-        CertificateAuthority::open(&next)?;
+        // Under another name first, so that an interruption leaves no authority without a key.
+        let partial = next.with_extension("partial");
+        CertificateAuthority::create(&partial, &hosts.list_hosts())?;
+        fs::rename(partial, next)?;
         Ok(RotationStep::TrustNext)
     }
 }
 
+pub fn create_first_authority(hosts: &HostList, directory: &Path) -> Result<()> {
+    CertificateAuthority::create(&directory.join(CURRENT), &hosts.list_hosts()).map(drop)
+}
+
+/// Returns the directory of the authority that signs, and of the other one during a rotation.
+/// Fails if either lacks its key.
+pub fn find_authorities(directory: &Path) -> Result<Vec<PathBuf>> {
+    let [current, next, previous] = [CURRENT, NEXT, PREVIOUS].map(|name| directory.join(name));
+    // The second step was interrupted between its two renames, so this undoes the first.
+    if !current.try_exists()? && next.try_exists()? && previous.try_exists()? {
+        fs::rename(&previous, &current)?;
+    }
+    let others = [next, previous].into_iter().filter(|path| path.exists());
+    let paths: Vec<_> = [current].into_iter().chain(others).collect();
+    paths.iter().try_for_each(|path| CertificateAuthority::require_key(path))?;
+    Ok(paths)
+}
+
 /// Returns the authority that signs, and the PEM text of all that are trusted.
-pub fn open_authorities(directory: &Path) -> Result<(CertificateAuthority, String)> {
-    let authority = CertificateAuthority::open(&directory.join(CURRENT))?;
-    let paths = [CURRENT, NEXT, PREVIOUS].map(|name| directory.join(name).join("ca.pem"));
-    let trusted = paths.iter().filter(|path| path.exists()).map(fs::read_to_string);
-    Ok((authority, trusted.collect::<Result<_, _>>()?))
+pub fn open_authorities(
+    hosts: &HostList,
+    directory: &Path,
+) -> Result<(CertificateAuthority, String)> {
+    let (mut authorities, mut trusted_pem) = (Vec::new(), String::new());
+    for path in find_authorities(directory)? {
+        authorities.push(CertificateAuthority::open(&path, &hosts.list_hosts())?);
+        trusted_pem += &fs::read_to_string(path.join(CERTIFICATE_FILE))?;
+    }
+    Ok((authorities.swap_remove(0), trusted_pem))
 }

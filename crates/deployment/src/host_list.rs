@@ -29,6 +29,8 @@ pub struct HostList {
     pub applications: Vec<Application>,
     #[serde(default)]
     pub network: Network,
+    /// The issuer of the operator's own certificates. With it, nodes serve those to clients.
+    pub public_ca: Option<PathBuf>,
     /// These two apply only when the chain is created.
     #[serde(default)]
     pub parameters: Parameters,
@@ -100,7 +102,13 @@ pub struct LedgerHost<'a> {
 impl HostList {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         load_versioned_toml(path, |hosts: &mut Self| {
-            hosts.import = hosts.import.take().map(|file| path.with_file_name("").join(file));
+            for file in hosts.import.iter_mut().chain(&mut hosts.public_ca) {
+                *file = path.with_file_name("").join(&file);
+            }
+            if let Some(path) = &hosts.public_ca {
+                leasehold_net::load_roots(path)
+                    .map_err(|error| InvalidKey::new("public_ca", error))?;
+            }
             hosts.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
             hosts.check_hosts()?;
             hosts.check_names()?;
@@ -119,6 +127,20 @@ impl HostList {
             index: index as NodeIndex,
             host,
         })
+    }
+
+    pub fn list_hosts(&self) -> Vec<&str> {
+        let executors = self.executors.iter().map(|executor| executor.host.as_str());
+        self.list_ledgers().map(|ledger| ledger.host).chain(executors).collect()
+    }
+
+    /// Returns only the certificates of `public_ca`, because the text goes to every client.
+    pub(crate) fn read_public_ca(&self) -> std::io::Result<String> {
+        let Some(path) = &self.public_ca else { return Ok(String::new()) };
+        let blocks = pem::parse_many(std::fs::read(path)?).map_err(std::io::Error::other)?;
+        let certificates = blocks.iter().filter(|block| block.tag() == "CERTIFICATE");
+        let format = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        Ok(certificates.map(|block| pem::encode_config(block, format)).collect())
     }
 
     fn check_hosts(&self) -> Result<(), InvalidKey> {

@@ -1,11 +1,15 @@
 //! Turns a host list into keys, certificates, configuration, systemd units and profiles.
 //!
 //! Generating again keeps the chain, the signing keys and the certificate authority, and writes
-//! everything else anew. A deployment therefore changes by an edit of its host list.
+//! everything else anew. A deployment therefore changes by an edit of its host list. What is kept
+//! cannot be derived, so a deployment that lacks any of it is refused.
 
 mod authority;
 mod certificates;
+mod constraints;
+mod generator;
 mod host_list;
+mod principal_log;
 mod principals;
 mod templates;
 
@@ -15,92 +19,125 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub use authority::{RotationStep, advance_authority_rotation};
-pub use certificates::{CertificateAuthority, CertificateRole};
-use host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_address};
+pub use certificates::CertificateAuthority;
+use generator::Generator;
 pub use host_list::{HostList, format_ledger_name};
 use leasehold_config::{
-    CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
-    TlsFiles, save_toml, write_file,
+    CONFIG_VERSION, GenesisFile, HashedFile, PUBLIC_FILE_MODE, write_durable_file,
 };
-use leasehold_protocol::{ChainId, Parameters};
-pub use principals::{PrincipalChanges, list_principals};
+use leasehold_protocol::{ChainId, Parameters, Principal};
+pub use principal_log::{PrincipalEdit, PrincipalLog};
+pub use principals::diff_principals;
 
 const GENESIS_FILE: &str = "genesis.toml";
 const SIGNING_KEY_FILE: &str = "signing.key";
-/// For an executor, most connections are players.
-const EXECUTOR_LIMITS: ListenerLimits =
-    ListenerLimits { max_connections: 16_384, max_connections_per_host: 1024 };
+/// Exists until the first keys and the genesis file are complete. No node can have used them.
+const INCOMPLETE_MARKER: &str = "incomplete";
 
 pub struct Deployment {
     pub chain_id: ChainId,
     pub is_new_chain: bool,
-    pub principal_changes: PrincipalChanges,
+    /// Copies of `ca.pem` from before this run may not accept every host.
+    pub has_new_constraints: bool,
+    /// What an administrator must change on the running chain, which a host list cannot.
+    pub principal_edits: Vec<PrincipalEdit>,
     /// Directories in `nodes` that the host list no longer names. They are left as they are.
     pub unlisted_nodes: Vec<String>,
 }
 
-pub fn has_chain(directory: &Path) -> Result<bool> {
-    Ok(directory.join(GENESIS_FILE).try_exists()?)
+/// Returns true if `directory` has any part of a deployment, also if other parts are missing.
+pub fn has_deployment(directory: &Path) -> bool {
+    let parts = [GENESIS_FILE, principals::PRINCIPALS_FILE, "authority", "nodes", "profiles"];
+    parts.iter().any(|part| directory.join(part).exists())
+        && !directory.join(INCOMPLETE_MARKER).exists()
+}
+
+/// Fails if a file that cannot be generated again is missing.
+pub fn require_file(path: &Path, description: &str) -> Result<()> {
+    ensure!(
+        path.try_exists().with_context(|| format!("cannot read {}", path.display()))?,
+        "{} is missing: it is {description}, and cannot be generated again; restore it from a copy",
+        path.display()
+    );
+    Ok(())
 }
 
 pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deployment> {
+    let public_ca_pem = hosts.read_public_ca()?;
+    let is_new_chain = !has_deployment(directory);
+    if is_new_chain {
+        create_deployment(hosts, directory)?;
+    }
+    let genesis = &open_deployment(hosts, directory)?;
+    let (authority, node_ca_pem) = &authority::open_authorities(hosts, directory)?;
+    let client_ca_pem = &format!("{node_ca_pem}{public_ca_pem}");
+    let principal_edits = principals::update_principals(hosts, directory, &genesis.principals)?;
+    Generator { hosts, directory, genesis, authority, node_ca_pem, client_ca_pem }.write_files()?;
+    Ok(Deployment {
+        chain_id: genesis.chain_id,
+        is_new_chain,
+        has_new_constraints: authority.has_new_constraints,
+        principal_edits,
+        unlisted_nodes: find_unlisted_nodes(hosts, directory)?,
+    })
+}
+
+/// Returns the principals of the host list with the keys in their files, after every recorded edit.
+pub fn list_current_principals(hosts: &HostList, directory: &Path) -> Result<Vec<Principal>> {
+    let genesis = open_deployment(hosts, directory)?;
+    principals::update_principals(hosts, directory, &genesis.principals)?;
+    let mut principals = principals::open_keys(hosts, directory)?;
+    PrincipalLog::load(directory)?.apply_edits(&mut principals);
+    Ok(principals)
+}
+
+/// Gives an existing deployment a new chain that starts from `backup` with `principals`. The old
+/// genesis file stays under its chain's ID. The deployment must then be generated and installed.
+pub fn restore_genesis(directory: &Path, backup: &Path, principals: Vec<Principal>) -> Result<()> {
     let genesis_path = directory.join(GENESIS_FILE);
-    let is_new_chain = !has_chain(directory)?;
-    let import = hosts.import.as_deref().filter(|_| is_new_chain);
+    let old_genesis = GenesisFile::load(&genesis_path)?;
+    let backup = Some(store_file(backup, directory, "backup")?);
+    fs::copy(&genesis_path, directory.join(format!("genesis-{}.toml", old_genesis.chain_id)))?;
+    let genesis = create_genesis(old_genesis.parameters, principals);
+    Ok(GenesisFile { backup, ..genesis }.save(&genesis_path)?)
+}
+
+fn create_deployment(hosts: &HostList, directory: &Path) -> Result<()> {
     (DirBuilder::new().recursive(true).mode(0o700).create(directory))
         .with_context(|| format!("cannot create {}", directory.display()))?;
-    let import = import.map(|path| store_file(path, directory, "import")).transpose()?;
-    let (principals, mut new_principals) = principals::open_principals(hosts, directory)?;
-    if is_new_chain {
-        let genesis = create_genesis(hosts.parameters);
-        GenesisFile { import, principals, ..genesis }.save(&genesis_path)?;
-        new_principals.clear();
-    }
+    let marker = directory.join(INCOMPLETE_MARKER);
+    write_durable_file(&marker, b"", PUBLIC_FILE_MODE)?;
+    let import = hosts.import.as_deref().map(|path| store_file(path, directory, "import"));
+    let genesis = create_genesis(hosts.parameters, principals::open_keys(hosts, directory)?);
+    GenesisFile { import: import.transpose()?, ..genesis }.save(&directory.join(GENESIS_FILE))?;
+    authority::create_first_authority(hosts, directory)?;
+    fs::remove_file(marker)?;
+    Ok(fs::File::open(directory)?.sync_all()?)
+}
+
+/// Checks that the genesis file, the authorities and the signing keys exist and suit `hosts`.
+fn open_deployment(hosts: &HostList, directory: &Path) -> Result<GenesisFile> {
+    let genesis_path = directory.join(GENESIS_FILE);
+    require_file(&genesis_path, "the start of the chain, which each ledger node also has")?;
     let genesis = GenesisFile::load(&genesis_path)?;
     ensure!(
         genesis.parameters == hosts.parameters,
         "[parameters] differs from {}, and a chain's parameters cannot change",
         genesis_path.display()
     );
-    let (authority, trusted_pem) = authority::open_authorities(directory)?;
-    let generator = Generator { hosts, directory, genesis, authority, trusted_pem };
-    hosts.list_ledgers().try_for_each(|ledger| generator.write_ledger(&ledger))?;
-    hosts.executors.iter().try_for_each(|executor| generator.write_executor(executor))?;
-    generator.write_profiles()?;
-    generator.write_monitoring()?;
-    write_file(&directory.join("manage"), templates::MANAGE_SCRIPT.as_bytes(), 0o755)?;
-    let genesis_principals = &generator.genesis.principals;
-    Ok(Deployment {
-        chain_id: generator.genesis.chain_id,
-        is_new_chain,
-        principal_changes: principals::record_principals(
-            hosts,
-            directory,
-            genesis_principals,
-            new_principals,
-        )?,
-        unlisted_nodes: find_unlisted_nodes(hosts, directory)?,
-    })
+    authority::find_authorities(directory)?;
+    principals::require_keys(hosts, directory, &genesis.principals)?;
+    Ok(genesis)
 }
 
-/// Gives an existing deployment a new chain that starts from `backup`. The old genesis file stays
-/// under its chain's ID. The deployment must then be generated and installed.
-pub fn restore_genesis(directory: &Path, backup: &Path, parameters: Parameters) -> Result<()> {
-    let genesis_path = directory.join(GENESIS_FILE);
-    let old_chain_id = GenesisFile::load(&genesis_path)?.chain_id;
-    let backup = Some(store_file(backup, directory, "backup")?);
-    fs::copy(&genesis_path, directory.join(format!("genesis-{old_chain_id}.toml")))?;
-    Ok(GenesisFile { backup, ..create_genesis(parameters) }.save(&genesis_path)?)
-}
-
-fn create_genesis(parameters: Parameters) -> GenesisFile {
+fn create_genesis(parameters: Parameters, principals: Vec<Principal>) -> GenesisFile {
     GenesisFile {
         version: CONFIG_VERSION,
         chain_id: ChainId(rand::random()),
         parameters,
         import: None,
         backup: None,
-        principals: Vec::new(),
+        principals,
     }
 }
 
@@ -126,149 +163,4 @@ fn find_unlisted_nodes(hosts: &HostList, directory: &Path) -> Result<Vec<String>
     names.retain(|name| !listed.contains(name));
     names.sort();
     Ok(names)
-}
-
-struct Generator<'a> {
-    hosts: &'a HostList,
-    directory: &'a Path,
-    genesis: GenesisFile,
-    authority: CertificateAuthority,
-    trusted_pem: String,
-}
-
-impl Generator<'_> {
-    fn write_ledger(&self, ledger: &LedgerHost<'_>) -> Result<()> {
-        let (name, network) = (&ledger.name, &self.hosts.network);
-        let directory = self.directory.join("nodes").join(name);
-        let config = LedgerConfig {
-            version: CONFIG_VERSION,
-            name: name.clone(),
-            index: ledger.index,
-            // A restored chain gets another directory, and so destroys nothing.
-            data_dir: format!("{}/{name}-{}", templates::STATE_DIRECTORY, self.genesis.chain_id)
-                .into(),
-            genesis: GENESIS_FILE.into(),
-            client_listen: (network.listen, network.client_port).into(),
-            peer_listen: (network.listen, network.peer_port).into(),
-            http_listen: (network.listen, network.http_port).into(),
-            peers: self.list_voters(network.peer_port),
-            voters: self.list_voters(network.client_port),
-            snapshot_interval_bytes: None,
-            tls: Some(self.write_tls_files(CertificateRole::Ledger, ledger.host, &directory)?),
-            limits: ListenerLimits::default(),
-        };
-        save_toml(&directory.join("node.toml"), &config)?;
-        fs::copy(self.directory.join(GENESIS_FILE), directory.join(GENESIS_FILE))?;
-        self.link_first_state(&directory)?;
-        write_endpoints(&directory, ledger.host, network.http_port, 1)?;
-        write_unit(&directory, name, "ledger")
-    }
-
-    /// Makes the chain's import or backup the only one in a node's `directory`.
-    fn link_first_state(&self, directory: &Path) -> Result<()> {
-        for entry in fs::read_dir(directory)? {
-            let path = entry?.path();
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let is_stored = name.starts_with("import-") || name.starts_with("backup-");
-            if is_stored && name.ends_with(".bin") {
-                fs::remove_file(path)?;
-            }
-        }
-        for file in self.genesis.import.iter().chain(&self.genesis.backup) {
-            let link = directory.join(file.path.file_name().context("a path has no file name")?);
-            fs::hard_link(&file.path, &link).or_else(|_| fs::copy(&file.path, link).map(drop))?;
-        }
-        Ok(())
-    }
-
-    fn write_executor(&self, executor: &ExecutorHost) -> Result<()> {
-        let ExecutorHost { name, host, cores, capacity } = executor;
-        let (directory, network) = (self.directory.join("nodes").join(name), &self.hosts.network);
-        let config = ExecutorConfig {
-            version: CONFIG_VERSION,
-            name: name.clone(),
-            chain_id: self.genesis.chain_id,
-            key: SIGNING_KEY_FILE.into(),
-            listen: (network.listen, network.executor_port).into(),
-            advertised_address: join_address(host, network.executor_port),
-            http_listen: (network.listen, network.executor_http_port).into(),
-            voters: self.list_voters(network.client_port),
-            capacity: capacity.get(),
-            core: None,
-            tls: Some(self.write_tls_files(CertificateRole::Executor, host, &directory)?),
-            limits: EXECUTOR_LIMITS,
-        };
-        save_toml(&directory.join("node.toml"), &config)?;
-        write_endpoints(&directory, host, network.executor_http_port, cores.get())?;
-        write_unit(&directory, name, &format!("executor --per-core {cores}"))
-    }
-
-    fn write_profiles(&self) -> Result<()> {
-        let (hosts, network) = (self.hosts, &self.hosts.network);
-        let applications = hosts.applications.iter().map(|application| application.name.as_str());
-        for name in [ADMINISTRATOR, READER].into_iter().chain(applications) {
-            let directory = self.directory.join("profiles").join(name);
-            let profile = Profile {
-                version: CONFIG_VERSION,
-                chain_id: self.genesis.chain_id,
-                key: (name != READER).then(|| SIGNING_KEY_FILE.into()),
-                ca: Some(self.write_trusted_authorities(&directory)?),
-                voters: self.list_voters(network.client_port),
-                replicas: (hosts.replicas.iter())
-                    .map(|replica| join_address(&replica.host, network.client_port))
-                    .collect(),
-                http: (hosts.list_ledgers())
-                    .map(|node| format!("https://{}", join_address(node.host, network.http_port)))
-                    .collect(),
-            };
-            save_toml(&directory.join("profile.toml"), &profile)?;
-        }
-        Ok(())
-    }
-
-    fn write_monitoring(&self) -> Result<()> {
-        let directory = self.directory.join("monitoring");
-        self.write_trusted_authorities(&directory)?;
-        write_text(&directory.join("alerts.yml"), templates::ALERT_RULES)?;
-        let config = templates::render_prometheus_config(self.hosts);
-        write_text(&directory.join("prometheus.yml"), &config)
-    }
-
-    /// Returns paths relative to `directory`.
-    fn write_tls_files(
-        &self,
-        role: CertificateRole,
-        host: &str,
-        directory: &Path,
-    ) -> Result<TlsFiles> {
-        self.authority.issue_certificate(role, host, directory, "tls")?;
-        let ca = self.write_trusted_authorities(directory)?;
-        Ok(TlsFiles { ca, certificate: "tls.pem".into(), key: "tls.key".into() })
-    }
-
-    /// Returns the file's path relative to `directory`.
-    fn write_trusted_authorities(&self, directory: &Path) -> Result<PathBuf> {
-        write_text(&directory.join("ca.pem"), &self.trusted_pem)?;
-        Ok("ca.pem".into())
-    }
-
-    fn list_voters(&self, port: u16) -> Vec<String> {
-        self.hosts.voters.iter().map(|host| join_address(host, port)).collect()
-    }
-}
-
-/// Writes what `manage` needs to know about a node.
-fn write_endpoints(directory: &Path, host: &str, http_port: u16, process_count: u16) -> Result<()> {
-    let format_url = |index| format!("https://{}\n", join_address(host, http_port + index));
-    write_text(&directory.join("urls"), &(0..process_count).map(format_url).collect::<String>())?;
-    write_text(&directory.join("host"), &format!("{host}\n"))
-}
-
-fn write_unit(directory: &Path, name: &str, subcommand: &str) -> Result<()> {
-    let path = directory.join(format!("leasehold-{name}.service"));
-    write_text(&path, &templates::render_unit(name, subcommand))
-}
-
-fn write_text(path: &Path, text: &str) -> Result<()> {
-    Ok(write_file(path, text.as_bytes(), 0o644)?)
 }

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use leasehold_config::{
     CONFIG_VERSION, generate_signing_key, load_signing_key, load_versioned_toml, save_signing_key,
     save_toml,
@@ -10,18 +10,11 @@ use leasehold_config::{
 use leasehold_protocol::{Permission, Principal};
 use serde::{Deserialize, Serialize};
 
-use crate::SIGNING_KEY_FILE;
 use crate::host_list::{ADMINISTRATOR, HostList};
+use crate::principal_log::remove_rights;
+use crate::{PrincipalEdit, PrincipalLog, SIGNING_KEY_FILE, require_file};
 
-const PRINCIPALS_FILE: &str = "principals.toml";
-
-/// What an administrator must change on the running chain, which a host list cannot.
-pub struct PrincipalChanges {
-    /// Each has only its new keys and its new permissions.
-    pub grants: Vec<Principal>,
-    /// Each has only the permissions that the host list no longer gives it.
-    pub withdrawals: Vec<Principal>,
-}
+pub const PRINCIPALS_FILE: &str = "principals.toml";
 
 /// The permissions in the host list from which the deployment was last generated.
 #[derive(Serialize, Deserialize)]
@@ -31,7 +24,7 @@ struct PrincipalsFile {
 }
 
 /// Returns each principal that the host list implies, without keys, and the path of its key file.
-pub fn list_principals(hosts: &HostList, directory: &Path) -> Vec<(Principal, PathBuf)> {
+fn list_principals(hosts: &HostList, directory: &Path) -> Vec<(Principal, PathBuf)> {
     let describe_principal = |parent: &str, name: &str, permissions| {
         let principal = Principal { name: name.to_owned(), keys: Vec::new(), permissions };
         (principal, directory.join(parent).join(name).join(SIGNING_KEY_FILE))
@@ -46,57 +39,92 @@ pub fn list_principals(hosts: &HostList, directory: &Path) -> Vec<(Principal, Pa
     [administrator].into_iter().chain(executors).chain(applications).collect()
 }
 
-/// Creates the key files that are missing. Returns all principals, and those with a new key.
-pub fn open_principals(
-    hosts: &HostList,
+fn load_previous_principals(
     directory: &Path,
-) -> Result<(Vec<Principal>, Vec<Principal>)> {
-    let (mut principals, mut new_principals) = (Vec::new(), Vec::new());
-    for (mut principal, key_path) in list_principals(hosts, directory) {
-        let is_new = !key_path.try_exists()?;
-        if is_new {
-            save_signing_key(&key_path, &generate_signing_key())?;
-        }
-        principal.keys.push(load_signing_key(&key_path)?.get_public_key());
-        new_principals.extend(is_new.then(|| principal.clone()));
-        principals.push(principal);
-    }
-    Ok((principals, new_principals))
+    genesis_principals: &[Principal],
+) -> Result<Vec<Principal>> {
+    let path = directory.join(PRINCIPALS_FILE);
+    Ok(match path.try_exists()? {
+        true => load_versioned_toml(&path, |_: &mut PrincipalsFile| Ok(()))?.principals,
+        false => genesis_principals.to_vec(),
+    })
 }
 
-/// Compares the host list's principals with those of the last call, or of `genesis_principals`.
-pub fn record_principals(
+/// Fails if a principal that has had a key file lacks it.
+pub fn require_keys(
     hosts: &HostList,
     directory: &Path,
     genesis_principals: &[Principal],
-    new_principals: Vec<Principal>,
-) -> Result<PrincipalChanges> {
-    let path = directory.join(PRINCIPALS_FILE);
-    let previous = match path.try_exists()? {
-        true => load_versioned_toml(&path, |_: &mut PrincipalsFile| Ok(()))?.principals,
-        false => genesis_principals.to_vec(),
-    };
-    let principals: Vec<_> =
-        list_principals(hosts, directory).into_iter().map(|(principal, _)| principal).collect();
-    let mut grants = subtract_permissions(&principals, &previous);
-    grants.retain(|grant| new_principals.iter().all(|new| new.name != grant.name));
-    grants.extend(new_principals);
-    let withdrawals = subtract_permissions(&previous, &principals);
-    save_toml(&path, &PrincipalsFile { version: CONFIG_VERSION, principals })?;
-    Ok(PrincipalChanges { grants, withdrawals })
+) -> Result<()> {
+    let previous = load_previous_principals(directory, genesis_principals)?;
+    for (Principal { name, .. }, path) in list_principals(hosts, directory) {
+        if previous.iter().any(|other| other.name == name) || path.with_file_name("ca.pem").exists()
+        {
+            require_file(&path, &format!("the key of principal {name:?}")).with_context(|| {
+                format!(
+                    "a key is lost; without a copy, run `leasehold key generate {}` and \
+                     `leasehold principal grant {name} --key PUBLIC_KEY`",
+                    path.display()
+                )
+            })?;
+        }
+    }
+    Ok(())
 }
 
-/// Returns the permissions of `principals` that `others` lack, without keys.
-fn subtract_permissions(principals: &[Principal], others: &[Principal]) -> Vec<Principal> {
-    let subtract = |Principal { name, permissions, .. }: &Principal| {
-        let other = others.iter().find(|other| other.name == *name);
-        let mut permissions = permissions.clone();
-        permissions.retain(|held| other.is_none_or(|other| !other.permissions.contains(held)));
-        (!permissions.is_empty()).then(|| Principal {
-            name: name.clone(),
-            keys: Vec::new(),
-            permissions,
-        })
+/// Returns the host list's principals with their keys. Creates the key files of new principals.
+pub fn open_keys(hosts: &HostList, directory: &Path) -> Result<Vec<Principal>> {
+    let open_key = |(mut principal, key_path): (Principal, PathBuf)| {
+        if !key_path.try_exists()? {
+            save_signing_key(&key_path, &generate_signing_key())?;
+        }
+        principal.keys.push(load_signing_key(&key_path)?.get_public_key());
+        Ok(principal)
     };
-    principals.iter().filter_map(subtract).collect()
+    list_principals(hosts, directory).into_iter().map(open_key).collect()
+}
+
+/// Records and returns how the host list's principals differ from those of the last call, or from
+/// `genesis_principals`. Only a new principal's key counts, because `key rotate` changes the others.
+pub fn update_principals(
+    hosts: &HostList,
+    directory: &Path,
+    genesis_principals: &[Principal],
+) -> Result<Vec<PrincipalEdit>> {
+    let mut previous = load_previous_principals(directory, genesis_principals)?;
+    previous.iter_mut().for_each(|principal| principal.keys.clear());
+    let mut principals = open_keys(hosts, directory)?;
+    for principal in &mut principals {
+        if previous.iter().any(|other| other.name == principal.name) {
+            principal.keys.clear();
+        }
+    }
+    let edits = diff_principals(&previous, &principals);
+    if !edits.is_empty() {
+        PrincipalLog::load(directory)?.save_with_edits(&edits)?;
+    }
+    principals.iter_mut().for_each(|principal| principal.keys.clear());
+    let file = PrincipalsFile { version: CONFIG_VERSION, principals };
+    save_toml(&directory.join(PRINCIPALS_FILE), &file)?;
+    Ok(edits)
+}
+
+/// Returns the grants, and then the withdrawals, that turn `old` into `new`.
+pub fn diff_principals(old: &[Principal], new: &[Principal]) -> Vec<PrincipalEdit> {
+    let grants = subtract_principals(new, old).map(PrincipalEdit::Grant);
+    grants.chain(subtract_principals(old, new).map(PrincipalEdit::Withdraw)).collect()
+}
+
+/// Returns the keys and permissions of `principals` that their namesakes in `others` lack.
+fn subtract_principals(
+    principals: &[Principal],
+    others: &[Principal],
+) -> impl Iterator<Item = Principal> {
+    principals.iter().filter_map(|principal| {
+        let mut rest = principal.clone();
+        if let Some(other) = others.iter().find(|other| other.name == rest.name) {
+            remove_rights(&mut rest, other);
+        }
+        (rest.keys.len() + rest.permissions.len() > 0).then_some(rest)
+    })
 }

@@ -2,25 +2,58 @@
 //!
 //! The host list allows no character in a name or a host that either format would interpret.
 
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+
+use leasehold_protocol::ChainId;
+
 use crate::host_list::{HostList, join_address};
 
 pub const ALERT_RULES: &str = include_str!("../monitoring/alerts.yml");
 pub const MANAGE_SCRIPT: &str = include_str!("manage.sh");
-pub const STATE_DIRECTORY: &str = "/var/lib/leasehold";
+/// The limit of `useradd`.
+const MAX_USER_NAME_BYTES: usize = 32;
 
-/// `subcommand` includes its options, except `--config`.
-pub fn render_unit(name: &str, subcommand: &str) -> String {
-    // A drain waits through a ledger outage, and killing it would roll its delegations back.
-    let stop_timeout = if subcommand.starts_with("executor") { "infinity" } else { "120" };
-    format!(
-        "[Unit]
+/// A node as systemd runs it.
+pub struct Service<'a> {
+    pub name: &'a str,
+    pub chain_id: ChainId,
+    /// `None` for a ledger node.
+    pub core_count: Option<NonZeroU16>,
+}
+
+impl Service<'_> {
+    /// A restored chain gets another directory, and so destroys nothing.
+    pub fn get_state_directory(&self) -> PathBuf {
+        format!("/var/lib/leasehold/{}-{}", self.name, self.chain_id).into()
+    }
+
+    /// Each node has its own user, so that nodes on one host cannot read each other's keys.
+    fn get_user_name(&self) -> String {
+        let mut user = format!("leasehold-{}", self.name);
+        if user.len() > MAX_USER_NAME_BYTES {
+            user.truncate(MAX_USER_NAME_BYTES - 12);
+            user += &blake3::hash(self.name.as_bytes()).to_hex()[..12];
+        }
+        user
+    }
+
+    pub fn render_unit(&self) -> String {
+        let (Self { name, chain_id, .. }, user) = (self, self.get_user_name());
+        let (subcommand, stop_timeout) = match self.core_count {
+            // A drain waits through a ledger outage, and killing it would roll its delegations back.
+            Some(core_count) => (format!("executor --per-core {core_count}"), "infinity"),
+            None => ("ledger".to_owned(), "120"),
+        };
+        format!(
+            "[Unit]
 Description=Leasehold node {name}
 Wants=network-online.target
 After=network-online.target
 StartLimitIntervalSec=0
 
 [Service]
-User=leasehold
+User={user}
 ExecStart=/usr/local/bin/leasehold {subcommand} --config /etc/leasehold/{name}/node.toml
 Environment=LEASEHOLD_LOG_FORMAT=json
 Restart=always
@@ -29,11 +62,12 @@ RestartSec=1
 KillMode=mixed
 TimeoutStopSec={stop_timeout}
 LimitNOFILE=1048576
-StateDirectory=leasehold
+StateDirectory=leasehold/{name}-{chain_id}
 StateDirectoryMode=0700
 NoNewPrivileges=true
 CapabilityBoundingSet=
 ProtectSystem=strict
+ReadWritePaths=-/etc/leasehold/{name}/started
 ProtectHome=true
 PrivateTmp=true
 PrivateDevices=true
@@ -41,7 +75,8 @@ PrivateDevices=true
 [Install]
 WantedBy=multi-user.target
 "
-    )
+        )
+    }
 }
 
 pub fn render_prometheus_config(hosts: &HostList) -> String {

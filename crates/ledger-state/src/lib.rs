@@ -11,6 +11,7 @@ mod genesis;
 mod parallel;
 mod query;
 mod records;
+mod restore;
 mod snapshot;
 mod state;
 mod store;

@@ -150,7 +150,13 @@ fn load_state(
         Some(snapshot) => State::read_snapshot(snapshot).context("cannot load the snapshot")?,
         None if let Some(backup) = &genesis.backup => {
             let state = State::read_snapshot(BufReader::new(backup.open()?));
-            state.context("cannot load the backup")?.restore_as_chain(genesis.chain_id)
+            let mut state = state.context("cannot load the backup")?;
+            let (height, state_hash) = (state.get_height(), state.get_recorded_hash());
+            tracing::info!(%height, %state_hash, "loaded the backup");
+            if !genesis.principals.is_empty() {
+                state.replace_principals(&genesis.principals)?;
+            }
+            state.restore_as_chain(genesis.chain_id)
         }
         None => {
             let open = |path: &std::path::Path| {

@@ -10,7 +10,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
-use crate::{Stream, add_context, configure_socket};
+use crate::identity::check_certificate_name;
+use crate::{NodeIdentity, Stream, add_context, configure_socket};
 
 /// Covers name resolution, the TCP handshake and the TLS handshake together.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,24 +29,46 @@ impl Connector {
 
     /// Connects to `HOST:PORT`. Every call resolves the host, so a node may change its address.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
-        tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream(address))
+        self.connect_with_timeout(address, None).await
+    }
+
+    /// For a link between two nodes: the server's certificate must name `identity` and the host.
+    pub async fn connect_to_node(
+        &self,
+        address: &str,
+        identity: NodeIdentity,
+    ) -> io::Result<Stream> {
+        self.connect_with_timeout(address, Some(identity)).await
+    }
+
+    async fn connect_with_timeout(
+        &self,
+        address: &str,
+        identity: Option<NodeIdentity>,
+    ) -> io::Result<Stream> {
+        tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream(address, identity))
             .await
             .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
             .map_err(|error| add_context(error, format_args!("cannot connect to {address}")))
     }
 
-    async fn open_stream(&self, address: &str) -> io::Result<Stream> {
+    async fn open_stream(
+        &self,
+        address: &str,
+        identity: Option<NodeIdentity>,
+    ) -> io::Result<Stream> {
         let socket = TcpStream::connect(address).await?;
         configure_socket(&socket)?;
-        let transport = match &self.tls {
-            None => Either::Left(socket),
-            Some(tls) => {
-                let server_name = parse_server_name(address)?;
-                let stream = TlsConnector::from(tls.clone()).connect(server_name, socket).await?;
-                Either::Right(Box::new(stream.into()))
-            }
-        };
-        Ok(Stream::new(transport, None))
+        let Some(tls) = &self.tls else { return Ok(Stream::new(Either::Left(socket), None)) };
+        let host = parse_server_name(address)?;
+        let server_name = identity.map_or_else(|| host.clone(), NodeIdentity::to_server_name);
+        let stream = TlsConnector::from(tls.clone()).connect(server_name, socket).await?;
+        let stream = Stream::new(Either::Right(Box::new(stream.into())), None);
+        if identity.is_some() {
+            let certificate = stream.get_peer_certificate().ok_or(io::ErrorKind::InvalidData)?;
+            check_certificate_name(&certificate, &host)?;
+        }
+        Ok(stream)
     }
 }
 

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use rustls::pki_types::CertificateDer;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -30,6 +31,12 @@ impl Stream {
     pub(crate) fn new(transport: Transport, permit: Option<ConnectionPermit>) -> Self {
         let eviction = permit.as_ref().map(|permit| Box::pin(permit.wait_for_eviction()));
         Self { transport, _permit: permit, eviction }
+    }
+
+    /// Returns `None` without TLS, and for an anonymous client.
+    pub fn get_peer_certificate(&self) -> Option<CertificateDer<'static>> {
+        let Either::Right(stream) = &self.transport else { return None };
+        Some(stream.get_ref().1.peer_certificates()?.first()?.clone().into_owned())
     }
 }
 

@@ -1,7 +1,6 @@
 //! TLS 1.3 configurations from PEM files.
 //!
-//! One certificate authority signs all nodes. Only the certificates of ledger nodes allow client
-//! authentication, so an executor's certificate does not open the peer port.
+//! One certificate authority signs all nodes. Each certificate names a host and a [`NodeIdentity`].
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -13,12 +12,14 @@ use rustls::client::WantsClientCert;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::add_context;
+use crate::public_certificate::CertificateResolver;
+use crate::{NodeIdentity, PublicTlsFiles, add_context};
 
 /// A node's identity, and the authority that it trusts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,50 +28,77 @@ pub struct TlsFiles {
     pub ca: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
+    /// Replaces `certificate` for the clients that ask for one of its names.
+    pub public: Option<PublicTlsFiles>,
 }
 
 impl TlsFiles {
-    /// For listeners whose clients are anonymous.
-    pub fn load_server_config(&self) -> io::Result<Arc<ServerConfig>> {
-        self.build_server_config(WebPkiClientVerifier::no_client_auth())
+    /// Fails if other nodes would refuse this certificate for `identity`.
+    pub fn check_identity(&self, identity: NodeIdentity) -> io::Result<()> {
+        identity.check_certificate(&load_certificates(&self.certificate)?[0]).map_err(|_| {
+            let message = format!(
+                "the certificate lacks the DNS name {}, which binds it to this node's role and \
+                 index: run `leasehold init`, and install this node's own files",
+                identity.to_dns_name()
+            );
+            describe_file_error(&self.certificate, message)
+        })
     }
 
-    /// For the peer listener: a client must present a ledger node's certificate.
+    /// For listeners whose clients are anonymous.
+    pub fn load_server_config(&self) -> io::Result<Arc<ServerConfig>> {
+        let private = load_certified_key(&self.certificate, &self.key)?;
+        let resolver: Arc<dyn ResolvesServerCert> = match &self.public {
+            Some(files) => CertificateResolver::start(private, files.clone())?,
+            None => Arc::new(SingleCertAndKey::from(private)),
+        };
+        build_server_config(WebPkiClientVerifier::no_client_auth(), resolver)
+    }
+
+    /// For a listener whose clients must present a node's certificate. The server must still
+    /// check which node that is, with [`crate::Stream::get_peer_certificate`].
     pub fn load_peer_server_config(&self) -> io::Result<Arc<ServerConfig>> {
         let roots = load_roots(&self.ca)?.into();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider())
             .build()
             .map_err(|error| describe_file_error(&self.ca, error))?;
-        self.build_server_config(verifier)
+        build_server_config(verifier, self.load_own_certificate()?)
     }
 
     /// For connections to a peer listener.
     pub fn load_peer_client_config(&self) -> io::Result<Arc<ClientConfig>> {
-        start_client_config(&self.ca)?
-            .with_client_auth_cert(load_certificates(&self.certificate)?, self.load_key()?)
-            .map(Arc::new)
-            .map_err(|error| describe_file_error(&self.certificate, error))
+        let builder = start_client_config(&self.ca)?;
+        Ok(Arc::new(builder.with_client_cert_resolver(self.load_own_certificate()?)))
     }
 
-    fn build_server_config(
-        &self,
-        verifier: Arc<dyn ClientCertVerifier>,
-    ) -> io::Result<Arc<ServerConfig>> {
-        let mut config = ServerConfig::builder_with_provider(create_provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(io::Error::other)?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(load_certificates(&self.certificate)?, self.load_key()?)
-            .map_err(|error| describe_file_error(&self.certificate, error))?;
-        // Connections are long-lived, so resumption would save nothing.
-        config.send_tls13_tickets = 0;
-        Ok(Arc::new(config))
+    fn load_own_certificate(&self) -> io::Result<Arc<SingleCertAndKey>> {
+        Ok(Arc::new(load_certified_key(&self.certificate, &self.key)?.into()))
     }
+}
 
-    fn load_key(&self) -> io::Result<PrivateKeyDer<'static>> {
-        PrivateKeyDer::from_pem_slice(read_private_file(&self.key)?.as_bytes())
-            .map_err(|error| describe_file_error(&self.key, error))
-    }
+fn build_server_config(
+    verifier: Arc<dyn ClientCertVerifier>,
+    resolver: Arc<dyn ResolvesServerCert>,
+) -> io::Result<Arc<ServerConfig>> {
+    let mut config = ServerConfig::builder_with_provider(create_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(io::Error::other)?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(resolver);
+    // Connections are long-lived, so resumption would save nothing.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+/// Fails if the key does not belong to the first certificate, which always exists.
+pub(crate) fn load_certified_key(
+    certificate_path: &Path,
+    key_path: &Path,
+) -> io::Result<CertifiedKey> {
+    let key = PrivateKeyDer::from_pem_slice(read_private_file(key_path)?.as_bytes())
+        .map_err(|error| describe_file_error(key_path, error))?;
+    CertifiedKey::from_der(load_certificates(certificate_path)?, key, &create_provider())
+        .map_err(|error| describe_file_error(certificate_path, error))
 }
 
 /// For anonymous connections to servers whose certificates an authority in `ca` has signed.
@@ -114,7 +142,8 @@ fn start_client_config(ca: &Path) -> io::Result<ConfigBuilder<ClientConfig, Want
         .with_root_certificates(load_roots(ca)?))
 }
 
-fn load_roots(path: &Path) -> io::Result<RootCertStore> {
+/// Reads the certificate authorities in a PEM file.
+pub fn load_roots(path: &Path) -> io::Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
     for certificate in load_certificates(path)? {
         roots.add(certificate).map_err(|error| describe_file_error(path, error))?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{Config, Consensus, Event, LogIndex, LogPosition, Status, Term};
-use leasehold_net::{Connector, Listener, PEER_LIMITS, TlsFiles};
+use leasehold_net::{Connector, Listener, NodeIdentity, PEER_LIMITS, TlsFiles};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex, StateHash, Time};
@@ -32,7 +32,7 @@ pub struct ReplicationConfig {
     pub listen_address: SocketAddr,
     /// `HOST:PORT` of each voter's peer listener, by index. Each connect resolves the host.
     pub voter_addresses: Vec<String>,
-    /// With TLS, both ends of a connection need a ledger node's certificate.
+    /// With TLS, both ends of a connection need the certificate of the index that they claim.
     pub tls: Option<TlsFiles>,
 }
 
@@ -222,6 +222,9 @@ fn start_transport(
     control_handle.spawn(async { leasehold_os::mark_interactive() });
     // A leader encrypts each block once per follower.
     let (bulk_handle, bulk_runtime) = start_runtime("peer-bulk", VOTER_COUNT - 1)?;
+    if let Some(tls) = &config.tls {
+        tls.check_identity(NodeIdentity::Ledger(config.consensus.node))?;
+    }
     let server_tls = config.tls.as_ref().map(TlsFiles::load_peer_server_config).transpose()?;
     let client_tls = config.tls.as_ref().map(TlsFiles::load_peer_client_config).transpose()?;
     let listener = {

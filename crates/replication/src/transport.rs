@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::Message;
-use leasehold_net::{Connector, FrameReader, Listener, Stream, write_frame};
+use leasehold_net::{Connector, FrameReader, Listener, NodeIdentity, Stream, write_frame};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::{append_value, decode_messages};
 use leasehold_protocol::{ChainId, NodeIndex, StateHash};
@@ -148,7 +148,8 @@ impl Transport {
         let address = (self.voter_addresses.get(usize::from(voter)))
             .ok_or_else(|| io::Error::other(format!("node {voter} is not a voter")))?;
         let hello = self.create_hello(lane);
-        let mut connection = Connection::new(self.connector.connect(address).await?);
+        let stream = self.connector.connect_to_node(address, NodeIdentity::Ledger(voter)).await?;
+        let mut connection = Connection::new(stream);
         write_frame(&mut connection.writer, &hello.encode()).await?;
         let peer = Hello::decode(&read_frame(&mut connection.reader, Lane::Control).await?)?;
         if peer.node != voter {
@@ -175,12 +176,17 @@ impl Transport {
     }
 
     async fn serve_peer(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let certificate = stream.get_peer_certificate();
         let mut connection = Connection::new(stream);
         let frame = read_frame(&mut connection.reader, Lane::Control).await?;
         let hello = self.create_hello(Lane::Control);
         // The answer precedes the checks, so that the peer can report a mismatch.
         write_frame(&mut connection.writer, &hello.encode()).await?;
         let peer @ Hello { node, lane, .. } = Hello::decode(&frame)?;
+        // With TLS, the listener admits no connection without a certificate.
+        if let Some(certificate) = &certificate {
+            NodeIdentity::Ledger(node).check_certificate(certificate)?;
+        }
         hello.check_peer(&peer)?;
         connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
         if lane == Lane::Snapshot {

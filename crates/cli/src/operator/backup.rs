@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use leasehold_config::{Profile, load_signing_key};
-use leasehold_deployment::{HostList, generate_deployment, list_principals, restore_genesis};
+use leasehold_config::Profile;
+use leasehold_deployment::{
+    HostList, diff_principals, generate_deployment, list_current_principals, restore_genesis,
+};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
 use leasehold_protocol::{NodeRole, StateHash};
@@ -60,7 +62,7 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     ensure!(hash == expected_hash, "the backup has state hash {hash}, not {expected_hash}");
     file.persist_noclobber(&path)?;
     File::open(directory)?.sync_all()?;
-    println!("saved height {} with state hash {hash} from {source_name}", state.get_height());
+    print_line!("saved height {} with state hash {hash} from {source_name}", state.get_height());
     Ok(())
 }
 
@@ -84,27 +86,31 @@ async fn download_state(
 pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let DeploymentArguments { hosts_path, directory } = &arguments.deployment;
     let hosts = HostList::load(hosts_path)?;
-    let state = load_backup(&arguments.file)?;
+    let mut state = load_backup(&arguments.file)?;
     ensure!(
         *state.get_parameters() == hosts.parameters,
         "[parameters] in {} differs from the backup's {:?}",
         hosts_path.display(),
         state.get_parameters()
     );
-    restore_genesis(directory, &arguments.file, hosts.parameters)?;
-    let deployment = generate_deployment(&hosts, directory)?;
-    let chain_id = deployment.chain_id;
     let (height, hash) = (state.get_height(), state.get_recorded_hash());
-    println!("restored height {height} with state hash {hash} as chain {chain_id}");
-    for (_, path) in list_principals(&hosts, directory) {
-        if state.find_principal(&load_signing_key(&path)?.get_public_key()).is_none() {
-            println!("warning: the backup does not know the key in {}", path.display());
-        }
-    }
-    print_principal_commands(&deployment.principal_changes);
-    let cursor = state.get_last_outcome_cursor();
-    println!("outcome cursors after {cursor} will be issued again: move every reader back to it");
-    println!("install all nodes and profiles");
+    let (cursor, backup_principals) = (state.get_last_outcome_cursor(), state.copy_principals());
+    let principals = list_current_principals(&hosts, directory)?;
+    // Every node will do the same, so it must not fail there.
+    (state.replace_principals(&principals)).with_context(|| {
+        format!("cannot restore with the principals of {}", directory.display())
+    })?;
+    let edits = diff_principals(&principals, &backup_principals);
+    restore_genesis(directory, &arguments.file, principals)?;
+    let chain_id = generate_deployment(&hosts, directory)?.chain_id;
+    print_line!("restored height {height} with state hash {hash} as chain {chain_id}");
+    let heading = "the chain has the deployment's keys and permissions; these commands would \
+                   give it the backup's:";
+    print_principal_commands(heading, &edits);
+    print_line!(
+        "outcome cursors after {cursor} will be issued again: move every reader back to it"
+    );
+    print_line!("install all nodes and profiles");
     Ok(())
 }
 

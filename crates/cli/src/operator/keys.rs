@@ -11,9 +11,11 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use leasehold_client::Client;
 use leasehold_config::{generate_signing_key, load_signing_key, save_signing_key};
-use leasehold_protocol::{Principal, PrincipalChange, PublicKey};
+use leasehold_deployment::PrincipalEdit;
+use leasehold_protocol::{Principal, PublicKey};
 
 use super::ProfileArguments;
+use super::principals::submit_edit;
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -40,20 +42,21 @@ pub async fn run_key_command(command: KeyCommand) -> Result<()> {
         KeyCommand::Generate { file } => {
             ensure!(!file.try_exists()?, "{} exists already", file.display());
             save_signing_key(&file, &generate_signing_key())?;
-            println!("{}", load_public_key(&file)?);
+            print_line!("{}", load_public_key(&file)?);
         }
-        KeyCommand::Show { file } => println!("{}", load_public_key(&file)?),
+        KeyCommand::Show { file } => print_line!("{}", load_public_key(&file)?),
         KeyCommand::Rotate(RotationArguments { file, profile }) => {
-            rotate_key(&profile.create_client()?, &file).await?;
+            rotate_key(&profile, &file).await?;
         }
         KeyCommand::Retire(RotationArguments { file, profile }) => {
-            retire_key(&profile.create_client()?, &file).await?;
+            retire_key(&profile, &file).await?;
         }
     }
     Ok(())
 }
 
-async fn rotate_key(client: &Client, path: &Path) -> Result<()> {
+async fn rotate_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
+    let client = &profile.create_client()?;
     let (next_path, previous_path) = (path.with_extension("next.key"), get_previous_path(path));
     let old_key = load_signing_key(path)?;
     ensure!(
@@ -67,15 +70,16 @@ async fn rotate_key(client: &Client, path: &Path) -> Result<()> {
         save_signing_key(&next_path, &generate_signing_key())?;
     }
     let new_key = load_public_key(&next_path)?;
-    client.administer(&principal.name, vec![PrincipalChange::AddKey(new_key)]).await?;
+    submit_edit(client, profile, PrincipalEdit::Grant(select_key(&principal, new_key))).await?;
     save_signing_key(&previous_path, &old_key)?;
     fs::rename(next_path, path)?;
-    println!("{} now has key {new_key} of principal {:?}", path.display(), principal.name);
-    println!("install it, then run `leasehold key retire {}`", path.display());
+    print_line!("{} now has key {new_key} of principal {:?}", path.display(), principal.name);
+    print_line!("install it, then run `leasehold key retire {}`", path.display());
     Ok(())
 }
 
-async fn retire_key(client: &Client, path: &Path) -> Result<()> {
+async fn retire_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
+    let client = &profile.create_client()?;
     let previous_path = get_previous_path(path);
     ensure!(previous_path.try_exists()?, "{} has no rotation in progress", path.display());
     let old_key = load_public_key(&previous_path)?;
@@ -86,18 +90,21 @@ async fn retire_key(client: &Client, path: &Path) -> Result<()> {
     );
     let principal = find_principal(client, path).await?;
     if principal.keys.contains(&old_key) {
-        client.administer(&principal.name, vec![PrincipalChange::RemoveKey(old_key)]).await?;
+        submit_edit(client, profile, PrincipalEdit::Withdraw(select_key(&principal, old_key)))
+            .await?;
     }
-    // A backup from before the rotation knows only this key.
-    let retired_path = path.with_extension(format!("retired-{}.key", &old_key.to_string()[..8]));
-    fs::rename(previous_path, retired_path)?;
-    println!("withdrew key {old_key} of principal {:?}", principal.name);
+    fs::remove_file(previous_path)?;
+    print_line!("withdrew key {old_key} of principal {:?}", principal.name);
     Ok(())
 }
 
 async fn find_principal(client: &Client, path: &Path) -> Result<Principal> {
     let info = client.get_principal(load_public_key(path)?).await;
     Ok(info.with_context(|| format!("cannot find the principal of {}", path.display()))?.principal)
+}
+
+fn select_key(principal: &Principal, key: PublicKey) -> Principal {
+    Principal { name: principal.name.clone(), keys: vec![key], permissions: Vec::new() }
 }
 
 fn get_previous_path(path: &Path) -> PathBuf {

@@ -79,7 +79,7 @@ pub async fn transfer_leadership(arguments: TransferArguments) -> Result<()> {
     let mut nodes = connect_to_nodes(&profile).await?;
     let old_leader = find_leader(&nodes).context("no voter leads")?;
     if arguments.target.as_ref() == Some(&old_leader.name) {
-        println!("{} leads already", old_leader.name);
+        print_line!("{} leads already", old_leader.name);
         return Ok(());
     }
     let target = arguments.target.as_deref().map(|name| take_named_node(&mut nodes, name));
@@ -101,7 +101,7 @@ pub async fn transfer_leadership(arguments: TransferArguments) -> Result<()> {
         "the transfer failed, and {} won the election that followed",
         new_leader.name
     );
-    println!("{} leads in term {}", new_leader.name, new_leader.term);
+    print_line!("{} leads in term {}", new_leader.name, new_leader.term);
     Ok(())
 }
 
@@ -116,6 +116,6 @@ pub async fn set_cordon(arguments: CordonArguments, is_cordoned: bool) -> Result
         }
     }
     try_join_all(names.iter().map(|name| client.cordon(name, is_cordoned))).await?;
-    println!("{} {}", if is_cordoned { "cordoned" } else { "uncordoned" }, names.join(", "));
+    print_line!("{} {}", if is_cordoned { "cordoned" } else { "uncordoned" }, names.join(", "));
     Ok(())
 }

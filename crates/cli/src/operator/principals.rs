@@ -1,8 +1,12 @@
 //! `leasehold principal`.
 
-use anyhow::Result;
+use std::slice;
+
+use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, Subcommand};
-use leasehold_protocol::{Permission, PrincipalChange, PrincipalInfo, PublicKey};
+use leasehold_client::Client;
+use leasehold_deployment::{PrincipalEdit, PrincipalLog};
+use leasehold_protocol::{Permission, Principal, PrincipalChange, PrincipalInfo, PublicKey};
 
 use super::ProfileArguments;
 
@@ -31,37 +35,79 @@ pub struct ChangeArguments {
 }
 
 pub async fn run_principal_command(command: PrincipalCommand) -> Result<()> {
-    use PrincipalChange::{AddKey, Grant, RemoveKey, Withdraw};
     match command {
         PrincipalCommand::List(profile) => {
             profile.create_client()?.list_principals().await?.iter().for_each(print_principal);
             Ok(())
         }
-        PrincipalCommand::Grant(arguments) => change_principal(arguments, Grant, AddKey).await,
+        PrincipalCommand::Grant(arguments) => {
+            change_principal(arguments, PrincipalEdit::Grant).await
+        }
         PrincipalCommand::Withdraw(arguments) => {
-            change_principal(arguments, Withdraw, RemoveKey).await
+            change_principal(arguments, PrincipalEdit::Withdraw).await
         }
     }
 }
 
 async fn change_principal(
     arguments: ChangeArguments,
-    change_permission: fn(Permission) -> PrincipalChange,
-    change_key: fn(PublicKey) -> PrincipalChange,
+    create_edit: fn(Principal) -> PrincipalEdit,
 ) -> Result<()> {
     let ChangeArguments { name, permissions, keys, profile } = arguments;
     let client = profile.create_client()?;
-    let changes = permissions.into_iter().map(change_permission);
-    client.administer(&name, changes.chain(keys.into_iter().map(change_key)).collect()).await?;
+    submit_edit(
+        &client,
+        &profile,
+        create_edit(Principal { name: name.clone(), keys, permissions }),
+    )
+    .await?;
     let principals = client.list_principals().await?;
     principals.iter().filter(|info| info.principal.name == name).for_each(print_principal);
     Ok(())
 }
 
-fn print_principal(PrincipalInfo { principal, .. }: &PrincipalInfo) {
-    println!("{}", principal.name.escape_debug());
-    for permission in &principal.permissions {
-        println!("  permission {}", permission.to_string().escape_debug());
+/// Also records the edit in the deployment that has the profile, so that a restore repeats it.
+/// If its outcome is unknown, a withdrawal is recorded and a grant is not.
+pub async fn submit_edit(
+    client: &Client,
+    profile: &ProfileArguments,
+    edit: PrincipalEdit,
+) -> Result<()> {
+    use PrincipalChange::{AddKey, Grant, RemoveKey, Withdraw};
+    let log = PrincipalLog::find_for_profile(&profile.profile_path)?;
+    let record_edits = |edits| log.as_ref().map_or(Ok(()), |log| log.save_with_edits(edits));
+    match &edit {
+        PrincipalEdit::Grant(principal) => {
+            client.administer(&principal.name, list_changes(principal, Grant, AddKey)).await?;
+            record_edits(slice::from_ref(&edit))
+        }
+        PrincipalEdit::Withdraw(principal) => {
+            // A full disk must not keep an administrator from withdrawing a stolen key.
+            let recording = record_edits(slice::from_ref(&edit));
+            let changes = list_changes(principal, Withdraw, RemoveKey);
+            let result = client.administer(&principal.name, changes).await;
+            if let Err(leasehold_client::Error::Refused(_)) = result {
+                record_edits(&[])?;
+            }
+            result?;
+            recording.context("the withdrawal took effect, but a restore would not repeat it")
+        }
     }
-    principal.keys.iter().for_each(|key| println!("  key {key}"));
+}
+
+fn list_changes(
+    principal: &Principal,
+    change_permission: fn(Permission) -> PrincipalChange,
+    change_key: fn(PublicKey) -> PrincipalChange,
+) -> Vec<PrincipalChange> {
+    let permissions = principal.permissions.iter().cloned().map(change_permission);
+    permissions.chain(principal.keys.iter().copied().map(change_key)).collect()
+}
+
+fn print_principal(PrincipalInfo { principal, .. }: &PrincipalInfo) {
+    print_line!("{}", principal.name.escape_debug());
+    for permission in &principal.permissions {
+        print_line!("  permission {}", permission.to_string().escape_debug());
+    }
+    principal.keys.iter().for_each(|key| print_line!("  key {key}"));
 }

@@ -10,6 +10,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use leasehold_cluster::{Cluster, ClusterOptions};
 use leasehold_config::{ExecutorConfig, LedgerConfig, Profile};
 use leasehold_ledger_state::State;
+use leasehold_net::rustls::pki_types::TrustAnchor;
+use leasehold_net::{NodeIdentity, load_roots};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -129,7 +131,16 @@ fn open_deployment(release: &str, active_count: usize) -> Result<()> {
     }
 
     let expected = format!("updated the deployment of chain {} in deployment\n", genesis.chain_id);
-    assert_eq!(run_leasehold(path, "init").unwrap(), expected);
+    let (tls, old_ca) = (ledger.tls.unwrap(), path.join("old-ca.pem"));
+    tls.check_identity(NodeIdentity::Ledger(0)).unwrap_err();
+    fs::copy(&tls.ca, &old_ca)?;
+    let output = run_leasehold(path, "init").unwrap();
+    assert!(output.starts_with(&expected) && !output.contains("principal"), "{output}");
+    tls.check_identity(NodeIdentity::Ledger(0))?;
+    // Clients may keep their `ca.pem`, because only its name constraints are new.
+    let [old_root, new_root] = [&old_ca, &tls.ca].map(|ca| load_roots(ca).unwrap().roots.remove(0));
+    assert!(old_root.name_constraints.is_none() && new_root.name_constraints.is_some());
+    assert_eq!(old_root, TrustAnchor { name_constraints: None, ..new_root });
 
     let state = State::read_snapshot(File::open(path.join("chain.backup"))?)?;
     assert_eq!(state.get_active_delegation_count(), active_count);

@@ -65,6 +65,8 @@ async fn survives_a_dead_node_continues_its_chain_and_leaves_no_process() -> any
     let genesis = fs::read_to_string(&genesis_path)?;
     fs::write(&genesis_path, genesis.replace("writes_per_s = 2000", "writes_per_s = 3000"))?;
     assert_failure(directory.path(), "dev --dir .", "undo the edit of the genesis file");
+    fs::remove_file(&genesis_path)?;
+    assert_failure(directory.path(), "dev --dir .", "genesis.toml is missing");
     fs::write(&genesis_path, genesis)?;
 
     let mut dev = DevProcess::start(directory.path());

@@ -123,3 +123,53 @@ fn names_the_line_and_key_of_an_error_and_writes_nothing() {
         assert!(!directory.path().join("deployment").exists());
     }
 }
+
+#[test]
+fn refuses_to_replace_a_missing_file_that_cannot_be_derived() -> anyhow::Result<()> {
+    let directory = write_host_list(HOST_LIST);
+    let (path, deployment) = (directory.path(), directory.path().join("deployment"));
+    let read_files = || {
+        let mut files = list_files(&deployment);
+        files.sort();
+        files.into_iter().map(|file| (fs::read(&file).unwrap(), file)).collect::<Vec<_>>()
+    };
+    run_leasehold(path, "init").unwrap();
+    run_leasehold(path, "init --rotate-authority").unwrap();
+    for (removed, expected) in [
+        ("genesis.toml", "genesis.toml"),
+        ("authority/current/ca.key", "authority/current/ca.key"),
+        ("authority/next/ca.key", "authority/next/ca.key"),
+        ("authority", "authority/current/ca.key"),
+        ("profiles/admin/signing.key", "profiles/admin/signing.key"),
+        ("profiles/shop", "profiles/shop/signing.key"),
+        ("nodes/games/signing.key", "nodes/games/signing.key"),
+    ] {
+        fs::rename(deployment.join(removed), path.join("removed"))?;
+        let files = read_files();
+        assert_failure(path, "init", &format!("deployment/{expected} is missing"));
+        assert!(read_files() == files, "init changed the deployment without {removed}");
+        fs::rename(path.join("removed"), deployment.join(removed))?;
+    }
+    run_leasehold(path, "init").unwrap();
+    Ok(())
+}
+
+#[test]
+fn continues_an_interrupted_creation_or_rotation() -> anyhow::Result<()> {
+    let directory = write_host_list(HOST_LIST);
+    let (path, deployment) = (directory.path(), directory.path().join("deployment"));
+    // A file in the place of a directory makes the first run fail after it has written keys.
+    fs::create_dir(&deployment)?;
+    fs::write(deployment.join("incomplete"), "")?;
+    fs::write(deployment.join("authority"), "")?;
+    assert_failure(path, "init", "ca.key");
+    fs::remove_file(deployment.join("authority"))?;
+    assert!(run_leasehold(path, "init").unwrap().starts_with("created"));
+
+    run_leasehold(path, "init --rotate-authority").unwrap();
+    let next_key = fs::read(deployment.join("authority/next/ca.key"))?;
+    fs::rename(deployment.join("authority/current"), deployment.join("authority/previous"))?;
+    assert!(run_leasehold(path, "init --rotate-authority").unwrap().contains("step 2 of 3"));
+    assert_eq!(fs::read(deployment.join("authority/current/ca.key"))?, next_key);
+    Ok(())
+}

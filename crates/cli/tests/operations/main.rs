@@ -3,6 +3,7 @@
 
 mod commands;
 mod compatibility;
+mod deployed;
 mod dev;
 mod init;
 

@@ -121,7 +121,7 @@ fn serves_writes_reads_events_and_sockets_over_tls() -> Result<()> {
     }
 
     let other_authority = tempfile::tempdir()?;
-    CertificateAuthority::open(other_authority.path())?;
+    CertificateAuthority::create(other_authority.path(), &["127.0.0.1"])?;
     for node in [LEDGER, EXECUTOR] {
         let mut metrics = fixture.send_request(node, "GET /metrics", "")?;
         assert!(metrics.any(|line| line.starts_with("leasehold_")), "{node} has no metrics");

@@ -3,7 +3,7 @@
 use std::io;
 
 use leasehold_config::ExecutorConfig;
-use leasehold_net::{ClientConnection, Connector, write_frame};
+use leasehold_net::{ClientConnection, Connector, NodeIdentity, write_frame};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
 use leasehold_protocol::{ChainId, Error, NodeIndex};
 use tokio::runtime::Handle;
@@ -119,7 +119,8 @@ impl LinkTask {
         mut requests: mpsc::Receiver<LedgerRequest>,
     ) -> io::Result<()> {
         let to_io_error = |error: Error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let stream = self.connector.connect(&self.address).await?;
+        let identity = NodeIdentity::Ledger(self.node);
+        let stream = self.connector.connect_to_node(&self.address, identity).await?;
         let ClientConnection { mut reader, mut writer, nonce } =
             ClientConnection::open(stream, self.chain_id).await?;
         self.send_event(LinkEvent::Connected { nonce }).await?;

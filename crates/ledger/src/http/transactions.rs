@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use leasehold_api::{self as api, Base64, ReceiptResponse};
-use leasehold_net::{ClientConnection, write_frame};
+use leasehold_net::{ClientConnection, NodeIdentity, write_frame};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
 use leasehold_protocol::{
     self as protocol, Answer, Error, Height, NodeIndex, Receipt, SignedTransaction, TransactionId,
@@ -84,7 +84,8 @@ async fn submit_once(server: &Server, transaction: Bytes) -> Result<Receipt, Sub
         return server.node.submit(transaction).await;
     };
     let address = &server.node.get_config().voters[usize::from(leader)];
-    let Ok(stream) = server.connector.connect(address).await else {
+    let Ok(stream) = server.connector.connect_to_node(address, NodeIdentity::Ledger(leader)).await
+    else {
         return Err(SubmitError::Refused(Error::NotLeader { leader: None }));
     };
     let response = tokio::select! {

@@ -1,0 +1,271 @@
+//! Runs what `init` generates, with TLS, on loopback addresses that stand for the hosts.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Child;
+
+use anyhow::Result;
+use leasehold_config::{ExecutorConfig, LedgerConfig, Profile, TlsFiles, save_toml};
+use leasehold_deployment::CertificateAuthority;
+use leasehold_net::{Connector, FrameReader, NodeIdentity, load_client_config, write_frame};
+use leasehold_os::create_node_command;
+use tempfile::TempDir;
+
+use crate::{BINARY, assert_failure, run_leasehold, wait_until};
+
+const VOTERS: [&str; 5] = ["ledger-1", "ledger-2", "ledger-3", "ledger-4", "ledger-5"];
+const ADMIN: &str = "--profile deployment/profiles/admin/profile.toml";
+const SHOP: &str = "--profile deployment/profiles/shop/profile.toml";
+
+struct Deployment {
+    directory: TempDir,
+    /// The first three octets. The voters are hosts 1 to 5, and the replica and executor host 6.
+    network: String,
+    processes: Vec<Child>,
+}
+
+impl Deployment {
+    fn create() -> Result<Self> {
+        let network = format!("127.{}.{}", rand::random_range(3..255), rand::random::<u8>());
+        let deployment = Self { directory: TempDir::new()?, network, processes: Vec::new() };
+        deployment.write_host_list("", r#"["item/", "offer/"]"#)?;
+        deployment.run_command("init");
+        Ok(deployment)
+    }
+
+    fn write_host_list(&self, first_lines: &str, prefixes: &str) -> Result<()> {
+        let network = &self.network;
+        let voters: Vec<_> = (1..=5).map(|number| format!("{network}.{number}")).collect();
+        let text = format!(
+            r#"version = 1
+            {first_lines}
+            voters = {voters:?}
+            replica = [{{ number = 1, host = "{network}.6" }}]
+            executor = [{{ name = "games", host = "{network}.6", cores = 1 }}]
+            application = [{{ name = "shop", prefixes = {prefixes} }}]"#
+        );
+        Ok(fs::write(self.get_path().join("hosts.toml"), text)?)
+    }
+
+    fn get_path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    fn get_node_file(&self, node: &str, file: &str) -> PathBuf {
+        self.get_path().join("deployment/nodes").join(node).join(file)
+    }
+
+    #[track_caller]
+    fn run_command(&self, arguments: &str) -> String {
+        run_leasehold(self.get_path(), arguments).expect(arguments)
+    }
+
+    /// Makes the node listen on its own host's address only, and keeps its data in the directory.
+    fn load_ledger_config(&self, node: &str) -> Result<LedgerConfig> {
+        let mut config = LedgerConfig::load(&self.get_node_file(node, "node.toml"))?;
+        let host = format!("{}.{}", self.network, config.index + 1).parse()?;
+        for address in [&mut config.client_listen, &mut config.peer_listen, &mut config.http_listen]
+        {
+            address.set_ip(host);
+        }
+        config.data_dir = self.get_path().join(config.data_dir.file_name().unwrap());
+        Ok(config)
+    }
+
+    fn start_node(
+        &mut self,
+        subcommand: &str,
+        node: &str,
+        config: &impl serde::Serialize,
+    ) -> Result<()> {
+        let path = self.get_path().join(format!("{node}.toml"));
+        save_toml(&path, config)?;
+        let mut command = create_node_command(BINARY);
+        command.args([subcommand, "--config"]).arg(&path);
+        self.processes.push(command.stderr(File::create(path.with_extension("log"))?).spawn()?);
+        Ok(())
+    }
+
+    fn start_voters(&mut self) -> Result<()> {
+        for node in VOTERS {
+            self.start_node("ledger", node, &self.load_ledger_config(node)?)?;
+        }
+        self.run_command(&format!("get key {SHOP} --timeout 60s"));
+        Ok(())
+    }
+
+    fn start_executor(&mut self) -> Result<()> {
+        let mut config = ExecutorConfig::load(&self.get_node_file("games", "node.toml"))?;
+        let host = format!("{}.6", self.network).parse()?;
+        config.listen.set_ip(host);
+        config.http_listen.set_ip(host);
+        self.start_node("executor", "games", &config)
+    }
+
+    fn kill_nodes(&mut self) {
+        for mut process in self.processes.drain(..) {
+            drop((process.kill(), process.wait()));
+        }
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        self.kill_nodes();
+    }
+}
+
+/// Connects to the first voter's peer port as the node `index`, and returns whether it stays open.
+async fn is_accepted_as_peer(voter: &LedgerConfig, files: &TlsFiles, index: u8) -> Result<bool> {
+    let connector = Connector::new(Some(files.load_peer_client_config()?));
+    let mut reader = FrameReader::new(connector.connect(&voter.peers[0]).await?, 1 << 20);
+    // The node answers any frame with its own handshake, which then serves as a template.
+    write_frame(reader.get_mut(), b"").await?;
+    let mut hello = reader.read_frame().await?.unwrap().to_vec();
+    const INDEX_OFFSET: usize = 14;
+    hello[INDEX_OFFSET] = index;
+    let mut reader = FrameReader::new(connector.connect(&voter.peers[0]).await?, 1 << 20);
+    write_frame(reader.get_mut(), &hello).await?;
+    reader.read_frame().await?;
+    Ok(matches!(reader.read_frame().await, Ok(Some(_))))
+}
+
+#[tokio::test]
+async fn accepts_a_certificate_only_for_its_own_role_and_index() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let voter = deployment.load_ledger_config("ledger-1")?;
+    deployment.start_node("ledger", "ledger-1", &voter)?;
+    wait_until(|| std::net::TcpStream::connect(voter.http_listen).is_ok());
+    let replica = deployment.load_ledger_config("replica-1")?;
+    let executor = ExecutorConfig::load(&deployment.get_node_file("games", "node.toml"))?;
+    let second_voter = deployment.load_ledger_config("ledger-2")?;
+    for (files, own_index) in [(&second_voter.tls, 1), (&replica.tls, 5), (&executor.tls, 99)] {
+        for index in [1, 2, 5, 6] {
+            let is_accepted = is_accepted_as_peer(&voter, files.as_ref().unwrap(), index).await?;
+            assert_eq!(is_accepted, index == own_index, "node {own_index} as {index}");
+        }
+    }
+
+    save_toml(&deployment.get_path().join("wrong.toml"), &LedgerConfig { index: 2, ..replica })?;
+    assert_failure(deployment.get_path(), "ledger --config wrong.toml", "role and index");
+
+    let read_user = |node| {
+        let path = deployment.get_node_file(node, &format!("leasehold-{node}.service"));
+        fs::read_to_string(path)
+            .unwrap()
+            .lines()
+            .find(|line| line.starts_with("User="))
+            .unwrap()
+            .to_owned()
+    };
+    assert_ne!(read_user("replica-1"), read_user("games"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn serves_and_reloads_the_operators_certificates_on_every_client_port() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let (path, network) = (deployment.get_path().to_owned(), deployment.network.clone());
+    let [first, second] = ["first", "second"]
+        .map(|name| CertificateAuthority::create(&path.join(name), &["127.0.0.1"]).unwrap());
+    let nodes = VOTERS.into_iter().chain(["games"]).zip(1..);
+    let install_certificates = |authority: &CertificateAuthority| {
+        for (node, number) in nodes.clone() {
+            let (host, directory) =
+                (format!("{network}.{number}"), path.join("deployment/nodes").join(node));
+            authority
+                .issue_certificate(NodeIdentity::Ledger(99), &host, &directory, "public")
+                .unwrap();
+        }
+    };
+    let wait_for_issuer = async |issuer: &str| {
+        let connector = Connector::new(load_client_config(&path.join(issuer).join("ca.pem")).ok());
+        for port in ["1:7000", "1:7100", "6:7300", "6:7600"] {
+            let retry = async {
+                while connector.connect(&format!("{network}.{port}")).await.is_err() {
+                    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+                }
+            };
+            tokio::time::timeout(crate::TIMEOUT, retry).await.expect(port);
+        }
+    };
+    deployment.write_host_list(r#"public_ca = "first/ca.pem""#, r#"["item/"]"#)?;
+    deployment.run_command("init");
+
+    // Without the operator's files, a node starts with its own certificate.
+    deployment.start_voters()?;
+    install_certificates(&first);
+    deployment.start_executor()?;
+    wait_for_issuer("first").await;
+    // The executor trusts only the deployment's authority, and the profile both.
+    wait_until(|| run_leasehold(&path, &format!("delegate item/a --name a {SHOP}")).is_ok());
+    deployment.run_command(&format!("apply 1 --put item/a=1 --wait committed {SHOP}"));
+
+    install_certificates(&second);
+    wait_for_issuer("second").await;
+    fs::write(deployment.get_node_file("ledger-1", "public.pem"), "truncated")?;
+    let log_path = path.join("ledger-1.log");
+    wait_until(|| fs::read_to_string(&log_path).unwrap().contains("holds no PEM certificate"));
+    wait_for_issuer("second").await;
+    Ok(())
+}
+
+#[test]
+fn restores_with_the_current_keys_and_permissions() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let path = deployment.get_path().to_owned();
+    deployment.start_voters()?;
+    let grant_key = |deployment: &Deployment, name: &str, profile: &str| {
+        let key = deployment.run_command(&format!("key generate {name}.key"));
+        deployment
+            .run_command(&format!("principal grant {name} write: --key {} {profile}", key.trim()));
+        key.trim().to_owned()
+    };
+    let save_profile = |name: &str| -> Result<()> {
+        let profile = Profile::load(&path.join("deployment/profiles/admin/profile.toml"))?;
+        let profile = Profile { key: Some(format!("{name}.key").into()), ..profile };
+        Ok(save_toml(&path.join(format!("{name}.toml")), &profile)?)
+    };
+    fs::copy(path.join("deployment/profiles/admin/signing.key"), path.join("old-admin.key"))?;
+    save_profile("old-admin")?;
+    let stolen_key = grant_key(&deployment, "stolen", ADMIN);
+    grant_key(&deployment, "unrecorded", "--profile old-admin.toml");
+    grant_key(&deployment, "kept", ADMIN);
+    deployment.run_command(&format!("put item/a saved {SHOP}"));
+    deployment.run_command(&format!("backup saved {ADMIN}"));
+
+    let executor_key = deployment.run_command("key show deployment/nodes/games/signing.key");
+    for command in [
+        &format!("principal withdraw stolen --key {stolen_key}"),
+        &format!("principal withdraw games --key {}", executor_key.trim()),
+        "key rotate deployment/profiles/admin/signing.key",
+        "key retire deployment/profiles/admin/signing.key",
+    ] {
+        deployment.run_command(&format!("{command} {ADMIN}"));
+    }
+    grant_key(&deployment, "later", ADMIN);
+    assert_failure(&path, &format!("principal withdraw kept write: {SHOP}"), "unauthorized");
+    deployment.write_host_list("", r#"["item/"]"#)?;
+    deployment.kill_nodes();
+
+    let output = deployment.run_command("restore saved");
+    assert!(output.contains("principal grant unrecorded 'write:' --key"), "{output}");
+    deployment.start_voters()?;
+    for name in ["stolen", "unrecorded", "old-admin", "kept", "later"] {
+        save_profile(name)?;
+    }
+    for command in [
+        "put item/a 1 --profile stolen.toml",
+        "put item/a 1 --profile unrecorded.toml",
+        "principal grant shop write: --profile old-admin.toml",
+        &format!("put offer/a 1 {SHOP}"),
+    ] {
+        assert_failure(&path, command, "unauthorized");
+    }
+    assert!(!deployment.run_command(&format!("principal list {ADMIN}")).contains(&executor_key));
+    deployment.run_command(&format!("put item/a 1 --expect item/a=saved {SHOP}"));
+    deployment.run_command("put item/a 2 --profile kept.toml");
+    deployment.run_command("put item/a 3 --profile later.toml");
+    deployment.run_command(&format!("principal grant shop write:x {ADMIN}"));
+    Ok(())
+}

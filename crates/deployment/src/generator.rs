@@ -1,0 +1,184 @@
+//! Writes the files that follow from a host list, a chain and an authority.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use leasehold_config::{
+    CONFIG_VERSION, ExecutorConfig, GenesisFile, LedgerConfig, ListenerLimits, PUBLIC_FILE_MODE,
+    Profile, PublicTlsFiles, TlsFiles, save_toml, write_file,
+};
+use leasehold_net::NodeIdentity;
+
+use crate::host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_address};
+use crate::templates::{self, Service};
+use crate::{CertificateAuthority, GENESIS_FILE, HostList, SIGNING_KEY_FILE, require_file};
+
+/// For an executor, most connections are players.
+const EXECUTOR_LIMITS: ListenerLimits =
+    ListenerLimits { max_connections: 16_384, max_connections_per_host: 1024 };
+
+pub struct Generator<'a> {
+    pub hosts: &'a HostList,
+    pub directory: &'a Path,
+    pub genesis: &'a GenesisFile,
+    pub authority: &'a CertificateAuthority,
+    /// The authorities that nodes trust: the deployment's alone.
+    pub node_ca_pem: &'a str,
+    /// Also has the issuer of the public certificates.
+    pub client_ca_pem: &'a str,
+}
+
+impl Generator<'_> {
+    pub fn write_files(&self) -> Result<()> {
+        self.hosts.list_ledgers().try_for_each(|ledger| self.write_ledger(&ledger))?;
+        self.hosts.executors.iter().try_for_each(|executor| self.write_executor(executor))?;
+        self.write_profiles()?;
+        self.write_monitoring()?;
+        Ok(write_file(&self.directory.join("manage"), templates::MANAGE_SCRIPT.as_bytes(), 0o755)?)
+    }
+
+    fn write_ledger(&self, ledger: &LedgerHost<'_>) -> Result<()> {
+        let (name, network) = (&ledger.name, &self.hosts.network);
+        let directory = self.directory.join("nodes").join(name);
+        let service = Service { name, chain_id: self.genesis.chain_id, core_count: None };
+        let config = LedgerConfig {
+            version: CONFIG_VERSION,
+            name: name.clone(),
+            index: ledger.index,
+            data_dir: service.get_state_directory(),
+            genesis: GENESIS_FILE.into(),
+            client_listen: (network.listen, network.client_port).into(),
+            peer_listen: (network.listen, network.peer_port).into(),
+            http_listen: (network.listen, network.http_port).into(),
+            peers: self.list_voters(network.peer_port),
+            voters: self.list_voters(network.client_port),
+            snapshot_interval_bytes: None,
+            tls: Some(self.write_tls_files(
+                NodeIdentity::Ledger(ledger.index),
+                ledger.host,
+                &directory,
+            )?),
+            limits: ListenerLimits::default(),
+        };
+        save_toml(&directory.join("node.toml"), &config)?;
+        fs::copy(self.directory.join(GENESIS_FILE), directory.join(GENESIS_FILE))?;
+        self.link_first_state(&directory)?;
+        // A node records here that its chain has blocks, which an empty data directory cannot tell.
+        fs::create_dir_all(directory.join("started"))?;
+        write_endpoints(&directory, ledger.host, network.http_port, 1)?;
+        write_service(&directory, &service)
+    }
+
+    /// Makes the chain's import or backup the only one in a node's `directory`.
+    fn link_first_state(&self, directory: &Path) -> Result<()> {
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_stored = name.starts_with("import-") || name.starts_with("backup-");
+            if is_stored && name.ends_with(".bin") {
+                fs::remove_file(path)?;
+            }
+        }
+        for file in self.genesis.import.iter().chain(&self.genesis.backup) {
+            require_file(&file.path, "the chain's first state")?;
+            let link = directory.join(file.path.file_name().context("a path has no file name")?);
+            fs::hard_link(&file.path, &link).or_else(|_| fs::copy(&file.path, link).map(drop))?;
+        }
+        Ok(())
+    }
+
+    fn write_executor(&self, executor: &ExecutorHost) -> Result<()> {
+        let ExecutorHost { name, host, cores, capacity } = executor;
+        let (directory, network) = (self.directory.join("nodes").join(name), &self.hosts.network);
+        let service = Service { name, chain_id: self.genesis.chain_id, core_count: Some(*cores) };
+        let config = ExecutorConfig {
+            version: CONFIG_VERSION,
+            name: name.clone(),
+            chain_id: self.genesis.chain_id,
+            key: SIGNING_KEY_FILE.into(),
+            listen: (network.listen, network.executor_port).into(),
+            advertised_address: join_address(host, network.executor_port),
+            http_listen: (network.listen, network.executor_http_port).into(),
+            voters: self.list_voters(network.client_port),
+            capacity: capacity.get(),
+            core: None,
+            tls: Some(self.write_tls_files(NodeIdentity::Executor, host, &directory)?),
+            limits: EXECUTOR_LIMITS,
+        };
+        save_toml(&directory.join("node.toml"), &config)?;
+        write_endpoints(&directory, host, network.executor_http_port, cores.get())?;
+        write_service(&directory, &service)
+    }
+
+    fn write_profiles(&self) -> Result<()> {
+        let (hosts, network) = (self.hosts, &self.hosts.network);
+        let applications = hosts.applications.iter().map(|application| application.name.as_str());
+        for name in [ADMINISTRATOR, READER].into_iter().chain(applications) {
+            let directory = self.directory.join("profiles").join(name);
+            let profile = Profile {
+                version: CONFIG_VERSION,
+                chain_id: self.genesis.chain_id,
+                key: (name != READER).then(|| SIGNING_KEY_FILE.into()),
+                ca: Some(write_authorities(&directory, self.client_ca_pem)?),
+                voters: self.list_voters(network.client_port),
+                replicas: (hosts.replicas.iter())
+                    .map(|replica| join_address(&replica.host, network.client_port))
+                    .collect(),
+                http: (hosts.list_ledgers())
+                    .map(|node| format!("https://{}", join_address(node.host, network.http_port)))
+                    .collect(),
+            };
+            save_toml(&directory.join("profile.toml"), &profile)?;
+        }
+        Ok(())
+    }
+
+    fn write_monitoring(&self) -> Result<()> {
+        let directory = self.directory.join("monitoring");
+        write_authorities(&directory, self.client_ca_pem)?;
+        write_text(&directory.join("alerts.yml"), templates::ALERT_RULES)?;
+        let config = templates::render_prometheus_config(self.hosts);
+        write_text(&directory.join("prometheus.yml"), &config)
+    }
+
+    /// Returns paths relative to `directory`.
+    fn write_tls_files(
+        &self,
+        identity: NodeIdentity,
+        host: &str,
+        directory: &Path,
+    ) -> Result<TlsFiles> {
+        self.authority.issue_certificate(identity, host, directory, "tls")?;
+        let ca = write_authorities(directory, self.node_ca_pem)?;
+        let public = PublicTlsFiles { certificate: "public.pem".into(), key: "public.key".into() };
+        let public = self.hosts.public_ca.is_some().then_some(public);
+        Ok(TlsFiles { ca, certificate: "tls.pem".into(), key: "tls.key".into(), public })
+    }
+
+    fn list_voters(&self, port: u16) -> Vec<String> {
+        self.hosts.voters.iter().map(|host| join_address(host, port)).collect()
+    }
+}
+
+/// Writes what `manage` needs to know about a node.
+fn write_endpoints(directory: &Path, host: &str, http_port: u16, process_count: u16) -> Result<()> {
+    let format_url = |index| format!("https://{}\n", join_address(host, http_port + index));
+    write_text(&directory.join("urls"), &(0..process_count).map(format_url).collect::<String>())?;
+    write_text(&directory.join("host"), &format!("{host}\n"))
+}
+
+fn write_service(directory: &Path, service: &Service<'_>) -> Result<()> {
+    let unit_path = directory.join(format!("leasehold-{}.service", service.name));
+    write_text(&unit_path, &service.render_unit())
+}
+
+/// Returns the file's path relative to `directory`.
+fn write_authorities(directory: &Path, pem: &str) -> Result<PathBuf> {
+    write_text(&directory.join("ca.pem"), pem)?;
+    Ok("ca.pem".into())
+}
+
+fn write_text(path: &Path, text: &str) -> Result<()> {
+    Ok(write_file(path, text.as_bytes(), PUBLIC_FILE_MODE)?)
+}

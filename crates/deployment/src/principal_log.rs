@@ -1,0 +1,88 @@
+//! The edits of principals that were made through a deployment, in order.
+//!
+//! A backup has the principals of its own time, and a chain that needs a restore cannot be asked
+//! for later ones. This log is how a restore learns of a withdrawal after the backup.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use leasehold_config::{CONFIG_VERSION, load_versioned_toml, save_durable_toml};
+use leasehold_protocol::Principal;
+use serde::{Deserialize, Serialize};
+
+use crate::principals::PRINCIPALS_FILE;
+
+const LOG_FILE: &str = "principal-log.toml";
+
+/// The principal has only the keys and permissions that the edit adds or removes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PrincipalEdit {
+    Grant(Principal),
+    Withdraw(Principal),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LogFile {
+    version: u32,
+    edits: Vec<PrincipalEdit>,
+}
+
+/// The log as it was when it was loaded.
+pub struct PrincipalLog {
+    path: PathBuf,
+    edits: Vec<PrincipalEdit>,
+    /// Makes concurrent commands take turns, so that none overwrites another's edit.
+    _lock: File,
+}
+
+impl PrincipalLog {
+    pub(crate) fn load(directory: &Path) -> Result<Self> {
+        let lock = File::open(directory)?;
+        lock.lock()?;
+        let path = directory.join(LOG_FILE);
+        let edits = match path.try_exists()? {
+            true => load_versioned_toml(&path, |_: &mut LogFile| Ok(()))?.edits,
+            false => Vec::new(),
+        };
+        Ok(Self { path, edits, _lock: lock })
+    }
+
+    /// Returns `None` unless the profile is `profiles/NAME/profile.toml` of a deployment.
+    pub fn find_for_profile(profile_path: &Path) -> Result<Option<Self>> {
+        let profile_path = profile_path.canonicalize()?;
+        let directory = profile_path.ancestors().nth(3);
+        directory.filter(|path| path.join(PRINCIPALS_FILE).exists()).map(Self::load).transpose()
+    }
+
+    /// Stores the loaded edits followed by `new_edits`, so a later call replaces an earlier one's.
+    pub fn save_with_edits(&self, new_edits: &[PrincipalEdit]) -> Result<()> {
+        let file = LogFile { version: CONFIG_VERSION, edits: [&self.edits, new_edits].concat() };
+        Ok(save_durable_toml(&self.path, &file)?)
+    }
+
+    pub(crate) fn apply_edits(&self, principals: &mut Vec<Principal>) {
+        for edit in &self.edits {
+            let (PrincipalEdit::Grant(rights) | PrincipalEdit::Withdraw(rights)) = edit;
+            let existing = principals.iter_mut().find(|principal| principal.name == rights.name);
+            match (edit, existing) {
+                (PrincipalEdit::Grant(_), None) => principals.push(rights.clone()),
+                (PrincipalEdit::Grant(_), Some(principal)) => {
+                    remove_rights(principal, rights);
+                    principal.keys.extend(&rights.keys);
+                    principal.permissions.extend_from_slice(&rights.permissions);
+                }
+                (PrincipalEdit::Withdraw(_), Some(principal)) => remove_rights(principal, rights),
+                (PrincipalEdit::Withdraw(_), None) => {}
+            }
+        }
+    }
+}
+
+/// Removes the keys and permissions that `rights` has.
+pub(crate) fn remove_rights(principal: &mut Principal, rights: &Principal) {
+    principal.keys.retain(|key| !rights.keys.contains(key));
+    principal.permissions.retain(|permission| !rights.permissions.contains(permission));
+}
