@@ -100,6 +100,7 @@ impl State {
             }
             Body::Administer { principal, .. } => check_name("principal name", principal),
             Body::Cordon { executor, .. } => check_name("executor name", executor),
+            Body::SetQuota(_) => Ok(()),
             Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
         }
     }
@@ -123,7 +124,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         Body::Register { .. } | Body::Commit(_) => {
             (permissions.contains(&Permission::Execute), "execute")
         }
-        Body::Administer { .. } | Body::Cordon { .. } => {
+        Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {
             (permissions.contains(&Permission::Administer), "administer")
         }
         Body::Write { .. } | Body::Delegate(_) | Body::Extend(_) | Body::Resume { .. } => {

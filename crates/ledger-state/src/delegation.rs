@@ -7,16 +7,26 @@ use std::sync::Arc;
 
 use leasehold_protocol::{
     Assignment, Continuation, DelegationInfo, DelegationNumber, End, Grant, Height, KeyList,
-    Principal, PrincipalId, RecordSet, Sequence, SlotState, Terms,
+    Principal, PrincipalId, Sequence, SlotState, Terms,
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::records::PackedVersion;
+use crate::contents::Contents;
+use crate::records::unpack_version;
 use crate::store::{Digest, Row, compute_digest};
 
+/// The charge for a row, its index entries and its cleanup task, beyond its variable parts.
+const ROW_BYTES: u64 = 768;
+const SLOT_BYTES: u64 = 64;
+/// A record's version, and its position in the values.
+const RECORD_BYTES: u64 = 24;
+/// A key's lock, and its position in the key list. Both also hold its text.
+const KEY_BYTES: u64 = 40;
+
+/// `snapshot::sharing` encodes the skipped fields.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Delegation {
+    #[serde(skip)]
     pub lineage: Arc<Lineage>,
     pub assignment: Assignment,
     pub executor: Arc<str>,
@@ -25,6 +35,7 @@ pub struct Delegation {
     pub sequence: Sequence,
     pub committed_height: Height,
     pub slots: Arc<[SlotState]>,
+    #[serde(skip)]
     pub contents: Contents,
     pub end: Option<End>,
 }
@@ -42,21 +53,17 @@ pub struct Lineage {
     pub digest: Digest,
 }
 
-/// The values and versions of the last committed checkpoint.
-#[derive(Clone, Deserialize)]
-#[serde(from = "(RecordSet, Arc<[PackedVersion]>)")]
-pub struct Contents {
-    pub records: Arc<RecordSet>,
-    /// One per record.
-    pub versions: Arc<[PackedVersion]>,
-    checksums: [u64; 2],
-}
-
 impl From<(PrincipalId, String, KeyList)> for Lineage {
     fn from(fields: (PrincipalId, String, KeyList)) -> Self {
         let digest = compute_digest(&fields);
         let (owner, name, keys) = fields;
         Self { owner, name, key_prefix: find_common_prefix(&keys).into(), keys, digest }
+    }
+}
+
+impl Default for Lineage {
+    fn default() -> Self {
+        (PrincipalId(0), String::new(), KeyList::default()).into()
     }
 }
 
@@ -84,34 +91,31 @@ fn find_common_prefix(keys: &KeyList) -> &str {
     prefix.unwrap_or_default()
 }
 
-impl Contents {
-    /// `checksum` is that of `records`.
-    pub fn new(records: Arc<RecordSet>, checksum: u64, versions: Arc<[PackedVersion]>) -> Self {
-        let checksums = [checksum, xxh3_64(versions.as_flattened())];
-        Self { records, versions, checksums }
-    }
-}
-
-impl From<(RecordSet, Arc<[PackedVersion]>)> for Contents {
-    fn from((records, versions): (RecordSet, Arc<[PackedVersion]>)) -> Self {
-        let checksum = records.compute_checksum();
-        Self::new(Arc::new(records), checksum, versions)
-    }
-}
-
-impl Serialize for Contents {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.records, &self.versions).serialize(serializer)
-    }
-}
-
 impl Delegation {
     pub fn get_number(&self) -> DelegationNumber {
         self.assignment.number
     }
 
     pub fn get_value_bytes(&self) -> u64 {
-        self.contents.records.get_value_bytes() as u64
+        self.contents.get_value_bytes()
+    }
+
+    /// Returns the row's size for its owner's quota. It is never less than what the same records
+    /// are charged outside a delegation, so a hand-back is not growth.
+    pub fn count_charged_bytes(&self) -> u64 {
+        let Lineage { name, keys, .. } = &*self.lineage;
+        let epoch_count: usize = self.slots.iter().map(|slot| slot.epoch_starts.len()).sum();
+        let own_bytes = ROW_BYTES
+            + (name.len() + self.executor.len() + size_of::<u64>() * epoch_count) as u64
+            + SLOT_BYTES * self.slots.len() as u64
+            + RECORD_BYTES * keys.len() as u64;
+        if let Some(End { continuation: Continuation::Successor(_), .. }) = self.end {
+            // The successor is charged for what it inherited.
+            return own_bytes
+                + self.contents.count_bytes_copied_since(self.assignment.start_height);
+        }
+        let key_bytes = KEY_BYTES * keys.len() as u64 + 2 * keys.get_text_bytes() as u64;
+        own_bytes + key_bytes + self.get_value_bytes() - u64::from(self.contents.transferred_bytes)
     }
 
     pub fn is_active(&self) -> bool {
@@ -162,8 +166,8 @@ impl Delegation {
             sequence: self.sequence,
             slots: self.slots.to_vec(),
             keys: self.lineage.keys.clone(),
-            records: self.contents.records.clone(),
-            versions: self.contents.versions.iter().map(crate::records::unpack_version).collect(),
+            records: self.contents.to_record_set(),
+            versions: self.contents.get_versions().iter().map(unpack_version).collect(),
         }
     }
 }
@@ -186,7 +190,7 @@ impl Row for Delegation {
             contents,
             end,
         } = self;
-        let progress = (sequence, committed_height, slots, contents.checksums);
+        let progress = (sequence, committed_height, slots, contents.get_checksums());
         compute_digest(&(lineage.digest, assignment, executor, terms, revoke_height, progress, end))
     }
 }

@@ -143,7 +143,12 @@ impl BlockEffects {
             FeedEntry::Event(event) => LeaseEvent::clone(event),
             FeedEntry::Granted(row) => LeaseEvent::Granted(row.to_grant()),
         });
-        FeedBlock { height: self.get_height(), events: events.collect() }
+        let mut events: Vec<_> = events.collect();
+        if !events.is_empty() {
+            let allowances = self.state.list_allowances(lease);
+            events.extend((!allowances.is_empty()).then_some(LeaseEvent::Allowances(allowances)));
+        }
+        FeedBlock { height: self.get_height(), events }
     }
 
     /// The keys are in ascending order, and so are the delegations.

@@ -29,7 +29,7 @@ impl State {
             }
         }
         state.version_1_hash = compute_genesis_hash(&state);
-        Ok(state)
+        Ok(state.recount_usage())
     }
 }
 
@@ -66,7 +66,7 @@ pub fn check_import(input: impl Read) -> io::Result<()> {
 
 fn load_records(input: impl Read) -> io::Result<Loader> {
     let mut loader = Loader::Ascending(Vec::new());
-    let header = encode_value_header(pack_version(Height(0), 0));
+    let header = encode_value_header(pack_version(Height(0), 0), None);
     read_records(BufReader::with_capacity(READ_BUFFER_BYTES, input), |key, value| {
         match loader.add_entry(key.as_bytes(), &header, value) {
             true => Ok(()),

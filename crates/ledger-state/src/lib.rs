@@ -4,6 +4,7 @@
 //! derives the next state through a [`PendingBlock`], and a follower with [`State::apply_block`].
 
 mod admission;
+mod contents;
 mod delegation;
 mod effects;
 mod execute;
@@ -15,6 +16,7 @@ mod restore;
 mod snapshot;
 mod state;
 mod store;
+mod usage;
 
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
 pub use execute::PendingBlock;

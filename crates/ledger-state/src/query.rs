@@ -42,7 +42,7 @@ impl State {
                 Answer::Checkpoint(self.find_delegation(*number).map(|row| CommittedState {
                     sequence: row.sequence,
                     keys: row.lineage.keys.clone(),
-                    records: row.contents.records.clone(),
+                    records: row.contents.to_record_set(),
                 }))
             }
             Query::Outcomes { owner, after_cursor, limit } => {
@@ -51,6 +51,7 @@ impl State {
             Query::Leases(ids) => self.list_leases(ids.as_deref())?,
             Query::Receipt(id) => Answer::Receipt(self.find_receipt(id)),
             Query::Principals(key) => self.list_principals(key.as_ref()),
+            Query::Quotas => Answer::Quotas(self.get_quota_report()),
             Query::Parameters => Answer::Parameters(*self.get_parameters()),
         })
     }

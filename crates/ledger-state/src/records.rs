@@ -1,19 +1,26 @@
 //! The entries of the record map.
 //!
-//! An entry is either a value with its version, or a lock: the origin of a delegation and the key's
-//! index in it. The value of a locked key is in the latest delegation with that origin. A lock
-//! outlives its delegation until the key changes or cleanup copies the value back.
+//! An entry is either a value with its version and its payer, or a lock: the origin of a delegation
+//! and the key's index in it. The value of a locked key is in the latest delegation with that
+//! origin. A lock outlives its delegation until the key changes or cleanup copies the value back.
 
 use leasehold_protocol::{
-    DelegationNumber, Height, KeyList, RecordIndex, RecordMetadata, RecordSet, Records, Version,
+    DelegationNumber, Height, KeyList, PrincipalId, RecordIndex, RecordMetadata, RecordSet,
+    Records, UsageKind, Version,
 };
+use smallvec::SmallVec;
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::store::{ByteMap, Cursor};
+use crate::store::Cursor;
+use crate::usage::Charge;
 
+/// A value that no principal is charged for: an imported one, or one from a block of version 2.
 const TAG_VALUE: u8 = 0;
 const TAG_LOCK: u8 = 1;
+const TAG_CHARGED_VALUE: u8 = 2;
+/// What a record costs beyond its key and value: its header, and its share of a page.
+const RECORD_OVERHEAD_BYTES: u64 = 32;
 /// The remaining 40 bits of a version hold 13,000 years of heights.
 const INDEX_BITS: u32 = 24;
 pub const MAX_BLOCK_TRANSACTIONS: u32 = 1 << INDEX_BITS;
@@ -32,30 +39,44 @@ pub fn unpack_version(version: &PackedVersion) -> Version {
     }
 }
 
-/// Returns what precedes the value in the entry of an unlocked record.
-pub fn encode_value_header(version: PackedVersion) -> [u8; 9] {
-    let mut header = [TAG_VALUE; 9];
-    header[1..].copy_from_slice(&version);
-    header
+pub fn get_version_height(version: &PackedVersion) -> Height {
+    Height(u64::from_le_bytes(*version) >> INDEX_BITS)
 }
 
-/// Replaces the value or the lock of each key.
-pub fn store_values<'a>(
-    map: &mut ByteMap,
-    records: impl Iterator<Item = (&'a str, PackedVersion, Option<&'a [u8]>)>,
-) {
-    map.set_values(records.map(|(key, version, value)| {
-        (key.as_bytes(), value.map(|value| (encode_value_header(version), value)))
-    }));
+/// What precedes the value in an entry.
+type EntryHeader = SmallVec<[u8; 16]>;
+
+/// A new value, or a deletion, of an unlocked record.
+pub struct RecordWrite<'a> {
+    pub key: &'a str,
+    pub value: Option<&'a [u8]>,
+    pub version: PackedVersion,
+    pub payer: Option<PrincipalId>,
 }
 
-pub fn store_locks(map: &mut ByteMap, keys: &KeyList, origin: DelegationNumber) {
-    map.set_values(keys.iter().zip(0..).map(|(key, index): (_, RecordIndex)| {
-        let mut lock = [TAG_LOCK; 11];
-        lock[1..9].copy_from_slice(&origin.0.to_le_bytes());
-        lock[9..].copy_from_slice(&index.to_le_bytes());
-        (key.as_bytes(), Some((lock, &[][..])))
-    }));
+pub fn encode_value_header(version: PackedVersion, payer: Option<PrincipalId>) -> EntryHeader {
+    let tag = if payer.is_some() { TAG_CHARGED_VALUE } else { TAG_VALUE };
+    [tag].into_iter().chain(version).chain(payer.iter().flat_map(|id| id.0.to_le_bytes())).collect()
+}
+
+fn decode_value(entry: &[u8]) -> Option<RecordView<'_>> {
+    let (&tag, rest) = entry.split_first().filter(|(tag, _)| **tag != TAG_LOCK)?;
+    let (&version, mut value) = rest.split_first_chunk()?;
+    let mut payer = None;
+    if tag == TAG_CHARGED_VALUE {
+        let (&id, rest) = value.split_first_chunk()?;
+        (payer, value) = (Some(PrincipalId(u32::from_le_bytes(id))), rest);
+    }
+    Some(RecordView { value: Some(value), version, payer, ..RecordView::default() })
+}
+
+/// A lock is charged with its delegation's row.
+pub fn measure_entry(key: &[u8], entry: &[u8]) -> Charge {
+    decode_value(entry).map_or((None, 0), |view| (view.payer, count_record_bytes(key, view.value)))
+}
+
+fn count_record_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
+    value.map_or(0, |value| (key.len() + value.len()) as u64 + RECORD_OVERHEAD_BYTES)
 }
 
 pub fn decode_lock(entry: &[u8]) -> Option<(DelegationNumber, RecordIndex)> {
@@ -73,6 +94,10 @@ pub struct RecordView<'a> {
     pub version: PackedVersion,
     /// The delegation that holds the value. It may have ended.
     pub holder: Option<&'a Delegation>,
+    /// The record's index in `holder`.
+    pub index: RecordIndex,
+    /// The principal that is charged for the record.
+    pub payer: Option<PrincipalId>,
 }
 
 /// Reads records. A run of one delegation's keys in their order costs a single lookup.
@@ -102,8 +127,7 @@ impl<'a> RecordReader<'a> {
 
     pub fn resolve_entry(&mut self, entry: &'a [u8]) -> RecordView<'a> {
         let Some((origin, index)) = decode_lock(entry) else {
-            let (version, value) = entry[1..].split_first_chunk().expect("a value has a version");
-            return RecordView { value: Some(value), version: *version, holder: None };
+            return decode_value(entry).expect("an entry is a lock or a value");
         };
         let holder = match self.previous {
             Some((holder, _)) if holder.assignment.origin == origin => holder,
@@ -118,14 +142,48 @@ impl<'a> RecordReader<'a> {
     fn read_held_record(&mut self, holder: &'a Delegation, index: RecordIndex) -> RecordView<'a> {
         self.previous = Some((holder, index));
         RecordView {
-            value: holder.contents.records.get_value(index),
-            version: holder.contents.versions[usize::from(index)],
+            value: holder.contents.get_value(index),
+            version: holder.contents.get_versions()[usize::from(index)],
             holder: Some(holder),
+            index,
+            payer: Some(holder.lineage.owner),
         }
     }
 }
 
 impl State {
+    /// Replaces the value or the lock of each key. The keys are distinct.
+    pub(crate) fn store_records(&mut self, writes: &[RecordWrite<'_>]) {
+        self.remove_record_charges(writes.iter().map(|write| write.key));
+        let is_charged = !self.is_replaying_version_2();
+        let get_payer = |write: &RecordWrite<'_>| write.payer.filter(|_| is_charged);
+        self.maps.records.set_values(writes.iter().map(|write| {
+            let header = encode_value_header(write.version, get_payer(write));
+            (write.key.as_bytes(), write.value.map(|value| (header, value)))
+        }));
+        let charges = writes
+            .iter()
+            .map(|write| (get_payer(write), count_record_bytes(write.key.as_bytes(), write.value)));
+        self.add_charges(UsageKind::Records, charges, 1);
+    }
+
+    pub(crate) fn store_locks(&mut self, keys: &KeyList, origin: DelegationNumber) {
+        self.remove_record_charges(keys.iter());
+        self.maps.records.set_values(keys.iter().zip(0..).map(|(key, index): (_, RecordIndex)| {
+            let mut lock = [TAG_LOCK; 11];
+            lock[1..9].copy_from_slice(&origin.0.to_le_bytes());
+            lock[9..].copy_from_slice(&index.to_le_bytes());
+            (key.as_bytes(), Some((lock, &[][..])))
+        }));
+    }
+
+    fn remove_record_charges<'k>(&mut self, keys: impl Iterator<Item = &'k str>) {
+        let mut cursor = self.maps.records.create_cursor();
+        let measure = |key| cursor.get_value(key).map(|entry| measure_entry(key, entry));
+        let charges: Vec<_> = keys.map(str::as_bytes).filter_map(measure).collect();
+        self.add_charges(UsageKind::Records, charges, -1);
+    }
+
     pub(crate) fn read_views<'k>(
         &self,
         keys: impl Iterator<Item = &'k str>,

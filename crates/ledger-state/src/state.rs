@@ -4,7 +4,7 @@ use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
     BlockVersion, ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo,
     Parameters, Principal, PrincipalId, PrincipalInfo, PublicKey, Receipt, StateHash,
-    TransactionId,
+    TransactionId, Usage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,10 @@ pub(crate) struct Header {
     pub last_delegation_number: u64,
     pub last_lease_id: u64,
     pub last_outcome_cursor: u64,
+    pub usage: Usage,
+    /// These begin as the parameters of the same names.
+    pub max_state_bytes: u64,
+    pub default_quota_bytes: u64,
 }
 
 impl Header {
@@ -55,6 +59,9 @@ impl Header {
             last_delegation_number: 0,
             last_lease_id: 0,
             last_outcome_cursor: 0,
+            usage: Usage::default(),
+            max_state_bytes: parameters.max_state_bytes,
+            default_quota_bytes: parameters.default_quota_bytes,
         }
     }
 }
@@ -102,7 +109,7 @@ define_maps! {
     outcomes,
     /// The set of `(owner, cursor)`.
     owner_outcomes,
-    /// Transaction ID to `Receipt`.
+    /// Transaction ID to [`StoredReceipt`].
     receipts,
     /// `(task, due_height)` and the task's subject: see `execute::cleanup`.
     tasks,
@@ -112,6 +119,8 @@ define_maps! {
     principal_names,
     /// The set of cordoned executor names.
     cordons,
+    /// `(principal)` to `usage::Account`.
+    accounts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +128,13 @@ pub(crate) struct NameEntry {
     pub origin: DelegationNumber,
     /// Recognizes a repeated request after the key list has been dropped.
     pub lineage_digest: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredReceipt {
+    /// `None` for an expiry, and in a block of version 2.
+    pub payer: Option<PrincipalId>,
+    pub receipt: Receipt,
 }
 
 pub(crate) fn encode_name(owner: PrincipalId, name: &str) -> Vec<u8> {
@@ -241,7 +257,7 @@ impl State {
     }
 
     pub fn find_receipt(&self, id: &TransactionId) -> Option<Receipt> {
-        self.maps.receipts.get_decoded(&id.0)
+        self.maps.receipts.get_decoded(&id.0).map(|stored: StoredReceipt| stored.receipt)
     }
 
     pub fn find_principal(&self, key: &PublicKey) -> Option<PrincipalId> {

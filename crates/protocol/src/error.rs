@@ -53,6 +53,8 @@ pub enum Error {
     OutOfOrder { expected: u64 },
     #[error("the client did not read its messages, and its buffer is full")]
     SlowConsumer,
+    #[error("{subject} would take {size} bytes, above its quota of {limit}")]
+    QuotaExceeded { subject: String, size: u64, limit: u64 },
 }
 
 /// Why an operation or a guard refused its transaction.
@@ -100,6 +102,7 @@ impl Error {
             Self::Displaced => "displaced",
             Self::OutOfOrder { .. } => "out_of_order",
             Self::SlowConsumer => "slow_consumer",
+            Self::QuotaExceeded { .. } => "quota_exceeded",
         }
     }
 }

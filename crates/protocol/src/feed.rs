@@ -42,6 +42,9 @@ pub enum LeaseEvent {
     },
     /// The lease and all its delegations ended. This is the feed's last event.
     LeaseExpired,
+    /// The bytes by which each owner's delegations may together exceed their committed values.
+    /// It is the last event of a block that has others, and lists every owner on the lease.
+    Allowances(Vec<(PrincipalId, u64)>),
 }
 
 /// A new delegation with the ledger's values.

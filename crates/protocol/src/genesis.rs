@@ -27,6 +27,10 @@ pub struct Parameters {
     pub max_leases: u32,
     /// New delegations are refused when one round of checkpoints would take longer.
     pub max_checkpoint_interval_s: u32,
+    /// The initial limit on the whole state. An administrator can change it.
+    pub max_state_bytes: u64,
+    /// The initial quota of each principal. An administrator can change it.
+    pub default_quota_bytes: u64,
 }
 
 impl Default for Parameters {
@@ -36,6 +40,9 @@ impl Default for Parameters {
             lease_ttl_blocks: 15,
             max_leases: 1200,
             max_checkpoint_interval_s: 120,
+            max_state_bytes: 16 << 30,
+            // One owner of 100,000 matches, 20 million records and a day of outcomes needs 7 GB.
+            default_quota_bytes: 8 << 30,
         }
     }
 }

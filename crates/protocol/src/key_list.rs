@@ -57,6 +57,11 @@ impl KeyList {
         self.0.ends.len()
     }
 
+    /// Returns the sum of the keys' lengths.
+    pub fn get_text_bytes(&self) -> usize {
+        self.0.text.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.ends.is_empty()
     }

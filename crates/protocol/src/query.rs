@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DelegationInfo, DelegationNumber, Height, KeyList, LeaseId, LeaseInfo, NodeIndex, OutcomeEntry,
-    Parameters, PrincipalId, PrincipalInfo, PublicKey, Receipt, RecordSet, Sequence, StateHash,
-    TransactionId, Version,
+    Parameters, PrincipalId, PrincipalInfo, PublicKey, QuotaReport, Receipt, RecordSet, Sequence,
+    StateHash, TransactionId, Version,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub enum Query {
     /// `Delegations` with one element: the latest with this origin, without its keys. A token
     /// names the origin, which the ledger forgets 24 hours after its end.
     DelegationByOrigin(DelegationNumber),
+    /// `Quotas`.
+    Quotas,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +75,7 @@ pub enum Answer {
     Receipt(Option<Receipt>),
     Principals(Vec<PrincipalInfo>),
     Parameters(Parameters),
+    Quotas(QuotaReport),
 }
 
 /// Records at one height. Both fields have one element per key.

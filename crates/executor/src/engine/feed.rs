@@ -80,6 +80,7 @@ impl Engine {
                 }
             }
             LeaseEvent::LeaseExpired => self.abandon_lease(),
+            LeaseEvent::Allowances(_) => {}
         }
         0
     }

@@ -5,17 +5,19 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::{
-    Body, Checkpoint, Ending, Error, Height, LeaseId, SignedTransaction, SlotState, SlotUpdate,
-    check_limit,
+    Body, Checkpoint, CheckpointResult, Ending, Error, Height, LeaseId, PrincipalId,
+    SignedTransaction, SlotState, SlotUpdate, check_limit,
 };
 
 use super::PendingBlock;
 use crate::State;
-use crate::delegation::{Contents, Delegation};
+use crate::contents::Contents;
+use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
 use crate::parallel::{PARALLEL_MIN_BYTES, map_inputs, run_concurrently};
 use crate::records::{PackedVersion, pack_version};
 use crate::store::{Row, SharedRow};
+use crate::usage::RowCharge;
 
 pub(super) struct PreparedCheckpoint {
     /// The preparation holds only while this is the current row, and for this version.
@@ -27,6 +29,8 @@ pub(super) struct PreparedCheckpoint {
     pub change: DelegationChange,
     /// The change of the values' total size in bytes.
     pub value_growth: i64,
+    /// The owner, and the charges of the old and of the new row.
+    pub charges: (PrincipalId, RowCharge, RowCharge),
 }
 
 impl PendingBlock {
@@ -97,30 +101,39 @@ fn prepare_checkpoint(
         .ok_or(Error::StaleDelegation(checkpoint.delegation))?;
     check_progress(state, base, checkpoint)?;
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
-    let result = checkpoint.apply_to(&base.contents.records)?;
+    let CheckpointResult { records, changed, checksum } =
+        checkpoint.apply_to(&base.contents.to_record_set())?;
     check_limit(
         "the total size of the records in bytes",
-        result.records.get_value_bytes(),
+        records.get_value_bytes(),
         state.get_parameters().budget.get_max_delegation_bytes(),
     )?;
-    let mut versions: Arc<[PackedVersion]> = base.contents.versions.as_ref().into();
-    let new_versions = Arc::get_mut(&mut versions).expect("the copy is not shared");
-    result.changed.iter().for_each(|&index| new_versions[usize::from(index)] = version);
+    let contents = if changed.is_empty() {
+        base.contents.clone()
+    } else {
+        let mut versions: Arc<[PackedVersion]> = base.contents.get_versions()[..].into();
+        let new_versions = Arc::get_mut(&mut versions).expect("the copy is not shared");
+        changed.iter().for_each(|&index| new_versions[usize::from(index)] = version);
+        Contents::new(records, checksum, versions, |index| {
+            base.contents.find_shared(index).filter(|_| changed.binary_search(&index).is_err())
+        })
+    };
     let row = Delegation {
         lineage: base.lineage.clone(),
         executor: base.executor.clone(),
         sequence: checkpoint.get_sequence(),
         committed_height: state.get_height(),
         slots,
-        contents: Contents::new(Arc::new(result.records), result.checksum, versions),
+        contents,
         end: None,
         ..***base
     };
-    let change = DelegationChange::new(&row, ChangedRecords::Values(result.changed));
+    let change = DelegationChange::new(&row, ChangedRecords::Values(changed));
     Ok(PreparedCheckpoint {
         base: base.clone(),
         version,
         value_growth: row.get_value_bytes() as i64 - base.get_value_bytes() as i64,
+        charges: (row.lineage.owner, (&base.row).into(), (&row).into()),
         row: row.into_shared(),
         previous_committed_height: base.committed_height,
         change,

@@ -13,9 +13,10 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::delegation::Delegation;
-use crate::records::{decode_lock, store_values};
+use crate::records::{RecordWrite, decode_lock};
 use crate::state::encode_name;
 use crate::store::encode_tuple;
+use crate::usage::{ChargedMap, RowCharge};
 
 /// About 2 ms of work, and the keys of 200 matches a second.
 const BASE_QUOTA: usize = 4096;
@@ -52,7 +53,7 @@ pub(super) fn count_transaction_work(signed: &SignedTransaction) -> usize {
 
 /// Returns the work of copying the delegation's values back, rounded up.
 pub(super) fn count_release_work(row: &Delegation) -> usize {
-    row.lineage.keys.len() + row.contents.records.get_value_bytes().div_ceil(UNIT_BYTES)
+    row.lineage.keys.len() + (row.get_value_bytes() as usize).div_ceil(UNIT_BYTES)
 }
 
 impl PendingBlock {
@@ -90,7 +91,7 @@ impl PendingBlock {
                 self.schedule_task(Task::Archive, self.get_height(), subject);
             }
             Task::Archive => return self.archive_delegation(get_number()),
-            Task::ForgetReceipt => self.state.maps.receipts.remove(subject),
+            Task::ForgetReceipt => self.state.remove_charged(&ChargedMap::RECEIPTS, subject),
             Task::ForgetOutcome => self.forget_outcome(subject),
             Task::ForgetDelegation => self.forget_delegation(subject),
         }
@@ -100,40 +101,48 @@ impl PendingBlock {
     fn archive_delegation(&mut self, number: DelegationNumber) -> usize {
         let row = self.state.delegations.remove_row(number.0).expect("a row is archived once");
         let key = encode_tuple(&[number.0]);
-        self.state.maps.archive.insert_encoded(&key, &row.to_info(false));
+        self.state.charge_row(row.lineage.owner, (&row.row).into(), RowCharge::default());
+        self.state.insert_charged(&ChargedMap::ARCHIVE, &key, &row.to_info(false));
         let due_height = self.get_height() + OUTCOME_RETENTION_BLOCKS;
         self.schedule_task(Task::ForgetDelegation, due_height, &key);
         if !is_terminal(row.end.as_ref()) {
             return 0;
         }
         let mut cursor = self.state.maps.records.create_cursor();
-        let values = row.contents.records.iter().zip(row.contents.versions.iter());
+        let values = row.contents.iterate_values().zip(row.contents.get_versions().iter());
+        let payer = Some(row.lineage.owner);
         let still_held =
-            row.lineage.keys.iter().zip(values).filter_map(|(key, (value, version))| {
+            row.lineage.keys.iter().zip(values).filter_map(|(key, (value, &version))| {
                 let (origin, _) = cursor.get_value(key.as_bytes()).and_then(decode_lock)?;
-                (origin == row.assignment.origin).then_some((key, *version, value))
+                (origin == row.assignment.origin).then_some(RecordWrite {
+                    key,
+                    value,
+                    version,
+                    payer,
+                })
             });
         let still_held: Vec<_> = still_held.collect();
-        store_values(&mut self.state.maps.records, still_held.into_iter());
+        self.state.store_records(&still_held);
         count_release_work(&row)
     }
 
     fn forget_outcome(&mut self, key: &[u8]) {
         let maps = &mut self.state.maps;
         let entry: OutcomeEntry = maps.outcomes.get_decoded(key).expect("the outcome is retained");
-        maps.outcomes.remove(key);
         maps.owner_outcomes.remove_tuple(&[entry.owner.0.into(), entry.cursor]);
+        self.state.remove_charged(&ChargedMap::OUTCOMES, key);
     }
 
     /// A name is free again only after its outcome has left the feed, since that task is due no
     /// later and has priority.
     fn forget_delegation(&mut self, key: &[u8]) {
-        let maps = &mut self.state.maps;
-        let info: DelegationInfo = maps.archive.get_decoded(key).expect("the row is archived");
-        maps.archive.remove(key);
+        let state = &mut self.state;
+        let info: DelegationInfo =
+            state.maps.archive.get_decoded(key).expect("the row is archived");
+        state.remove_charged(&ChargedMap::ARCHIVE, key);
         if is_terminal(info.end.as_ref()) {
-            maps.names.remove(&encode_name(info.owner, &info.name));
-            maps.latest_numbers.remove_tuple(&[info.assignment.origin.0]);
+            state.remove_charged(&ChargedMap::NAMES, &encode_name(info.owner, &info.name));
+            state.maps.latest_numbers.remove_tuple(&[info.assignment.origin.0]);
         }
     }
 }

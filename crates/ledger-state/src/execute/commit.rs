@@ -65,6 +65,8 @@ impl PendingBlock {
         self.log.previous_committed_heights.push(prepared.previous_committed_height);
         self.log.delegation_changes.push(prepared.change);
         self.state.delegations.insert_row(prepared.row);
+        let (owner, old_charge, new_charge) = prepared.charges;
+        self.state.charge_row(owner, old_charge, new_charge);
         let Some(ending) = &checkpoint.ending else { return };
         let number = checkpoint.delegation;
         let is_revoked = self.state.is_revoked(number);

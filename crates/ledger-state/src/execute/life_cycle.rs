@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::limits::{OUTCOME_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
+use leasehold_protocol::limits::{
+    FEED_RETENTION_BLOCKS, OUTCOME_RETENTION_BLOCKS, RESUMABLE_BLOCKS,
+};
 use leasehold_protocol::{
     AbandonCause, Assignment, Continuation, DelegationNumber, End, EndReason, LeaseEvent, LeaseId,
     Outcome, OutcomeEntry, Placement, SlotState,
@@ -14,6 +16,7 @@ use super::placement::PlacementRequest;
 use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
 use crate::store::{Row, SharedRow, encode_tuple};
+use crate::usage::{ChargedMap, RowCharge};
 
 impl PendingBlock {
     /// Takes the next number. Returns it with the name of the lease's executor.
@@ -41,6 +44,7 @@ impl PendingBlock {
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
         self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
         self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
+        self.state.charge_row(owner, RowCharge::default(), (&row.row).into());
         self.state.delegations.insert_row(row);
         self.created_work += DELEGATION_WORK;
     }
@@ -107,9 +111,14 @@ impl PendingBlock {
     pub(super) fn end_delegation(&mut self, number: DelegationNumber, end: End) -> LeaseId {
         // A client may still need the values to which it was rolled back. Those can be a finished
         // successor's, if it ends while the client is replaying on it.
-        let is_first = self.get_row(number).assignment.origin == number;
+        let row = self.state.find_delegation(number).expect("the caller found the row");
         let (task, due_height) = match end.continuation {
-            Continuation::Terminal(_) if is_first => (Task::Archive, end.height),
+            Continuation::Terminal(_) if row.assignment.origin == number => {
+                // Recent states hold large values this long anyway, and a new delegation of their
+                // keys meanwhile shares them instead of copying.
+                let is_kept = row.contents.is_split() && !self.state.is_replaying_version_2();
+                (Task::Archive, end.height + if is_kept { FEED_RETENTION_BLOCKS } else { 0 })
+            }
             Continuation::Terminal(_) | Continuation::Successor(_) => {
                 (Task::Archive, end.height + RESUMABLE_BLOCKS)
             }
@@ -153,7 +162,7 @@ impl PendingBlock {
         records: ChangedRecords,
         update: impl FnOnce(&mut Delegation),
     ) -> SharedRow<Delegation> {
-        let row = self.state.delegations.update_row(number.0, update);
+        let row = self.state.update_charged_row(number, update);
         self.log.delegation_changes.push(DelegationChange::new(&row, records));
         row
     }
@@ -179,7 +188,7 @@ impl PendingBlock {
             committed_sequence: row.sequence,
             outcome: outcome.clone(),
         };
-        self.state.maps.outcomes.insert_encoded(&encode_tuple(&[cursor]), &entry);
+        self.state.insert_charged(&ChargedMap::OUTCOMES, &encode_tuple(&[cursor]), &entry);
         self.state.maps.owner_outcomes.insert_tuple(&[entry.owner.0.into(), cursor]);
         let due_height = height + OUTCOME_RETENTION_BLOCKS;
         self.schedule_task(Task::ForgetOutcome, due_height, &cursor.to_be_bytes());

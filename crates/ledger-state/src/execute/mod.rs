@@ -11,6 +11,7 @@ mod life_cycle;
 mod owner;
 mod placement;
 mod principal;
+mod quota;
 mod write;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,8 @@ use self::placement::LeaseRanking;
 use crate::effects::{EffectLog, IncludedTransaction};
 use crate::parallel::map_inputs;
 use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
+use crate::state::StoredReceipt;
+use crate::usage::ChargedMap;
 use crate::{BlockEffects, State};
 
 /// A block in progress. Dropping it discards all of its changes.
@@ -42,6 +45,8 @@ pub struct PendingBlock {
     announced_owners: BTreeSet<(LeaseId, PrincipalId)>,
     /// The cleanup work that this block has created: see [`cleanup`].
     created_work: usize,
+    /// False while executing a block that a leader has built.
+    checks_quotas: bool,
 }
 
 impl State {
@@ -54,20 +59,7 @@ impl State {
         state.header.block_version = version;
         state.header.height += 1;
         let block_writes = self.get_parameters().budget.get_block_writes();
-        let mut pending = PendingBlock {
-            block: Block {
-                version,
-                height: state.get_height(),
-                sealed_unix_ms: 0,
-                transactions: Vec::new(),
-            },
-            state,
-            remaining_writes: block_writes.min(MAX_BLOCK_TRANSACTIONS),
-            log: EffectLog::default(),
-            ranking: None,
-            announced_owners: BTreeSet::new(),
-            created_work: 0,
-        };
+        let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
         if self.header.block_version < version {
             pending.start_version_3();
         }
@@ -87,6 +79,7 @@ impl State {
             )));
         }
         let mut pending = self.begin_versioned_block(block.version);
+        pending.checks_quotas = false;
         if height != pending.get_height() {
             let current = self.get_height();
             return Err(Error::Invalid(format!("block {height} does not follow height {current}")));
@@ -111,6 +104,21 @@ impl State {
 }
 
 impl PendingBlock {
+    /// `state` already has the height and the version of the block.
+    fn new(state: State, remaining_writes: u32) -> Self {
+        let (version, height) = (state.header.block_version, state.get_height());
+        Self {
+            block: Block { version, height, sealed_unix_ms: 0, transactions: Vec::new() },
+            state,
+            remaining_writes,
+            log: EffectLog::default(),
+            ranking: None,
+            announced_owners: BTreeSet::new(),
+            created_work: 0,
+            checks_quotas: true,
+        }
+    }
+
     pub fn get_height(&self) -> Height {
         self.state.get_height()
     }
@@ -149,7 +157,9 @@ impl PendingBlock {
 
     /// Initializes the state that blocks of version 2 do not maintain. It runs once per chain,
     /// before the transactions of the first block of version 3.
-    fn start_version_3(&mut self) {}
+    fn start_version_3(&mut self) {
+        self.fit_default_limits();
+    }
 
     fn get_next_index(&self) -> u32 {
         self.block.transactions.len() as u32
@@ -175,19 +185,21 @@ impl PendingBlock {
                 self.remaining_writes
             )));
         }
-        let effect = self.execute_body(signed, prepared)?;
-        let receipt =
-            Receipt { height: self.get_height(), index: self.get_next_index(), result: Ok(effect) };
-        let Transaction { valid_until_height, ref body, .. } = signed.transaction;
-        self.state.maps.receipts.insert_encoded(&signed.id.0, &receipt);
-        let due_height = valid_until_height + RECEIPT_RETENTION_BLOCKS + 1;
-        self.schedule_task(Task::ForgetReceipt, due_height, &signed.id.0);
+        let transaction = &signed.transaction;
+        let signer = match transaction.body {
+            Body::Expire(_) if transaction.signer == lease::BUILDER_KEY => None,
+            _ => Some(self.state.check_request(transaction)?),
+        };
+        if let Some(signer) = signer.filter(|_| self.checks_quotas) {
+            self.check_quotas(signed, signer)?;
+        }
+        let receipt = self.execute_transaction(signed, signer, prepared)?;
         self.created_work += cleanup::count_transaction_work(signed);
         self.remaining_writes -= write_count;
         self.block.transactions.push(signed.encoding.clone());
         self.log.transactions.push(IncludedTransaction {
             id: signed.id,
-            kind: body.get_kind(),
+            kind: transaction.body.get_kind(),
             footprint: signed.get_footprint(),
             write_count,
             receipt: receipt.clone(),
@@ -195,18 +207,35 @@ impl PendingBlock {
         Ok(receipt)
     }
 
+    /// Executes the body, and stores the receipt. Only an expiry has no `signer`.
+    fn execute_transaction(
+        &mut self,
+        signed: &SignedTransaction,
+        signer: Option<PrincipalId>,
+        prepared: Vec<Option<PreparedCheckpoint>>,
+    ) -> Result<Receipt, Error> {
+        let Transaction { valid_until_height, ref body, .. } = signed.transaction;
+        let effect = match body {
+            Body::Expire(expiry) => self.apply_expiry(expiry)?,
+            _ => self.execute_body(signed, signer.expect("the caller found it"), prepared)?,
+        };
+        let receipt =
+            Receipt { height: self.get_height(), index: self.get_next_index(), result: Ok(effect) };
+        let payer = signer.filter(|_| !self.state.is_replaying_version_2());
+        let stored = StoredReceipt { payer, receipt };
+        self.state.insert_charged(&ChargedMap::RECEIPTS, &signed.id.0, &stored);
+        let due_height = valid_until_height + RECEIPT_RETENTION_BLOCKS + 1;
+        self.schedule_task(Task::ForgetReceipt, due_height, &signed.id.0);
+        Ok(stored.receipt)
+    }
+
     fn execute_body(
         &mut self,
         signed: &SignedTransaction,
+        signer: PrincipalId,
         prepared: Vec<Option<PreparedCheckpoint>>,
     ) -> Result<Effect, Error> {
         let transaction = &signed.transaction;
-        let signer = match &transaction.body {
-            Body::Expire(expiry) if transaction.signer == lease::BUILDER_KEY => {
-                return self.apply_expiry(expiry);
-            }
-            _ => self.state.check_request(transaction)?,
-        };
         match &transaction.body {
             Body::Write { keys, operations } => self.apply_write(signer, keys, operations),
             Body::Delegate(request) => self.apply_delegate(signer, request),
@@ -227,7 +256,8 @@ impl PendingBlock {
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),
             Body::Administer { principal, changes } => self.apply_administer(principal, changes),
             Body::Cordon { executor, is_cordoned } => Ok(self.apply_cordon(executor, *is_cordoned)),
-            Body::Expire(_) => unreachable!("check_request refuses an expiry"),
+            Body::SetQuota(change) => self.apply_quota_change(change),
+            Body::Expire(_) => unreachable!("an expiry has no signer"),
         }
     }
 }

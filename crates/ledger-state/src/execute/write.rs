@@ -11,9 +11,11 @@ use leasehold_protocol::{
 use super::PendingBlock;
 use super::cleanup::count_release_work;
 use super::placement::PlacementRequest;
+use crate::contents::Contents;
 use crate::delegation::{Delegation, Lineage};
-use crate::records::{RecordView, collect_values, store_locks, store_values, unpack_version};
+use crate::records::{RecordView, RecordWrite, collect_values, get_version_height, unpack_version};
 use crate::state::{NameEntry, encode_name};
+use crate::usage::ChargedMap;
 
 /// An outcome is retained for a day, so it names no more changed keys than one write pays for.
 const MAX_CONFLICT_KEYS: usize = leasehold_protocol::limits::ITEMS_PER_WRITE as usize;
@@ -35,11 +37,18 @@ impl PendingBlock {
         let views = self.state.read_views(keys.iter());
         let conflicts = check_locks(keys, &views, written.iter().copied())?;
         let values = run_operations(keys, &views, operations, usize::MAX)?;
+        let version = self.get_version();
+        let create_write = |&index: &RecordIndex| {
+            let (old, value) = (&views[usize::from(index)], values.get_value(index));
+            // Only growth moves the charge, so a principal at its quota can still update records.
+            let has_grown = value.map(<[u8]>::len) > old.value.map(<[u8]>::len);
+            let payer = if has_grown { Some(signer) } else { old.payer };
+            RecordWrite { key: keys.get_key(index), value, version, payer }
+        };
+        let writes: Vec<_> = written.iter().map(create_write).collect();
 
         self.abandon_conflicts(conflicts);
-        let version = self.get_version();
-        let records = written.iter().map(|&i| (keys.get_key(i), version, values.get_value(i)));
-        store_values(&mut self.state.maps.records, records);
+        self.state.store_records(&writes);
         self.log.writes.push((keys.clone(), written));
         Ok(Effect::Done)
     }
@@ -64,13 +73,26 @@ impl PendingBlock {
         for index in list_written_records(&request.operations, keys.len())? {
             versions[usize::from(index)] = self.get_version();
         }
+        let checksum = values.compute_checksum();
+        let contents = Contents::new(values, checksum, versions.as_slice().into(), |index| {
+            let view = &views[usize::from(index)];
+            let is_unchanged = versions[usize::from(index)] == view.version;
+            view.holder.filter(|_| is_unchanged)?.contents.find_shared(view.index)
+        });
+        let transfers = count_transferred_bytes(&views, &contents);
         let lease = self.choose_lease(&PlacementRequest::new(&request.placement), None)?;
 
         self.abandon_conflicts(conflicts);
+        if !self.state.is_replaying_version_2() {
+            for (number, byte_count) in transfers {
+                let transfer = |row: &mut Delegation| row.contents.transferred_bytes += byte_count;
+                self.state.update_charged_row(number, transfer);
+            }
+        }
         let (assignment, executor) = self.assign_lease(lease, None);
-        store_locks(&mut self.state.maps.records, keys, assignment.origin);
+        self.state.store_locks(keys, assignment.origin);
         let entry = NameEntry { origin: assignment.origin, lineage_digest: lineage.digest };
-        self.state.maps.names.insert_encoded(&encode_name(owner, &request.name), &entry);
+        self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, &request.name), &entry);
         let row = Delegation {
             lineage: Arc::new(lineage),
             assignment,
@@ -85,7 +107,7 @@ impl PendingBlock {
             sequence: Sequence(0),
             committed_height: assignment.start_height,
             slots: Arc::default(),
-            contents: (values, versions.into()).into(),
+            contents,
             end: None,
         };
         self.created_work += count_release_work(&row) + 1;
@@ -107,6 +129,25 @@ impl PendingBlock {
             self.abandon_delegation(number, AbandonCause::KeysChanged(keys));
         }
     }
+}
+
+/// Returns the bytes that `contents` shares with each ended delegation in `views`. A value that
+/// such a delegation wrote itself stays charged to it, in place of the one that it replaced.
+fn count_transferred_bytes(
+    views: &[RecordView<'_>],
+    contents: &Contents,
+) -> BTreeMap<DelegationNumber, u32> {
+    let mut byte_counts = BTreeMap::new();
+    for (view, version) in views.iter().zip(contents.get_versions().iter()) {
+        if let Some((holder, value)) = view.holder.zip(view.value)
+            && contents.is_split()
+            && holder.contents.is_split()
+            && get_version_height(version) < holder.assignment.start_height
+        {
+            *byte_counts.entry(holder.get_number()).or_default() += value.len() as u32;
+        }
+    }
+    byte_counts
 }
 
 pub(super) fn check_permission(

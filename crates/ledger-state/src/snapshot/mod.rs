@@ -4,6 +4,7 @@
 //! hash. The reader recomputes the hash from the contents, which also detects a missing frame.
 
 mod frames;
+mod sharing;
 pub(crate) mod version_1;
 
 use std::io::{self, Read, Write};
@@ -15,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::frames::{Frame, read_frame, read_frames, write_last_frame, write_section};
+use self::sharing::{RowDecoder, RowEncoder, SharedParts};
 use crate::delegation::Delegation;
 use crate::state::Maps;
 use crate::store::{ByteMap, Digest, Page, Row, Table};
@@ -33,7 +35,7 @@ enum Elements {
     Pages(Pages),
     Principals(Vec<PrincipalInfo>),
     Leases(Vec<Lease>),
-    Delegations(Vec<Delegation>),
+    Delegations(Vec<(Delegation, SharedParts)>),
 }
 
 /// Consecutive pages of one map, with the sum of their digests.
@@ -57,7 +59,10 @@ impl State {
         write_rows(&mut output, SECTION_HEADER, [header].iter())?;
         write_rows(&mut output, SECTION_PRINCIPALS, self.principals.iterate_rows())?;
         write_rows(&mut output, SECTION_LEASES, self.leases.iterate_rows())?;
-        write_rows(&mut output, SECTION_DELEGATIONS, self.delegations.iterate_rows())?;
+        let (rows, mut encoder) = (self.delegations.iterate_rows(), RowEncoder::default());
+        write_section(&mut output, SECTION_DELEGATIONS, rows, |row, frame| {
+            encoder.encode_row(row, frame);
+        })?;
         for (section, map) in (0..).zip(self.maps.list_fields()) {
             write_section(&mut output, section, map.iterate_pages(), Page::encode)?;
         }
@@ -99,12 +104,18 @@ fn read_state(input: &mut impl Read) -> io::Result<State> {
         SECTION_DELEGATIONS => decode_rows(input).map(Elements::Delegations),
         _ => Pages::decode(section, Maps::COUNT, input).map(Elements::Pages),
     };
+    let mut decoder = RowDecoder::default();
     read_frames(input, decode_elements, |elements| {
         match elements {
             Elements::Pages(more) => pages[more.map_index].append_pages(more),
             Elements::Principals(rows) => insert_rows(&mut state.principals, rows),
             Elements::Leases(rows) => insert_rows(&mut state.leases, rows),
-            Elements::Delegations(rows) => insert_rows(&mut state.delegations, rows),
+            Elements::Delegations(rows) => {
+                for (mut row, parts) in rows {
+                    decoder.complete_row(&mut row, parts)?;
+                    state.delegations.insert_row(row.into_shared());
+                }
+            }
         }
         Ok(())
     })?;

@@ -105,6 +105,13 @@ pub fn create_finish(result: &'static str) -> Option<Ending> {
     Some(Ending::Finished { result: result.into() })
 }
 
+#[track_caller]
+pub fn assert_usage(state: &State) {
+    let recounted = state.recount_usage();
+    assert_eq!(state.get_quota_report(), recounted.get_quota_report());
+    assert_eq!(state.get_hash(), recounted.get_hash());
+}
+
 /// Every block is executed twice, as by a leader and by a follower, and the results must agree.
 pub struct Ledger {
     pub state: State,
@@ -169,6 +176,7 @@ impl Ledger {
         let (follower, follower_effects) =
             self.state.apply_block(&Block::decode(&block.encode()).unwrap()).unwrap();
         assert_eq!(follower.get_hash(), state.get_hash());
+        assert_usage(&state);
         for id in state.iterate_leases().map(|lease| lease.info.id) {
             assert_eq!(follower_effects.to_feed_block(id), effects.to_feed_block(id));
         }
@@ -333,9 +341,11 @@ impl Ledger {
         self.effects.as_ref().unwrap()
     }
 
-    /// Returns the lease's events in the last block.
+    /// Returns the lease's events in the last block, without its allowances.
     pub fn get_events(&self, lease: LeaseId) -> Vec<LeaseEvent> {
-        self.get_effects().to_feed_block(lease).events
+        let mut events = self.get_effects().to_feed_block(lease).events;
+        events.pop_if(|event| matches!(event, LeaseEvent::Allowances(_)));
+        events
     }
 
     /// Runs empty blocks without the follower's copy, for the long retention times.

@@ -8,6 +8,8 @@ mod model;
 mod permissions;
 mod placement;
 mod queries;
+mod quotas;
 mod random_history;
+mod sharing;
 mod snapshots;
 mod stale_commits;

@@ -65,6 +65,7 @@ impl History {
         (self.ledger.state, self.ledger.effects) = (follower, Some(effects));
         if transaction_count > 0 {
             self.ledger.state = State::read_snapshot(&write_snapshot(&state)[..]).unwrap();
+            assert_usage(&state);
             self.compare_records();
             self.compare_delegations();
         }
@@ -90,7 +91,7 @@ impl History {
     }
 
     fn choose_value(&mut self) -> Option<Vec<u8>> {
-        let length = *[0, 8, 8, 8, 700].choose(&mut self.random).unwrap();
+        let length = *[0, 8, 8, 8, 700, 9000].choose(&mut self.random).unwrap();
         self.random.random_bool(0.8).then(|| vec![self.random.random(); length])
     }
 

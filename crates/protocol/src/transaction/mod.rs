@@ -12,8 +12,8 @@ use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
     Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, Height,
-    KeyList, LeaseId, Placement, PrincipalChange, PrincipalId, PublicKey, SIGNATURE_BYTES,
-    SignaturePurpose, SigningKey, TransactionId, check_limit,
+    KeyList, LeaseId, Placement, PrincipalChange, PrincipalId, PublicKey, QuotaChange,
+    SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId, check_limit,
 };
 
 pub const TRANSACTION_VERSION: u8 = 2;
@@ -73,6 +73,7 @@ pub enum Body {
         executor: String,
         is_cordoned: bool,
     },
+    SetQuota(QuotaChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +125,7 @@ impl Body {
             Self::Expire(_) => "expire",
             Self::Administer { .. } => "administer",
             Self::Cordon { .. } => "cordon",
+            Self::SetQuota(_) => "set_quota",
         }
     }
 
@@ -144,6 +146,7 @@ impl Body {
             Self::Register { .. }
             | Self::Expire(Expiry::Lease(_))
             | Self::Administer { .. }
+            | Self::SetQuota(_)
             | Self::Cordon { .. } => 0,
         };
         (delegation_count, delegation_count)

@@ -1,7 +1,7 @@
 //! The rows and map values of version 1, and their conversions.
 //!
-//! These layouts are frozen. A type that is used here without a copy, or in a stored `Receipt`, may
-//! only gain variants at its end: copy it here before any other change.
+//! These layouts are frozen. A type that is used here without a copy may only gain
+//! variants at its end: copy it here before any other change.
 //!
 //! A new field gets the value that replaying blocks of version 2 would have given it.
 
@@ -10,11 +10,12 @@ use std::sync::Arc;
 use leasehold_protocol as protocol;
 use leasehold_protocol::{
     Assignment, Budget, ChainId, DelegationNumber, End, Height, KeyList, LeaseId, Outcome,
-    Permission, PrincipalId, PublicKey, RecordSet, Sequence, SlotState,
+    Permission, PrincipalId, PublicKey, Receipt, RecordSet, Sequence, SlotState,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::contents::Contents;
 use crate::records::PackedVersion;
 use crate::store::{Digest, compute_digest};
 use crate::{delegation, state};
@@ -168,7 +169,7 @@ impl From<Delegation> for delegation::Delegation {
             sequence: old.sequence,
             committed_height: old.committed_height,
             slots: old.slots,
-            contents: (old.records, old.versions).into(),
+            contents: Contents::from_records(old.records, old.versions),
             end: old.end,
         }
     }
@@ -234,5 +235,11 @@ impl From<OutcomeEntry> for protocol::OutcomeEntry {
     fn from(old: OutcomeEntry) -> Self {
         let OutcomeEntry { cursor, height, owner, name, number, committed_sequence, outcome } = old;
         Self { cursor, height, owner, name, number, committed_sequence, outcome }
+    }
+}
+
+impl From<Receipt> for state::StoredReceipt {
+    fn from(receipt: Receipt) -> Self {
+        Self { payer: None, receipt }
     }
 }

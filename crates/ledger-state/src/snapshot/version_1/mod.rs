@@ -20,7 +20,7 @@ use super::{
     insert_rows, read_header, to_io_error,
 };
 use crate::State;
-use crate::state::{Maps, NameEntry};
+use crate::state::{Maps, NameEntry, StoredReceipt};
 use crate::store::{ByteMap, Digest, compute_digest};
 
 pub(super) const VERSION: u8 = 1;
@@ -92,9 +92,10 @@ pub(super) fn read_state(input: &mut impl Read) -> io::Result<State> {
     convert_values::<layouts::NameEntry, NameEntry>(&mut state.maps.names)?;
     convert_values::<layouts::DelegationInfo, protocol::DelegationInfo>(&mut state.maps.archive)?;
     convert_values::<layouts::OutcomeEntry, protocol::OutcomeEntry>(&mut state.maps.outcomes)?;
+    convert_values::<protocol::Receipt, StoredReceipt>(&mut state.maps.receipts)?;
     count_lease_bytes(&mut state)?;
     state.version_1_hash = Some(hash);
-    Ok(state)
+    Ok(state.recount_usage())
 }
 
 /// Returns the hash of a genesis state in version 1, unless it has a setting that is newer.

@@ -1,0 +1,261 @@
+//! Charges every byte of state that transactions can add, to the chain and to one principal.
+//!
+//! Usage is a function of the rest of the state: see [`State::recount_usage`]. Changes keep it
+//! current by going through the methods here, and those of [`crate::records`].
+
+use leasehold_protocol::wire::encode_value;
+use leasehold_protocol::{
+    DelegationInfo, DelegationNumber, LeaseId, OutcomeEntry, PrincipalId, Quota, QuotaReport,
+    Usage, UsageKind,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::State;
+use crate::delegation::Delegation;
+use crate::records::measure_entry;
+use crate::state::{Maps, StoredReceipt};
+use crate::store::{ByteMap, SharedRow, encode_tuple};
+
+/// What a retained entry costs beyond its key and value: its cleanup task, its index entry, and
+/// their share of partly filled pages.
+const RETAINED_ENTRY_BYTES: u64 = 96;
+/// Uncommitted growth is not charged yet, so the allowances of one quota are what can exceed it.
+/// Their sum is limited to this fraction of it, or to `MIN_ALLOWANCE_POOL_BYTES`.
+const ALLOWANCE_POOL_DIVISOR: u64 = 8;
+const MIN_ALLOWANCE_POOL_BYTES: u64 = 64 << 20;
+
+/// The principal that is charged, if any, and the bytes.
+pub(crate) type Charge = (Option<PrincipalId>, u64);
+
+/// A principal without an entry in `Maps::accounts` has the default one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Account {
+    pub usage: Usage,
+    pub active_delegation_count: u64,
+    /// Replaces `Header::default_quota_bytes`.
+    pub quota_bytes: Option<u64>,
+}
+
+/// A map whose entries are charged.
+pub(crate) struct ChargedMap {
+    kind: UsageKind,
+    select: fn(&mut Maps) -> &mut ByteMap,
+    /// Takes a key and its value.
+    measure: fn(&[u8], &[u8]) -> Charge,
+}
+
+impl ChargedMap {
+    pub const RECORDS: Self =
+        Self { kind: UsageKind::Records, select: |maps| &mut maps.records, measure: measure_entry };
+    pub const NAMES: Self =
+        Self { kind: UsageKind::Names, select: |maps| &mut maps.names, measure: measure_owned };
+    pub const ARCHIVE: Self = Self {
+        kind: UsageKind::Names,
+        select: |maps| &mut maps.archive,
+        measure: |key, value| {
+            let info: DelegationInfo = ByteMap::decode_stored(value);
+            (Some(info.owner), count_retained_bytes(key, value))
+        },
+    };
+    pub const OUTCOMES: Self = Self {
+        kind: UsageKind::Outcomes,
+        select: |maps| &mut maps.outcomes,
+        measure: |key, value| {
+            let entry: OutcomeEntry = ByteMap::decode_stored(value);
+            (Some(entry.owner), count_retained_bytes(key, value))
+        },
+    };
+    pub const RECEIPTS: Self = Self {
+        kind: UsageKind::Receipts,
+        select: |maps| &mut maps.receipts,
+        measure: |key, value| {
+            let stored: StoredReceipt = ByteMap::decode_stored(value);
+            (stored.payer, count_retained_bytes(key, value))
+        },
+    };
+    const ALL: &[Self] =
+        &[Self::RECORDS, Self::NAMES, Self::ARCHIVE, Self::OUTCOMES, Self::RECEIPTS];
+}
+
+fn count_retained_bytes(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len()) as u64 + RETAINED_ENTRY_BYTES
+}
+
+/// Measures an entry whose key begins with its owner, as that of `encode_name` does.
+fn measure_owned(key: &[u8], value: &[u8]) -> Charge {
+    let owner = key.first_chunk().map(|&id| PrincipalId(u32::from_be_bytes(id)));
+    (owner, count_retained_bytes(key, value))
+}
+
+/// What a delegation's row adds to its owner's account.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct RowCharge {
+    byte_count: u64,
+    is_active: bool,
+}
+
+impl From<&Delegation> for RowCharge {
+    fn from(row: &Delegation) -> Self {
+        Self { byte_count: row.count_charged_bytes(), is_active: row.is_active() }
+    }
+}
+
+impl State {
+    pub fn get_chain_quota(&self) -> Quota {
+        Quota { usage: self.header.usage, limit_bytes: self.header.max_state_bytes }
+    }
+
+    pub fn get_quota(&self, id: PrincipalId) -> Quota {
+        self.to_quota(&self.get_account(id))
+    }
+
+    pub fn get_quota_report(&self) -> QuotaReport {
+        let infos = self.principals.iterate_rows();
+        QuotaReport {
+            chain: self.get_chain_quota(),
+            default_quota_bytes: self.header.default_quota_bytes,
+            principals: infos
+                .map(|it| (it.principal.name.clone(), self.get_quota(it.id)))
+                .collect(),
+        }
+    }
+
+    /// Returns, for each owner with a delegation on `lease`, the growth that its executor may apply
+    /// beyond the committed values. Over all leases, they sum to at most the free bytes of the
+    /// owner's quota, and of the chain's.
+    pub(crate) fn list_allowances(&self, lease: LeaseId) -> Vec<(PrincipalId, u64)> {
+        let entries = self.maps.lease_delegations.iterate_tuples::<3>(&[lease.0]);
+        let owners: Vec<_> =
+            entries.map_while(|[id, owner, _]| (id == lease.0).then_some(owner)).collect();
+        // Half of a pool is divided by delegations, and half by leases, so that the few
+        // delegations of a nearly idle lease can still grow at once.
+        let divide_pool = |quota: Quota, count: usize, total_count: u64| {
+            let max_bytes =
+                (quota.limit_bytes / ALLOWANCE_POOL_DIVISOR).max(MIN_ALLOWANCE_POOL_BYTES);
+            let half = quota.get_free_bytes().min(max_bytes) / 2;
+            multiply_fraction(half, count as u64, total_count) + half / self.leases.len() as u64
+        };
+        let active_count = self.get_active_delegation_count() as u64;
+        let allow_growth = |run: &[u64]| {
+            let owner = PrincipalId(run[0] as u32);
+            let account = self.get_account(owner);
+            let own =
+                divide_pool(self.to_quota(&account), run.len(), account.active_delegation_count);
+            let shared = divide_pool(self.get_chain_quota(), owners.len(), active_count);
+            (owner, own.min(multiply_fraction(shared, run.len() as u64, owners.len() as u64)))
+        };
+        owners.chunk_by(u64::eq).map(allow_growth).collect()
+    }
+
+    /// Returns this state with its usage counted anew, in time proportional to its size. Only a
+    /// state that was not built by executing blocks differs from the result.
+    #[must_use]
+    pub fn recount_usage(&self) -> Self {
+        let (mut state, mut maps) = (self.clone(), self.maps.clone());
+        state.header.usage = Usage::default();
+        for [id] in self.maps.accounts.iterate_tuples(&[]) {
+            state.update_account(PrincipalId(id as u32), |account| {
+                *account = Account { quota_bytes: account.quota_bytes, ..Account::default() };
+            });
+        }
+        for map in ChargedMap::ALL {
+            let entries = (map.select)(&mut maps).iterate_from(&[]);
+            state.add_charges(map.kind, entries.map(|(key, value)| (map.measure)(key, value)), 1);
+        }
+        for row in self.delegations.iterate_rows() {
+            state.charge_row(row.lineage.owner, RowCharge::default(), row.into());
+        }
+        state
+    }
+
+    pub(crate) fn insert_charged(&mut self, map: &ChargedMap, key: &[u8], value: &impl Serialize) {
+        self.set_charged_entry(map, key, Some(&encode_value(value)));
+    }
+
+    pub(crate) fn remove_charged(&mut self, map: &ChargedMap, key: &[u8]) {
+        self.set_charged_entry(map, key, None);
+    }
+
+    /// Returns the changed row. Panics if the delegation has none.
+    pub(crate) fn update_charged_row(
+        &mut self,
+        number: DelegationNumber,
+        update: impl FnOnce(&mut Delegation),
+    ) -> SharedRow<Delegation> {
+        let mut old_charge = RowCharge::default();
+        let row = self.delegations.update_row(number.0, |row| {
+            old_charge = (&*row).into();
+            update(row);
+        });
+        self.charge_row(row.lineage.owner, old_charge, (&row.row).into());
+        row
+    }
+
+    fn set_charged_entry(&mut self, map: &ChargedMap, key: &[u8], value: Option<&[u8]>) {
+        let entries = (map.select)(&mut self.maps);
+        let old = entries.get_value(key).map(|value| (map.measure)(key, value));
+        entries.set_values([(key, value.map(|value| ([], value)))]);
+        self.add_charges(map.kind, old, -1);
+        self.add_charges(map.kind, value.map(|value| (map.measure)(key, value)), 1);
+    }
+
+    /// Adds each of `charges`, multiplied by `sign`. A run with one payer costs one update.
+    pub(crate) fn add_charges(
+        &mut self,
+        kind: UsageKind,
+        charges: impl IntoIterator<Item = Charge>,
+        sign: i64,
+    ) {
+        let mut charges = charges.into_iter().peekable();
+        while let Some((payer, mut byte_count)) = charges.next() {
+            while let Some((_, more)) = charges.next_if(|&(next, _)| next == payer) {
+                byte_count += more;
+            }
+            let add = |usage: &mut Usage| {
+                usage[kind] = usage[kind].strict_add_signed(sign * byte_count as i64);
+            };
+            add(&mut self.header.usage);
+            payer.into_iter().for_each(|id| self.update_account(id, |it| add(&mut it.usage)));
+        }
+    }
+
+    /// Replaces the charge of one of `owner`'s rows. An absent row has the default charge.
+    pub(crate) fn charge_row(&mut self, owner: PrincipalId, old: RowCharge, new: RowCharge) {
+        if old == new {
+            return;
+        }
+        let replace = |usage: &mut Usage| {
+            let byte_count = &mut usage[UsageKind::Delegations];
+            *byte_count = (*byte_count + new.byte_count).strict_sub(old.byte_count);
+        };
+        replace(&mut self.header.usage);
+        self.update_account(owner, |account| {
+            replace(&mut account.usage);
+            account.active_delegation_count += u64::from(new.is_active);
+            account.active_delegation_count -= u64::from(old.is_active);
+        });
+    }
+
+    pub(crate) fn update_account(&mut self, id: PrincipalId, update: impl FnOnce(&mut Account)) {
+        let (key, mut account) = (encode_tuple(&[id.0.into()]), self.get_account(id));
+        update(&mut account);
+        match account == Account::default() {
+            true => self.maps.accounts.remove(&key),
+            false => self.maps.accounts.insert_encoded(&key, &account),
+        }
+    }
+
+    fn get_account(&self, id: PrincipalId) -> Account {
+        self.maps.accounts.get_decoded(&encode_tuple(&[id.0.into()])).unwrap_or_default()
+    }
+
+    fn to_quota(&self, account: &Account) -> Quota {
+        let limit_bytes = account.quota_bytes.unwrap_or(self.header.default_quota_bytes);
+        Quota { usage: account.usage, limit_bytes }
+    }
+}
+
+/// `numerator` is at most `denominator`.
+fn multiply_fraction(value: u64, numerator: u64, denominator: u64) -> u64 {
+    (u128::from(value) * u128::from(numerator) / u128::from(denominator)) as u64
+}

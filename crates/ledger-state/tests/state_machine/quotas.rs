@@ -1,0 +1,139 @@
+//! The chain's state limit, principals' quotas, and growth allowances.
+
+use crate::fixture::*;
+
+const LIMIT: u64 = 300_000;
+
+fn set_quota(ledger: &mut Ledger, name: &str, limit_bytes: Option<u64>) {
+    let change = QuotaChange::Principal { name: name.to_owned(), limit_bytes };
+    ledger.submit(ADMINISTRATOR, Body::SetQuota(change)).unwrap();
+}
+
+/// Writes ever smaller records until not even an empty one fits. Returns the last error.
+fn fill_quota(ledger: &mut Ledger) -> Error {
+    let mut length = MAX_RECORD_BYTES;
+    loop {
+        let key = format!("fill/{}", ledger.get_height());
+        match ledger.submit(OWNER, create_put(&key, &"x".repeat(length))) {
+            Ok(_) => {}
+            Err(error) if length == 0 => return error,
+            Err(_) => length /= 4,
+        }
+    }
+}
+
+fn get_allowances(ledger: &Ledger, lease: LeaseId) -> Vec<(PrincipalId, u64)> {
+    match ledger.get_effects().to_feed_block(lease).events.pop() {
+        Some(LeaseEvent::Allowances(allowances)) => allowances,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn full_quota_refuses_only_the_growth_of_its_principal() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    ledger.submit(OWNER, create_put("large", &"x".repeat(50_000))).unwrap();
+    set_quota(&mut ledger, "owner", Some(LIMIT));
+    ledger.healthy_leases.clear();
+    let error = fill_quota(&mut ledger);
+    assert!(
+        error.to_string().starts_with("the state of principal \"owner\" would take"),
+        "{error}"
+    );
+    let used_bytes = ledger.state.get_quota(OWNER_ID).usage.get_total_bytes();
+    assert!((LIMIT - 300..=LIMIT).contains(&used_bytes), "{used_bytes}");
+
+    ledger.expire_lease(first.lease);
+    ledger.register_lease("second");
+    let request = create_delegate("new", &["c"]);
+    assert_matches!(ledger.submit_delegate(request), Err(Error::QuotaExceeded { .. }));
+    ledger.submit(OTHER_OWNER, create_put("other/a", &"x".repeat(60_000))).unwrap();
+    ledger.submit(OWNER, create_put("large", &"y".repeat(50_000))).unwrap();
+    ledger.submit(OWNER, create_put("other/a", &"y".repeat(60_000))).unwrap();
+    let second = ledger.resume_delegation(first.number).unwrap();
+    assert_eq!(get_allowances(&ledger, second.lease), [(OWNER_ID, 0)]);
+    ledger.commit_value(second, "applied before the quota was full", None);
+    ledger.submit_batch(OWNER, Body::Revoke(vec![second.number])).unwrap();
+    ledger.commit_value(second, "final", Some(Ending::Revoked));
+    ledger.submit(OWNER, create_write(&["a"], &[Operation::Delete { record: 0 }])).unwrap();
+
+    ledger.submit(OWNER, create_write(&["large"], &[Operation::Delete { record: 0 }])).unwrap();
+    ledger.submit(OWNER, create_put("again", &"x".repeat(40_000))).unwrap();
+    assert!(ledger.submit(OWNER, create_put("more", &"x".repeat(40_000))).is_err());
+    set_quota(&mut ledger, "owner", None);
+    ledger.submit(OWNER, create_put("more", &"x".repeat(40_000))).unwrap();
+}
+
+#[test]
+fn full_chain_refuses_every_principal_until_its_limit_is_raised() {
+    let parameters = Parameters { max_state_bytes: LIMIT, ..Parameters::default() };
+    let mut ledger = Ledger::with_parameters(parameters);
+    assert!(fill_quota(&mut ledger).to_string().starts_with("the chain's state would take"));
+    let write = create_put("other/a", "value");
+    assert_matches!(ledger.submit(OTHER_OWNER, write.clone()), Err(Error::QuotaExceeded { .. }));
+    ledger.register_lease("first");
+    let raise = Body::SetQuota(QuotaChange::Chain(2 * LIMIT));
+    assert_matches!(ledger.submit(OWNER, raise.clone()), Err(Error::Unauthorized(_)));
+    ledger.submit(ADMINISTRATOR, raise).unwrap();
+    ledger.submit(OTHER_OWNER, write).unwrap();
+}
+
+#[test]
+fn retention_fills_a_quota_and_is_refunded_when_it_expires() {
+    let mut ledger = Ledger::new();
+    let lease = ledger.register_lease("first");
+    set_quota(&mut ledger, "owner", Some(20_000));
+    let mut match_count = 0;
+    while let Ok(assignment) =
+        ledger.submit_delegate(create_delegate(&format!("match-{match_count}"), &["a"]))
+    {
+        ledger.commit_value(assignment, "value", create_finish("result"));
+        match_count += 1;
+    }
+    assert!((20..40).contains(&match_count), "{match_count}");
+    let usage = ledger.state.get_quota(OWNER_ID).usage;
+    let kinds = [UsageKind::Names, UsageKind::Outcomes, UsageKind::Receipts];
+    assert!(kinds.iter().all(|&kind| usage[kind] > 100 * match_count), "{usage:?}");
+
+    ledger.expire_lease(lease);
+    ledger.submit(OWNER, create_write(&["a"], &[Operation::Delete { record: 0 }])).unwrap();
+    ledger.skip_blocks(OUTCOME_RETENTION_BLOCKS + 1);
+    assert_eq!(ledger.state.get_chain_quota().usage, Usage::default());
+    assert_eq!(ledger.state.get_quota(OWNER_ID).usage, Usage::default());
+}
+
+#[test]
+fn receipts_of_failing_batches_are_bounded() {
+    let mut ledger = Ledger::new();
+    set_quota(&mut ledger, "owner", Some(0));
+    let revoke = Body::Revoke((1..=4096).map(DelegationNumber).collect());
+    let accepted_count = (0..1000).take_while(|_| ledger.submit(OWNER, revoke.clone()).is_ok());
+    assert!((1..1000).contains(&accepted_count.count()));
+    assert!(ledger.state.get_quota(OWNER_ID).usage.get_total_bytes() <= 16 << 20);
+    ledger.submit(OWNER, Body::Revoke(vec![DelegationNumber(1)])).unwrap();
+}
+
+#[test]
+fn allowances_of_all_leases_fit_the_free_bytes() {
+    let mut ledger = Ledger::new();
+    let leases = [ledger.register_lease("first"), ledger.register_lease("second")];
+    for name in ["a", "b", "c"] {
+        ledger.delegate_keys(name, &[name]);
+    }
+    let renew_leases = |ledger: &mut Ledger| {
+        ledger.advance_blocks(1);
+        leases.map(|lease| get_allowances(ledger, lease)[0].1)
+    };
+    let unconstrained = renew_leases(&mut ledger);
+    assert!(unconstrained.iter().all(|&bytes| bytes > 100 << 20), "{unconstrained:?}");
+
+    set_quota(&mut ledger, "owner", Some(LIMIT));
+    let total: u64 = renew_leases(&mut ledger).iter().sum();
+    let free_bytes = ledger.state.get_quota(OWNER_ID).get_free_bytes();
+    assert!((free_bytes - 8..=free_bytes).contains(&total), "{total} of {free_bytes}");
+
+    ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(LIMIT / 2))).unwrap();
+    let total: u64 = renew_leases(&mut ledger).iter().sum();
+    let free_bytes = ledger.state.get_chain_quota().get_free_bytes();
+    assert!((free_bytes - 8..=free_bytes).contains(&total), "{total} of {free_bytes}");
+}

@@ -1,0 +1,90 @@
+//! The size of the ledger's state, and its limits.
+
+use std::ops::{Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+
+/// What a charged byte of state holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UsageKind {
+    /// Records outside delegations.
+    Records,
+    /// Active and recently ended delegations, with their records.
+    Delegations,
+    /// Names, and the archive of ended delegations.
+    Names,
+    Outcomes,
+    Receipts,
+}
+
+impl UsageKind {
+    pub const ALL: [Self; 5] =
+        [Self::Records, Self::Delegations, Self::Names, Self::Outcomes, Self::Receipts];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Records => "records",
+            Self::Delegations => "delegations",
+            Self::Names => "names",
+            Self::Outcomes => "outcomes",
+            Self::Receipts => "receipts",
+        }
+    }
+}
+
+/// Bytes by kind. They estimate a node's memory, and exceed the size in a snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage([u64; UsageKind::ALL.len()]);
+
+impl Usage {
+    pub fn get_total_bytes(&self) -> u64 {
+        self.0.iter().sum()
+    }
+}
+
+impl Index<UsageKind> for Usage {
+    type Output = u64;
+
+    fn index(&self, kind: UsageKind) -> &u64 {
+        &self.0[kind as usize]
+    }
+}
+
+impl IndexMut<UsageKind> for Usage {
+    fn index_mut(&mut self, kind: UsageKind) -> &mut u64 {
+        &mut self.0[kind as usize]
+    }
+}
+
+/// The usage of the chain or of a principal, and the limit beyond which its growth is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub usage: Usage,
+    pub limit_bytes: u64,
+}
+
+impl Quota {
+    pub fn get_free_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.usage.get_total_bytes())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaReport {
+    /// Includes what no principal is charged for, such as imported records.
+    pub chain: Quota,
+    pub default_quota_bytes: u64,
+    /// Every principal, by name, in the order of their IDs.
+    pub principals: Vec<(String, Quota)>,
+}
+
+/// An administrator's change of a limit. A limit below the usage removes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuotaChange {
+    /// Replaces `max_state_bytes`.
+    Chain(u64),
+    /// Replaces `default_quota_bytes`.
+    Default(u64),
+    /// `None` returns the principal to the default.
+    Principal { name: String, limit_bytes: Option<u64> },
+}
