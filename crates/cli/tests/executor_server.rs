@@ -12,6 +12,10 @@ use leasehold_protocol::wire::*;
 use leasehold_protocol::{ChainId, Error};
 use tempfile::TempDir;
 use tungstenite::Message;
+use websocket::read_payload;
+
+#[path = "common/websocket.rs"]
+mod websocket;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -140,10 +144,10 @@ async fn serves_websocket_and_frames_over_tls_and_refuses_plaintext() -> Result<
     let (mut websocket, _) = tungstenite::client(format!("ws://{}/", fixture.address), stream)?;
     websocket.send(Message::binary(fixture.encode_hello()))?;
     websocket.send(Message::binary(fixture.encode_subscription().await?))?;
-    Hello::decode(&websocket.read()?.into_data(), fixture.chain_id)?;
+    Hello::decode(&read_payload(&mut websocket)?, fixture.chain_id)?;
     let mut update_bytes = None;
     while update_bytes.is_none() {
-        for response in decode_messages(&websocket.read()?.into_data()) {
+        for response in decode_messages(&read_payload(&mut websocket)?) {
             match response? {
                 ExecutorResponse::Opened { .. } => {
                     fixture.handle.apply(Transaction::new().put("a", [7; 65_536])).await?;

@@ -2,6 +2,10 @@
 //!
 //! tungstenite parses and formats the headers. Its connection type is not used, because it keeps
 //! the capacity of the largest message in each direction for as long as the socket is open.
+//!
+//! Each message of a client is one payload. The server's messages carry the stream of
+//! length-prefixed frames that it would write to a plain socket, in pieces: a browser shows no part
+//! of a message, and a client on a slow link must see that a large response is arriving.
 
 use std::io::Cursor;
 
@@ -10,6 +14,8 @@ use leasehold_protocol::{Error, check_limit};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
+/// The most bytes of the stream in one message of the server. It takes 0.5 s at 128 kbit/s.
+pub const MAX_PIECE_BYTES: usize = 8 * 1024;
 const MAX_CONTROL_PAYLOAD_BYTES: u64 = 125;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -123,6 +129,24 @@ impl MessageDecoder {
 /// Appends the header of a binary message with `payload_bytes`.
 pub fn append_message_header(output: &mut Vec<u8>, payload_bytes: usize) {
     append_header(output, OpCode::Data(Data::Binary), payload_bytes);
+}
+
+/// Replaces the stream's bytes in `output[start..]` with messages that carry them.
+pub fn wrap_in_messages(output: &mut Vec<u8>, start: usize) {
+    match output.len() - start {
+        0 => {}
+        piece_bytes @ ..=MAX_PIECE_BYTES => {
+            append_message_header(output, piece_bytes);
+            let header_bytes = output.len() - start - piece_bytes;
+            output[start..].rotate_right(header_bytes);
+        }
+        _ => {
+            for piece in output.split_off(start).chunks(MAX_PIECE_BYTES) {
+                append_message_header(output, piece.len());
+                output.extend_from_slice(piece);
+            }
+        }
+    }
 }
 
 pub fn append_close_frame(output: &mut Vec<u8>) {

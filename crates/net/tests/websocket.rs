@@ -3,7 +3,8 @@
 use std::io::Cursor;
 
 use leasehold_net::websocket::{
-    Decoded, MessageDecoder, append_close_frame, append_message_header,
+    Decoded, MAX_PIECE_BYTES, MessageDecoder, append_close_frame, append_message_header,
+    wrap_in_messages,
 };
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use tungstenite::protocol::Role;
@@ -101,4 +102,21 @@ fn encodes_each_form_of_the_length() {
         assert_eq!(client.read().unwrap(), Message::binary(payload));
     }
     assert_eq!(client.read().unwrap(), Message::Close(None));
+}
+
+#[test]
+fn carries_the_stream_in_pieces() {
+    for length in [1, MAX_PIECE_BYTES, MAX_PIECE_BYTES + 1, 100_000] {
+        let stream: Vec<_> = (0..length).map(|index| (index % 251) as u8).collect();
+        let mut output = Vec::new();
+        append_message_header(&mut output, 0);
+        let start = output.len();
+        output.extend(&stream);
+        wrap_in_messages(&mut output, start);
+        let mut client = create_client(output);
+        assert_eq!(client.read().unwrap(), Message::binary(Vec::new()));
+        for piece in stream.chunks(MAX_PIECE_BYTES) {
+            assert_eq!(client.read().unwrap(), Message::binary(piece.to_vec()));
+        }
+    }
 }

@@ -12,7 +12,9 @@ use leasehold_deployment::CertificateAuthority;
 use leasehold_net::rustls::{ClientConnection, StreamOwned};
 use leasehold_net::{load_client_config, parse_server_name};
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
-use leasehold_protocol::wire::{Hello, LedgerRequest, LedgerResponse, decode_value, encode_value};
+use leasehold_protocol::wire::{
+    FRAME_HEADER_BYTES, Hello, LedgerRequest, LedgerResponse, decode_value, encode_value,
+};
 use leasehold_protocol::{Answer, Body, Consistency, KeyList, Query};
 use serde_json::{Value, json};
 use tungstenite::protocol::frame::Frame;
@@ -73,7 +75,7 @@ impl Fixture {
         answers.sort_by_key(Message::is_binary);
         let [pong, hello] = answers;
         assert_eq!(pong, Message::Pong("ping".into()));
-        Hello::decode(&hello.into_data(), self.chain_id)?;
+        Hello::decode(&hello.into_data()[FRAME_HEADER_BYTES..], self.chain_id)?;
         Ok(socket)
     }
 }
@@ -83,7 +85,7 @@ fn read_over_socket(socket: &mut WebSocket<TlsStream>, keys: &[&str]) -> Result<
     let query = Query::Records(KeyList::new(keys)?);
     let request = LedgerRequest::Query { id: 1, consistency: Consistency::Linearizable, query };
     socket.send(Message::binary(encode_value(&request)))?;
-    match decode_value(&socket.read()?.into_data())? {
+    match decode_value(&crate::websocket::read_payload(socket)?)? {
         LedgerResponse::Answer { answer: Answer::Records(records), .. } => {
             Ok(records.values.get_value_bytes())
         }

@@ -7,3 +7,5 @@ mod flood;
 mod https;
 mod tokens;
 mod transactions;
+#[path = "../common/websocket.rs"]
+mod websocket;

@@ -215,7 +215,7 @@ fn carries_the_binary_protocol_over_websocket_and_allows_other_origins() {
         let (mut socket, _) = tungstenite::client(format!("ws://{address}/v1/socket"), stream)?;
         let mut exchange = |payload: Vec<u8>| -> Result<_> {
             socket.send(Message::binary(payload))?;
-            Ok(socket.read()?.into_data())
+            crate::websocket::read_payload(&mut socket)
         };
         let chain_id = system.get_profile().chain_id;
         Hello::decode(&exchange(Hello { chain_id, nonce: [0; 16] }.encode())?, chain_id)?;

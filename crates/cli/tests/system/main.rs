@@ -15,3 +15,5 @@ mod overload;
 mod stale_messages;
 mod subscribers;
 mod support;
+#[path = "../common/websocket.rs"]
+mod websocket;

@@ -4,9 +4,7 @@ use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
 use leasehold_net::rustls::{ServerConfig, ServerConnection};
-use leasehold_net::websocket::{
-    Decoded, MessageDecoder, append_close_frame, append_message_header,
-};
+use leasehold_net::websocket::{Decoded, MessageDecoder, append_close_frame, wrap_in_messages};
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{append_frame, take_frame};
 use leasehold_protocol::{Error, check_limit};
@@ -183,7 +181,7 @@ impl Codec {
         let mut is_empty = false;
         match &mut self.framing {
             Framing::Unknown | Framing::Closed => {}
-            Framing::LengthPrefixed => {
+            Framing::LengthPrefixed | Framing::WebSocket(_) => {
                 append_frame(output, |payload| {
                     let header_end = payload.len();
                     write_payload(payload);
@@ -193,16 +191,9 @@ impl Codec {
                     output.truncate(start);
                 }
             }
-            Framing::WebSocket(_) => {
-                write_payload(output);
-                let payload_bytes = output.len() - start;
-                if payload_bytes > 0 {
-                    // The header's length depends on the payload's, so it is written last.
-                    append_message_header(output, payload_bytes);
-                    let header_bytes = output.len() - start - payload_bytes;
-                    output[start..].rotate_right(header_bytes);
-                }
-            }
+        }
+        if matches!(self.framing, Framing::WebSocket(_)) {
+            wrap_in_messages(output, start);
         }
         encrypt_suffix(&mut self.tls, output, start);
     }

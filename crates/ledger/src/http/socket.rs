@@ -10,7 +10,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use leasehold_net::FRAME_TIMEOUT;
 use leasehold_net::websocket::{
-    Decoded, MessageDecoder, append_close_frame, append_message_header,
+    Decoded, MAX_PIECE_BYTES, MessageDecoder, append_close_frame, append_message_header,
 };
 use leasehold_protocol::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -101,11 +101,19 @@ impl Socket {
         self.stream.read_buf(&mut self.input).await
     }
 
+    /// Sends the pending control frames, and then the frame of `payload` unless that is empty.
     async fn send_output(&mut self, payload: &[u8]) -> io::Result<()> {
         if std::mem::replace(&mut self.is_inside_frame, true) {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
-        self.stream.write_all_buf(&mut Buf::chain(&self.output[..], payload)).await?;
+        let mut prefix = &(payload.len() as u32).to_le_bytes()[..];
+        for piece in payload.chunks(MAX_PIECE_BYTES - prefix.len()) {
+            append_message_header(&mut self.output, prefix.len() + piece.len());
+            self.output.extend(std::mem::take(&mut prefix));
+            self.stream.write_all_buf(&mut Buf::chain(&self.output[..], piece)).await?;
+            self.output.clear();
+        }
+        self.stream.write_all(&self.output).await?;
         self.output.clear();
         self.is_inside_frame = false;
         self.stream.flush().await
@@ -142,7 +150,6 @@ impl Transport for &mut Socket {
     }
 
     async fn write_payload(&mut self, payload: Bytes) -> Result<(), Closed> {
-        append_message_header(&mut self.output, payload.len());
         self.send_output(&payload).await.map_err(|_| Closed(None))
     }
 }
