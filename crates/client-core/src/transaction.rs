@@ -134,13 +134,14 @@ impl Transaction {
         Ok(buffer)
     }
 
-    /// An index beyond `RecordIndex` is never used: no `KeyList` has that many keys.
-    fn intern_key(&mut self, key: &str) -> RecordIndex {
+    /// Returns the index by which an operation for [`push`](Self::push) names `key`. An index beyond
+    /// `RecordIndex` is never used: no `KeyList` has that many keys.
+    pub fn intern_key(&mut self, key: &str) -> RecordIndex {
         let next_index = self.indexes.len();
         *self.indexes.entry(key.to_owned()).or_insert(next_index) as RecordIndex
     }
 
-    fn push(mut self, operation: Operation<'_>) -> Self {
+    pub fn push(mut self, operation: Operation<'_>) -> Self {
         self.operations.push(operation);
         self
     }

@@ -7,11 +7,13 @@ mod api;
 mod driver;
 
 pub use api::*;
+pub use driver::Host;
 pub use leasehold_client_core::{
     ClientOptions, Committed, Conflict, Error, Event, HandleOptions, NodeChoice, ReadOptions,
     Record, Records, RequestOptions, Result, Rollback, Started, State, Submitted, Transaction,
     TransactionBuffer, TransactionNumber, Update,
 };
+#[cfg(feature = "native")]
 pub use leasehold_config::Profile;
 pub use leasehold_protocol as protocol;
 pub use leasehold_protocol::{KeySet, Rule, TokenOptions};

@@ -1,4 +1,4 @@
-//! Pins the wire format in `vectors.txt`, which the TypeScript SDK's tests also read.
+//! Pins the wire format in `vectors.txt`.
 //!
 //! After a deliberate format change, run this test with `UPDATE_VECTORS=1`.
 

@@ -1,6 +1,5 @@
 //! The client, and its ledger transactions.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use leasehold_protocol::{
 };
 
 use crate::driver::Driver;
-use crate::{ClientOptions, Error, Profile, ReadOptions, RequestOptions, Result, Transaction};
+use crate::{Error, ReadOptions, RequestOptions, Result, Transaction};
 use leasehold_client_core::Submitted;
 
 /// A set of connections to one deployment. Clones share them, and they close with the last clone,
@@ -27,20 +26,12 @@ pub struct Client {
 }
 
 impl Client {
-    /// Creates a client on the current tokio runtime. It connects when it needs to, and signs with
-    /// the profile's key, if the profile has one.
-    pub fn new(profile: &Profile) -> Result<Self> {
-        Self::with_options(profile, ClientOptions::default())
-    }
-
-    /// As [`new`](Self::new), with the profile in the file at `path`.
-    pub fn from_file(path: impl AsRef<Path>) -> Result<Self> {
-        Self::new(&Profile::load(path.as_ref()).map_err(to_configuration_error)?)
-    }
-
-    pub fn with_options(profile: &Profile, options: ClientOptions) -> Result<Self> {
-        let key = profile.load_key().map_err(to_configuration_error)?.map(Arc::new);
-        Ok(Self { driver: Driver::start(profile, options)?, key, request: options.request })
+    pub(crate) fn from_driver(
+        driver: Arc<Driver>,
+        key: Option<SigningKey>,
+        request: RequestOptions,
+    ) -> Self {
+        Self { driver, key: key.map(Arc::new), request }
     }
 
     /// Returns a client that shares these connections and signs with `key`.
@@ -158,8 +149,4 @@ impl Client {
             leasehold_protocol::Error::Unauthorized(message).into()
         })
     }
-}
-
-pub(crate) fn to_configuration_error(error: impl std::fmt::Display) -> Error {
-    Error::Configuration(format!("{error:#}"))
 }

@@ -272,7 +272,8 @@ impl Delegation {
         receiver: oneshot::Receiver<Result<T>>,
     ) -> Result<T> {
         let timeout = self.get_client().request.timeout;
-        tokio::time::timeout(timeout, receive_result(receiver)).await.unwrap_or_else(|_| {
+        let deadline = self.driver.read_clock() + timeout;
+        self.driver.run_until(deadline, receive_result(receiver)).await.unwrap_or_else(|| {
             let number = self.get_number();
             Err(Error::Timeout(format!("waited {timeout:?} for {subject} of delegation {number}")))
         })

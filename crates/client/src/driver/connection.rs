@@ -135,9 +135,7 @@ impl Connection {
             shared.core.take_output(self.id, &mut self.output);
             self.written_bytes = 0;
             if self.output.is_empty() {
-                if let Some(task) = shared.connections.get_mut(self.id) {
-                    task.waker.get_or_insert_with(|| context.waker().clone());
-                }
+                shared.wait_for_output(self.id, context.waker());
                 drop(shared);
                 return Pin::new(&mut self.stream).poll_flush(context);
             }

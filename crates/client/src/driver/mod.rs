@@ -1,51 +1,58 @@
-//! Runs the core on tokio: one task per connection, one for the timer, and one lock.
+//! Runs the core under one lock, and delivers its outputs to futures and streams. The sockets and
+//! the timer are tokio's (`native`), or those of a [`Host`].
 
+#[cfg(feature = "native")]
 mod connection;
+mod host;
+#[cfg(feature = "native")]
+mod native;
+mod sleep;
 mod waiters;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+use std::time::Duration;
 
-use connection::FinalOutput;
-use leasehold_net::Connector;
-use leasehold_os::read_clock;
+pub use host::Host;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
     self as protocol, Answer, Body, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
     WatchBlock, WatchFilter,
 };
 use rustc_hash::FxHashMap;
+use sleep::Sleepers;
 use slotmap::{SecondaryMap, SlotMap};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::AbortHandle;
 use waiters::{Stream, Waiters};
 pub(crate) use waiters::{StreamId, Ticket};
 
-use crate::api::to_configuration_error;
 use crate::{
-    ClientOptions, Error, HandleOptions, Profile, ReadOptions, RequestOptions, Result, TaggedEvent,
-    TransactionBuffer, TransactionNumber,
+    Error, HandleOptions, ReadOptions, RequestOptions, Result, TaggedEvent, TransactionBuffer,
+    TransactionNumber,
 };
-use leasehold_client_core::{
-    Action, ConnectionId, Core, CoreConfig, Credential, HandleId, Peer, Reply, Submitted, Target,
-};
+use leasehold_client_core::{Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target};
 
 const WATCH_QUEUE_BLOCKS: usize = 64;
 
 pub(crate) struct Driver {
     shared: Mutex<Shared>,
-    /// Tasks hold weak references, so that they end with the last user of the client.
-    this: Weak<Self>,
-    runtime: tokio::runtime::Handle,
-    connector: Connector,
-    ledger_addresses: Vec<String>,
+    node_count: usize,
+}
+
+/// Performs the core's actions, and supplies its clock.
+enum Platform {
+    /// The host polls the actions itself, and sets this time.
+    Hosted(Time),
+    #[cfg(feature = "native")]
+    Native(native::Sockets),
 }
 
 struct Shared {
     core: Core,
-    connections: SecondaryMap<ConnectionId, ConnectionTask>,
+    platform: Platform,
+    sleepers: Sleepers,
     requests: FxHashMap<RequestId, oneshot::Sender<Result<Reply>>>,
     watches: FxHashMap<RequestId, mpsc::Sender<Result<WatchBlock>>>,
     waiters: SecondaryMap<HandleId, Waiters>,
@@ -54,71 +61,41 @@ struct Shared {
     full_stream_count: usize,
 }
 
-struct ConnectionTask {
-    task: AbortHandle,
-    /// Present while the task waits for output.
-    waker: Option<Waker>,
-    final_output: FinalOutput,
-}
-
-/// A process may exit right after it drops its client, and its executors still need the releases.
-impl Drop for Shared {
-    fn drop(&mut self) {
-        for (id, connection) in &self.connections {
-            let mut output = Vec::new();
-            self.core.take_output(id, &mut output);
-            connection.final_output.get_or_init(|| output);
-        }
-    }
-}
-
-impl Drop for ConnectionTask {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
 /// Awaits a result that the driver sends.
 pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
     receiver.await.unwrap_or_else(|_| Err(Error::Timeout("the client was dropped".to_owned())))
 }
 
 impl Driver {
-    pub fn start(profile: &Profile, options: ClientOptions) -> Result<Arc<Self>> {
-        let runtime = tokio::runtime::Handle::try_current().map_err(to_configuration_error)?;
-        let connector = profile.create_connector().map_err(to_configuration_error)?;
-        let ledger_addresses = profile.list_ledger_addresses();
-        if ledger_addresses.is_empty() {
-            return Err(to_configuration_error("the profile lists no ledger node"));
-        }
-        let config = CoreConfig {
-            chain_id: profile.chain_id,
-            node_count: ledger_addresses.len(),
-            connections_per_executor: options.connections_per_executor,
-            seed: rand::random(),
-        };
+    fn new(config: CoreConfig, platform: Platform, now: Time) -> Self {
         let shared = Mutex::new(Shared {
-            core: Core::new(config, read_clock()),
-            connections: SecondaryMap::new(),
+            core: Core::new(config, now),
+            platform,
+            sleepers: Sleepers::default(),
             requests: FxHashMap::default(),
             watches: FxHashMap::default(),
             waiters: SecondaryMap::new(),
             streams: SlotMap::default(),
             full_stream_count: 0,
         });
-        let driver = Arc::new_cyclic(|this| Self {
-            shared,
-            this: this.clone(),
-            runtime,
-            connector,
-            ledger_addresses,
-        });
-        driver.runtime.spawn(run_timer(driver.this.clone()));
-        Ok(driver)
+        Self { shared, node_count: config.node_count }
     }
 
     pub fn get_node_count(&self) -> usize {
-        self.ledger_addresses.len()
+        self.node_count
+    }
+
+    pub fn read_clock(&self) -> Time {
+        self.lock().read_clock()
+    }
+
+    /// Runs the timers that are due. Returns the delay until the next call.
+    fn handle_timeout(&self) -> Duration {
+        self.update(|shared, now| {
+            shared.core.handle_timeout(now);
+            shared.sleepers.wake_due(now);
+            shared.core.get_deadline() - now
+        })
     }
 
     #[inline]
@@ -130,48 +107,15 @@ impl Driver {
     /// time never decreases.
     fn update<T>(&self, update: impl FnOnce(&mut Shared, Time) -> T) -> T {
         let mut shared = self.lock();
-        let output = update(&mut shared, read_clock());
+        let now = shared.read_clock();
+        let output = update(&mut shared, now);
         shared.deliver_outputs();
-        self.perform_actions(&mut shared);
+        shared.perform_actions();
         output
     }
 
     pub fn update_core<T>(&self, update: impl FnOnce(&mut Core, Time) -> T) -> T {
         self.update(|shared, now| update(&mut shared.core, now))
-    }
-
-    #[inline]
-    fn perform_actions(&self, shared: &mut Shared) {
-        while let Some(action) = shared.core.poll_action() {
-            match action {
-                Action::Transmit(id) => {
-                    if let Some(waker) =
-                        shared.connections.get_mut(id).and_then(|task| task.waker.take())
-                    {
-                        waker.wake();
-                    }
-                }
-                Action::Connect(id, peer) => {
-                    let address = match peer {
-                        Peer::Ledger(node) => self.ledger_addresses[usize::from(node)].clone(),
-                        Peer::Executor { address, .. } => address,
-                    };
-                    let final_output = FinalOutput::default();
-                    let run = connection::run_connection(
-                        self.this.clone(),
-                        self.connector.clone(),
-                        id,
-                        address,
-                        final_output.clone(),
-                    );
-                    let task = self.runtime.spawn(run).abort_handle();
-                    shared
-                        .connections
-                        .insert(id, ConnectionTask { task, waker: None, final_output });
-                }
-                Action::Disconnect(id) => drop(shared.connections.remove(id)),
-            }
-        }
     }
 
     async fn request(&self, start: impl FnOnce(&mut Core, Time) -> RequestId) -> Result<Reply> {
@@ -261,7 +205,7 @@ impl Driver {
         if let Ok(mut shared) = self.shared.lock() {
             shared.core.release_handle(id);
             shared.waiters.remove(id);
-            self.perform_actions(&mut shared);
+            shared.perform_actions();
         }
     }
 
@@ -299,7 +243,7 @@ impl Driver {
             return Err(protocol::Error::Overloaded { reason, retry_after_ms: 0 }.into());
         }
         let number = shared.core.submit_transaction(id, transaction, result)?;
-        self.perform_actions(shared);
+        shared.perform_actions();
         Ok(number)
     }
 
@@ -340,6 +284,22 @@ impl Driver {
 pub(crate) type WatchReceiver = mpsc::Receiver<Result<WatchBlock>>;
 
 impl Shared {
+    fn read_clock(&self) -> Time {
+        match self.platform {
+            Platform::Hosted(now) => now,
+            #[cfg(feature = "native")]
+            Platform::Native(_) => leasehold_os::read_clock(),
+        }
+    }
+
+    #[inline]
+    fn perform_actions(&mut self) {
+        #[cfg(feature = "native")]
+        if let Platform::Native(sockets) = &mut self.platform {
+            sockets.perform_actions(&mut self.core);
+        }
+    }
+
     fn deliver_outputs(&mut self) {
         for (id, event) in self.core.drain_events() {
             if let Some(waiters) = self.waiters.get_mut(id) {
@@ -374,16 +334,5 @@ impl Shared {
             self.watches.remove(&id);
             self.core.stop_watch(id);
         }
-    }
-}
-
-async fn run_timer(driver: Weak<Driver>) {
-    while let Some(delay) = driver.upgrade().map(|driver| {
-        driver.update_core(|core, now| {
-            core.handle_timeout(now);
-            core.get_deadline() - now
-        })
-    }) {
-        tokio::time::sleep(delay).await;
     }
 }

@@ -1,0 +1,162 @@
+//! A client whose host supplies the clock, the timer and the connections, as a browser must.
+
+use std::cell::RefCell;
+use std::ffi::c_char;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use leasehold_client::Host;
+use leasehold_client::protocol::Time;
+use leasehold_client_core::{Action, ConnectionId, CoreConfig, Peer};
+use rustc_hash::FxHashMap;
+
+use super::client::{Client, Transport, lock_mutex};
+use super::{to_slice, to_text};
+use crate::event::{Event, EventKind};
+use crate::value::{ToValue, Value};
+
+thread_local! {
+    static LAST_OUTPUT: RefCell<Value> = const { RefCell::new(Value::Null) };
+}
+
+/// Gives each connection a consecutive ID, which a host's doubles represent exactly.
+pub(super) struct Connections {
+    host: Host,
+    last_id: u64,
+    connections: FxHashMap<u64, ConnectionId>,
+    ids: FxHashMap<ConnectionId, u64>,
+}
+
+impl Connections {
+    pub fn poll_action(&mut self) -> Option<Event> {
+        Some(match self.host.update_core(|core, _| core.poll_action())? {
+            Action::Connect(connection, peer) => {
+                self.last_id += 1;
+                self.connections.insert(self.last_id, connection);
+                self.ids.insert(connection, self.last_id);
+                let peer = match peer {
+                    Peer::Ledger(node) => node.to_value(),
+                    Peer::Executor { address, .. } => address.to_value(),
+                };
+                Event::with_value(EventKind::Connect, self.last_id, peer)
+            }
+            Action::Transmit(connection) => Event::new(EventKind::Transmit, self.ids[&connection]),
+            Action::Disconnect(connection) => {
+                let id = self.ids.remove(&connection).unwrap_or_default();
+                self.connections.remove(&id);
+                Event::new(EventKind::Disconnect, id)
+            }
+        })
+    }
+}
+
+impl Client {
+    pub(super) fn get_connections(&self) -> Option<&Mutex<Connections>> {
+        match &self.transport {
+            Transport::Hosted(connections) => Some(connections),
+            #[cfg(not(target_family = "wasm"))]
+            Transport::Native(_) => None,
+        }
+    }
+
+    /// Does nothing if the client is not hosted, or no longer has connection `id`.
+    fn update_connection(&self, id: u64, update: impl FnOnce(&Host, ConnectionId)) {
+        if let Some(connections) = self.get_connections().map(lock_mutex)
+            && let Some(&connection) = connections.connections.get(&id)
+        {
+            update(&connections.host, connection);
+        }
+    }
+}
+
+fn to_time(now_ms: f64) -> Time {
+    Time::from_nanos((now_ms * 1e6) as u64)
+}
+
+/// Creates a client that does no I/O. `now_ms` is a reading of a monotonic clock. It takes ownership
+/// of `options`, a map with `chain_id`, `node_count`, a `seed` of 32 random bytes, and optionally
+/// `key` and `timeout_ms`. Returns null after an error.
+#[unsafe(no_mangle)]
+pub extern "C" fn leasehold_create_hosted_client(
+    options: Option<Box<Value>>,
+    now_ms: f64,
+) -> Option<Box<Client>> {
+    #[cfg(target_family = "wasm")]
+    super::wasm::record_panics();
+    Client::create(options, |options| {
+        let config = CoreConfig {
+            chain_id: options.take("chain_id")?,
+            node_count: options.take("node_count")?,
+            connections_per_executor: 1,
+            seed: options.take("seed")?,
+        };
+        let host = Host::new(config, to_time(now_ms))?;
+        let client = host.create_client();
+        let (connections, ids) = Default::default();
+        let connections = Connections { host, last_id: 0, connections, ids };
+        Ok((client, Transport::Hosted(Mutex::new(connections))))
+    })
+}
+
+/// Advances a hosted client's clock. Call it before a call, a timeout, input or a disconnect.
+#[unsafe(no_mangle)]
+pub extern "C" fn leasehold_set_time(client: &Client, now_ms: f64) {
+    if let Some(connections) = client.get_connections() {
+        lock_mutex(connections).host.set_time(to_time(now_ms));
+    }
+}
+
+/// Runs a hosted client's timers. Returns the milliseconds after which to call it again.
+#[unsafe(no_mangle)]
+pub extern "C" fn leasehold_handle_timeout(client: &Client) -> u32 {
+    let delay = client
+        .get_connections()
+        .map_or(Duration::MAX, |connections| lock_mutex(connections).host.handle_timeout());
+    u32::try_from(delay.as_nanos().div_ceil(1_000_000)).unwrap_or(u32::MAX)
+}
+
+/// Passes on the next bytes that `connection` received.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn leasehold_handle_input(
+    client: &Client,
+    connection: u64,
+    data: *const u8,
+    length: usize,
+) {
+    // SAFETY: the module's contract.
+    let bytes = unsafe { to_slice(data, length) };
+    client.update_connection(connection, |host, connection| {
+        host.update_core(|core, now| core.handle_input(now, connection, bytes));
+        // A browser delays the timers of a hidden page, but not its input.
+        host.handle_timeout();
+    });
+}
+
+/// Reports that `connection` failed to open, or ended. Errors quote `reason`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn leasehold_handle_disconnect(
+    client: &Client,
+    connection: u64,
+    reason: *const c_char,
+) {
+    // SAFETY: the module's contract.
+    let reason = unsafe { to_text(reason) }.into_owned();
+    client.update_connection(connection, |host, connection| {
+        host.update_core(|core, now| core.handle_disconnect(now, connection, reason));
+    });
+}
+
+/// Returns the bytes to write to `connection`, until this thread calls it again. They are whole
+/// frames, each a payload after its length in four little-endian bytes.
+#[unsafe(no_mangle)]
+pub extern "C" fn leasehold_take_output(client: &Client, connection: u64) -> *const Value {
+    LAST_OUTPUT.with(|last| {
+        let mut output = if let Value::Bytes(bytes) = last.take() { bytes } else { Vec::new() };
+        output.clear();
+        client.update_connection(connection, |host, connection| {
+            host.update_core(|core, _| core.take_output(connection, &mut output));
+        });
+        last.replace(Value::Bytes(output));
+        last.as_ptr().cast_const()
+    })
+}

@@ -1,0 +1,95 @@
+//! The methods that read and write the ledger.
+
+use leasehold_client::protocol::{Consistency, KeyList, WatchFilter};
+use leasehold_client::{Client, ReadOptions, Result};
+
+use super::open::NameOrNumber;
+use super::{Call, to_call, to_stream};
+use crate::arguments::Arguments;
+use crate::create_invalid_error;
+use crate::value::ToValue;
+
+const PAGE_LENGTH: u32 = 1000;
+
+/// Returns `None` if there is no such method.
+pub fn create_client_call(
+    client: Client,
+    method: &str,
+    arguments: &mut Arguments,
+) -> Result<Option<Call>> {
+    Ok(Some(match method {
+        "read" => {
+            let keys = arguments.take("keys")?;
+            let consistency = (arguments.take::<Option<_>>("min_height")?)
+                .map_or(Consistency::Linearizable, Consistency::MinHeight);
+            let options = ReadOptions { consistency, ..ReadOptions::default() };
+            to_call(async move { client.read_with_options(keys, options).await })
+        }
+        "write" => {
+            let transaction = arguments.take("transaction")?;
+            to_call(async move { client.write(transaction).await })
+        }
+        "resolve_transaction" => {
+            let id = arguments.take("transaction_id")?;
+            let height = arguments.take("valid_until_height")?;
+            to_call(async move { client.resolve_transaction(id, height).await })
+        }
+        "wait_until_writable" => {
+            let keys: KeyList = arguments.take("keys")?;
+            let _timeout: Option<std::time::Duration> = arguments.take("timeout_ms")?;
+            to_call(
+                async move { client.wait_until_writable(keys.iter().collect::<Vec<_>>()).await },
+            )
+        }
+        "get_delegation" => match arguments.take("delegation")? {
+            NameOrNumber::Name(name) => {
+                to_call(async move { client.get_delegation_by_name(&name).await })
+            }
+            NameOrNumber::Number(number) => {
+                to_call(async move { client.get_delegation(number).await })
+            }
+        },
+        "list_delegations" => to_call(async move { client.list_delegations().await }),
+        "list_leases" => to_call(async move { client.list_leases().await }),
+        "get_owner_id" => to_call(async move { Ok(client.get_own_principal().await?.id) }),
+        "get_height" => to_call(async move { client.get_height().await }),
+        "list_records" => create_listing(client, arguments.take("prefix")?),
+        "watch" => create_watch(client, arguments)?,
+        "follow_outcomes" => {
+            let cursor = arguments.take::<Option<_>>("after_cursor")?.unwrap_or(0);
+            let feed = client.follow_outcomes(arguments.take("owner")?, cursor);
+            let stream = to_stream(feed, |feed| {
+                Box::pin(async { Ok(Some(feed.next_outcome().await?.to_value())) })
+            });
+            Box::pin(async { Ok(stream) })
+        }
+        _ => return Ok(None),
+    }))
+}
+
+fn create_listing(client: Client, prefix: String) -> Call {
+    // The last element is `None` after the last page.
+    let stream = to_stream((client, prefix, Some(None::<String>)), |(client, prefix, next)| {
+        Box::pin(async {
+            let Some(after) = next else { return Ok(None) };
+            let page = client.list_records(prefix, after.as_deref(), PAGE_LENGTH).await?;
+            *next = page.next_after.map(Some);
+            Ok(Some(page.records.to_value()))
+        })
+    });
+    Box::pin(async { Ok(stream) })
+}
+
+fn create_watch(client: Client, arguments: &mut Arguments) -> Result<Call> {
+    let filter = match (arguments.take("prefix")?, arguments.take("delegation")?) {
+        (Some(prefix), None) => WatchFilter::Prefix(prefix),
+        (None, Some(number)) => WatchFilter::Delegation(number),
+        _ => return Err(create_invalid_error("a watch needs either a prefix or a delegation")),
+    };
+    let after_height = arguments.take("after_height")?;
+    Ok(Box::pin(async move {
+        Ok(to_stream(client.watch(filter, after_height).await?, |watch| {
+            Box::pin(async { Ok(Some(watch.next_block().await?.to_value())) })
+        }))
+    }))
+}

@@ -1,0 +1,50 @@
+//! The methods of a handle.
+
+use leasehold_client::{Delegation, Result, TokenOptions};
+
+use super::token::read_token_options;
+use super::{Call, to_call};
+use crate::arguments::Arguments;
+use crate::value::ToValue;
+
+/// Returns `None` if there is no such method.
+pub fn create_handle_call(
+    handle: Delegation,
+    method: &str,
+    arguments: &mut Arguments,
+) -> Result<Option<Call>> {
+    Ok(Some(match method {
+        "read" => to_call(async move { handle.read().await }),
+        "resume" => to_call(async move { handle.resume().await }),
+        "revoke" => to_call(async move { handle.revoke().await }),
+        "abandon" => to_call(async move { handle.close().await }),
+        "extend" => {
+            let duration = arguments.take("duration_ms")?;
+            to_call(async move { handle.extend(duration).await })
+        }
+        "close_slots" => {
+            let slots: Vec<_> = arguments.take("slots")?;
+            to_call(async move { handle.close_slots(slots).await })
+        }
+        // The remaining methods complete at once.
+        "request_checkpoint" => to_call(async move {
+            handle.request_checkpoint();
+            Ok(())
+        }),
+        "acknowledge_rollback" => to_call(async move {
+            Ok(handle.acknowledge_rollback().map(|rollback| rollback.state.to_value()))
+        }),
+        "close" => to_call(async move { handle.release_slot() }),
+        "issue_token" => {
+            let slot = arguments.take("slot")?;
+            let options = read_token_options(arguments)?;
+            to_call(async move { handle.issue_token(slot, &options) })
+        }
+        "issue_observer_token" => {
+            let mut validity = TokenOptions::default().validity;
+            arguments.take_into("validity_ms", &mut validity)?;
+            to_call(async move { handle.issue_observer_token(validity) })
+        }
+        _ => return Ok(None),
+    }))
+}

@@ -1,0 +1,97 @@
+//! The methods that create a handle.
+
+use std::future::IntoFuture;
+
+use leasehold_client::protocol::{DelegationNumber, Placement};
+use leasehold_client::{Client, Delegation, EventStream, HandleBuilder, NewDelegation, Result};
+
+use super::{Call, Output};
+use crate::arguments::{Arguments, FromValue};
+use crate::value::Value;
+
+pub enum NameOrNumber {
+    Name(String),
+    Number(DelegationNumber),
+}
+
+impl FromValue for NameOrNumber {
+    fn from_value(value: Value, name: &str) -> Result<Self> {
+        match value {
+            Value::Integer(number) => Ok(Self::Number(DelegationNumber(number))),
+            value => String::from_value(value, name).map(Self::Name),
+        }
+    }
+}
+
+/// Passes each argument that is present to the builder's method.
+macro_rules! apply_options {
+    ($builder:ident, $arguments:ident, { $($name:literal => $method:ident),* $(,)? }) => {$(
+        if let Some(value) = $arguments.take($name)? {
+            $builder = $builder.$method(value);
+        }
+    )*};
+}
+
+/// Returns `None` if there is no such method. The handle's events go to `stream`, tagged with `id`.
+pub fn create_open_call(
+    client: &Client,
+    method: &str,
+    arguments: &mut Arguments,
+    stream: &EventStream,
+    id: u64,
+) -> Result<Option<Call>> {
+    let builder = match method {
+        "delegate" => {
+            let builder = describe_delegation(client, arguments)?.events(stream, id);
+            return open_handle(builder, arguments).map(Some);
+        }
+        "attach" => match arguments.take("delegation")? {
+            NameOrNumber::Name(name) => client.attach(name),
+            NameOrNumber::Number(number) => client.attach_by_number(number),
+        },
+        "join" => client.join(arguments.take::<String>("token")?),
+        _ => return Ok(None),
+    };
+    open_handle(builder.events(stream, id), arguments).map(Some)
+}
+
+fn describe_delegation(
+    client: &Client,
+    arguments: &mut Arguments,
+) -> Result<HandleBuilder<NewDelegation>> {
+    let executor: Option<String> = arguments.take("executor")?;
+    let mut builder = client
+        .delegate(arguments.take::<String>("name")?)
+        .keys(arguments.take::<Vec<String>>("keys")?)
+        .placement(Placement { is_required: executor.is_some(), executor, ..Placement::default() });
+    apply_options!(builder, arguments, {
+        "transaction" => transaction,
+        "duration_ms" => duration,
+        "checkpoint_interval_ms" => checkpoint_interval,
+        "weight" => weight,
+    });
+    Ok(builder)
+}
+
+fn open_handle<T>(mut builder: HandleBuilder<T>, arguments: &mut Arguments) -> Result<Call>
+where
+    HandleBuilder<T>: IntoFuture<Output = Result<Delegation>, IntoFuture: Send + 'static>,
+{
+    apply_options!(builder, arguments, { "slot" => slot });
+    if arguments.take_or("read_only", false)? {
+        builder = builder.read_only();
+    }
+    if arguments.take_or("subscribe", false)? {
+        builder = builder.subscribe();
+    }
+    // `replay` enables `auto_resume`, which an explicit value then overrides.
+    apply_options!(builder, arguments, {
+        "replay" => replay,
+        "auto_resume" => auto_resume,
+        "auto_revoke" => auto_revoke,
+        "replay_timeout_ms" => replay_timeout,
+        "buffer_bytes" => buffer_bytes,
+    });
+    let opening = builder.into_future();
+    Ok(Box::pin(async move { opening.await.map(Output::Handle) }))
+}

@@ -1,0 +1,161 @@
+//! Translates between one handle and the ABI: keys to indexes, and events to notices.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use leasehold_client::protocol::{Operation, RecordIndex, Version, decode_operations};
+use leasehold_client::{
+    self as client, Delegation, Error, Result, State, TransactionBuffer, TransactionNumber, Update,
+};
+use rustc_hash::FxHashMap;
+
+use crate::event::{Event, EventKind};
+use crate::operations::{decode_text, resolve_operations};
+use crate::value::{ToValue, Value, to_items};
+
+#[derive(Default)]
+pub struct Handle {
+    /// `None` until the call that opens the handle has completed.
+    pub delegation: Option<Delegation>,
+    /// The indexes of the keys that transactions have named.
+    indexes: FxHashMap<Box<[u8]>, RecordIndex>,
+    /// The state to which updates apply. `None` after updates were lost, until a read replaces it.
+    state: Option<Arc<State>>,
+    /// The session has to start that read.
+    needs_read: bool,
+}
+
+impl Handle {
+    #[inline]
+    pub fn submit_transaction(
+        &mut self,
+        encoding: &[u8],
+        result: Option<&[u8]>,
+        buffer: &mut TransactionBuffer,
+    ) -> Result<TransactionNumber> {
+        let Self { delegation: Some(delegation), indexes, .. } = self else {
+            return Err(crate::create_invalid_error("the handle has not opened yet"));
+        };
+        resolve_operations(encoding, buffer, |key| match indexes.get(key) {
+            Some(&index) => Ok(index),
+            None => {
+                let index = delegation.get_record_index(decode_text(key)?)?;
+                indexes.insert(key.into(), index);
+                Ok(index)
+            }
+        })?;
+        match result {
+            Some(result) => delegation.submit_finish(buffer, result),
+            None => delegation.submit(buffer),
+        }
+    }
+
+    /// Appends the ABI's events for `event` to `output`. `id` is the handle's.
+    pub fn translate_event(&mut self, id: u64, event: client::Event, output: &mut VecDeque<Event>) {
+        let create_failure = |first, last, error: &Error| Event {
+            first,
+            last,
+            ..Event::with_value(EventKind::Failed, id, error.to_value())
+        };
+        let notice = match event {
+            client::Event::Applied {
+                first,
+                count,
+                delegation,
+                last_sequence,
+                is_sequence_exact,
+            } => {
+                return output.push_back(Event {
+                    first,
+                    last: first + u64::from(count) - 1,
+                    delegation: delegation.0,
+                    sequence: last_sequence.0,
+                    is_sequence_exact,
+                    ..Event::new(EventKind::Applied, id)
+                });
+            }
+            client::Event::Committed { through, checkpoint } => {
+                return output.push_back(Event {
+                    last: through,
+                    delegation: checkpoint.delegation.0,
+                    sequence: checkpoint.sequence.0,
+                    height: checkpoint.height.0,
+                    ..Event::new(EventKind::Committed, id)
+                });
+            }
+            client::Event::Rejected { number, error } => {
+                return output.push_back(create_failure(number, number, &error));
+            }
+            client::Event::RolledBack { first, last, rollback } => {
+                self.state = Some(Arc::new(rollback.state.clone()));
+                let notice = map! { type: "rolled_back", state: rollback.state };
+                if first <= last {
+                    output.push_back(create_failure(first, last, &Error::RolledBack(rollback)));
+                }
+                notice
+            }
+            client::Event::Started(started) => {
+                map! { type: "started", assignment: started.assignment, executor: started.executor }
+            }
+            client::Event::Opened(state) => {
+                map! { type: "opened", state: &*self.state.insert(state) }
+            }
+            client::Event::Snapshot(state) if self.state.is_none() => {
+                map! { type: "state_replaced", state: &*self.state.insert(state) }
+            }
+            client::Event::Snapshot(_) => return,
+            client::Event::Update(update) => match self.apply_update(&update) {
+                Some(notice) => notice,
+                None => return,
+            },
+            client::Event::UpdatesDropped => return self.discard_state(),
+            client::Event::Replayed { first, last, delegation } => {
+                map! { type: "replayed", first, last, delegation }
+            }
+            client::Event::Ended(delegation) => map! { type: "ended", delegation },
+            client::Event::Closed(reason) => map! { type: "closed", reason: &*reason },
+        };
+        output.push_back(Event::with_value(EventKind::Notice, id, notice));
+    }
+
+    /// Returns the delegation if the session has to read it.
+    pub fn take_read_request(&mut self) -> Option<Delegation> {
+        let delegation = self.delegation.as_ref()?;
+        std::mem::take(&mut self.needs_read).then(|| delegation.clone())
+    }
+
+    fn discard_state(&mut self) {
+        (self.state, self.needs_read) = (None, true);
+    }
+
+    /// Returns the notice, which has the whole values of the changed records, so that no language
+    /// interprets an update.
+    fn apply_update(&mut self, update: &Update) -> Option<Value> {
+        let state = self.state.as_mut().filter(|state| state.sequence < update.sequence)?;
+        if Arc::make_mut(state).apply_update(update).is_err() {
+            self.discard_state();
+            return None;
+        }
+        let mut changed: Vec<RecordIndex> = Vec::new();
+        for operation in decode_operations(&update.operations).flatten() {
+            if let Operation::Transfer { target, .. } = operation {
+                changed.push(target);
+            }
+            changed.extend((!operation.is_guard()).then(|| operation.get_header().1));
+        }
+        let records = || {
+            state
+                .iter()
+                .enumerate()
+                .filter(|(index, _)| changed.contains(&(*index as RecordIndex)))
+                .map(|(_, record)| record)
+        };
+        Some(map! {
+            type: "update",
+            sequence: update.sequence,
+            version: Version::Executor { delegation: state.delegation, sequence: update.sequence },
+            changed_keys: to_items(records().map(|(key, _)| key)),
+            values: to_items(records().map(|(_, value)| value)),
+        })
+    }
+}

@@ -1,0 +1,114 @@
+//! The ABI's encoding of a transaction, which names records by key.
+//!
+//! Every operation has one layout, so a language needs one function to build them all: its kind in
+//! one byte; its offset, the length of its value and the length of its key, each in four
+//! little-endian bytes; the value; and the key.
+
+use leasehold_client::protocol::{self, Operation, RecordIndex, Version};
+use leasehold_client::{Error, Result, Transaction, TransactionBuffer};
+
+/// The first byte of an encoded operation. The comments describe the operation's value.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum OperationKind {
+    /// The bytes to write at the offset.
+    Patch,
+    /// The record's new value.
+    Put,
+    Delete,
+    /// A signed 64-bit delta.
+    Add,
+    /// A 64-bit amount, the target's 32-bit offset, and the target's key.
+    Transfer,
+    /// The expected value.
+    ExpectValue,
+    /// The expected version, as text.
+    ExpectVersion,
+    ExpectAbsent,
+}
+
+const KINDS: [OperationKind; 8] = {
+    use OperationKind::*;
+    [Patch, Put, Delete, Add, Transfer, ExpectValue, ExpectVersion, ExpectAbsent]
+};
+const HEADER_BYTES: usize = 13;
+
+#[cold]
+fn create_malformed_error() -> Error {
+    protocol::Error::Malformed("the encoding of the transaction is not valid".to_owned()).into()
+}
+
+pub fn decode_text(encoding: &[u8]) -> Result<&str> {
+    str::from_utf8(encoding).map_err(|_| crate::create_invalid_error("a key is not valid UTF-8"))
+}
+
+/// Removes the first operation from `input`. `resolve_key` gives each key its index.
+#[inline(always)]
+fn take_operation<'a>(
+    input: &mut &'a [u8],
+    mut resolve_key: impl FnMut(&'a [u8]) -> Result<RecordIndex>,
+) -> Result<Operation<'a>> {
+    let Some((header, rest)) = input.split_first_chunk::<HEADER_BYTES>() else {
+        return Err(create_malformed_error());
+    };
+    let &[kind, o0, o1, o2, o3, v0, v1, v2, v3, k0, k1, k2, k3] = header;
+    let offset = u32::from_le_bytes([o0, o1, o2, o3]);
+    let value_length = u32::from_le_bytes([v0, v1, v2, v3]) as usize;
+    let key_length = u32::from_le_bytes([k0, k1, k2, k3]) as usize;
+    if value_length > rest.len() || key_length > rest.len() - value_length {
+        return Err(create_malformed_error());
+    }
+    let (value, key) = (&rest[..value_length], &rest[value_length..value_length + key_length]);
+    *input = &rest[value_length + key_length..];
+    let record = resolve_key(key)?;
+    Ok(match KINDS.get(usize::from(kind)).ok_or_else(create_malformed_error)? {
+        OperationKind::Patch => Operation::Patch { record, offset, bytes: value },
+        OperationKind::Put => Operation::Put { record, value },
+        OperationKind::Delete => Operation::Delete { record },
+        OperationKind::Add => {
+            let delta = value.try_into().map_err(|_| create_malformed_error())?;
+            Operation::Add { record, offset, delta: i64::from_le_bytes(delta) }
+        }
+        OperationKind::Transfer => {
+            let (amount, rest) = value.split_first_chunk().ok_or_else(create_malformed_error)?;
+            let (target_offset, target) =
+                rest.split_first_chunk().ok_or_else(create_malformed_error)?;
+            Operation::Transfer {
+                record,
+                offset,
+                target: resolve_key(target)?,
+                target_offset: u32::from_le_bytes(*target_offset),
+                amount: u64::from_le_bytes(*amount),
+            }
+        }
+        OperationKind::ExpectValue => Operation::ExpectValue { record, value },
+        OperationKind::ExpectVersion => {
+            Operation::ExpectVersion { record, version: decode_text(value)?.parse::<Version>()? }
+        }
+        OperationKind::ExpectAbsent => Operation::ExpectAbsent { record },
+    })
+}
+
+/// Replaces the contents of `buffer` with the operations of `encoding`.
+#[inline]
+pub fn resolve_operations(
+    mut encoding: &[u8],
+    buffer: &mut TransactionBuffer,
+    mut resolve_key: impl FnMut(&[u8]) -> Result<RecordIndex>,
+) -> Result<()> {
+    buffer.clear();
+    while !encoding.is_empty() {
+        buffer.push(take_operation(&mut encoding, &mut resolve_key)?);
+    }
+    Ok(())
+}
+
+pub fn decode_transaction(mut encoding: &[u8]) -> Result<Transaction> {
+    let mut transaction = Transaction::new();
+    while !encoding.is_empty() {
+        let operation =
+            take_operation(&mut encoding, |key| Ok(transaction.intern_key(decode_text(key)?)))?;
+        transaction = transaction.push(operation);
+    }
+    Ok(transaction)
+}

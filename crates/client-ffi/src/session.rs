@@ -1,0 +1,207 @@
+//! One client behind the ABI: its calls in progress, its objects, and the order of its events.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, Waker};
+
+use futures_util::StreamExt;
+use futures_util::future::{AbortHandle, BoxFuture, abortable};
+use futures_util::stream::FuturesUnordered;
+use leasehold_client::{
+    Client, EventStream, Result, TaggedEvent, TransactionBuffer, TransactionNumber,
+};
+use rustc_hash::FxHashMap;
+
+use crate::arguments::Arguments;
+use crate::calls::{self, Call, ItemStream, Output};
+use crate::create_invalid_error;
+use crate::event::Event;
+use crate::handle::Handle;
+use crate::value::Value;
+
+/// The target of the calls that address no handle or stream. No call has this ID.
+const CLIENT_TARGET: u64 = 0;
+
+pub struct Session {
+    client: Client,
+    ignores_unknown_arguments: bool,
+    /// Woken when a call can continue or a handle has an event.
+    waker: Waker,
+    last_id: u64,
+    /// A cancelled call has no output.
+    calls: FuturesUnordered<BoxFuture<'static, (u64, Option<Result<Output>>)>>,
+    cancellers: FxHashMap<u64, AbortHandle>,
+    /// A handle or a stream has the ID of the call that created it.
+    handles: FxHashMap<u64, Handle>,
+    streams: FxHashMap<u64, ItemStream>,
+    event_stream: EventStream,
+    untranslated_events: VecDeque<TaggedEvent>,
+    /// The results that have to wait for the handles' earlier events.
+    results: Vec<Event>,
+    events: VecDeque<Event>,
+    buffer: TransactionBuffer,
+}
+
+impl Session {
+    pub fn new(client: Client, ignores_unknown_arguments: bool, waker: Waker) -> Self {
+        Self {
+            event_stream: client.create_event_stream(),
+            client,
+            ignores_unknown_arguments,
+            waker,
+            last_id: CLIENT_TARGET,
+            calls: FuturesUnordered::new(),
+            cancellers: FxHashMap::default(),
+            handles: FxHashMap::default(),
+            streams: FxHashMap::default(),
+            untranslated_events: VecDeque::new(),
+            results: Vec::new(),
+            events: VecDeque::new(),
+            buffer: TransactionBuffer::new(),
+        }
+    }
+
+    /// Runs the call up to its first wait, so calls and transactions take effect in order.
+    pub fn start_call(&mut self, target: u64, method: &str, input: Value) -> u64 {
+        self.last_id += 1;
+        let id = self.last_id;
+        match self.create_call(id, target, method, input) {
+            Ok(call) => {
+                let (call, canceller) = abortable(call);
+                self.cancellers.insert(id, canceller);
+                self.calls.push(Box::pin(async move { (id, call.await.ok()) }));
+                self.poll_calls();
+            }
+            Err(error) => self.complete_call(id, Err(error)),
+        }
+        id
+    }
+
+    fn create_call(&mut self, id: u64, target: u64, method: &str, input: Value) -> Result<Call> {
+        let arguments = &mut Arguments::new(input)?;
+        let call = if target == CLIENT_TARGET {
+            match calls::create_open_call(&self.client, method, arguments, &self.event_stream, id)?
+            {
+                Some(call) => {
+                    self.handles.insert(id, Handle::default());
+                    Some(call)
+                }
+                None => calls::create_client_call(self.client.clone(), method, arguments)?,
+            }
+        } else if let Some(stream) = self.streams.get(&target) {
+            calls::create_stream_call(stream.clone(), method)
+        } else {
+            let delegation = self.handles.get(&target).and_then(|handle| handle.delegation.clone());
+            let delegation = delegation.ok_or_else(|| create_target_error(target))?;
+            calls::create_handle_call(delegation, method, arguments)?
+        };
+        let call = call.ok_or_else(|| {
+            create_invalid_error(format!("target {target} has no method {method:?}"))
+        })?;
+        if !self.ignores_unknown_arguments {
+            arguments.check_empty()?;
+        }
+        Ok(call)
+    }
+
+    /// Cancels call `id`, and frees the handle or the stream that it created.
+    pub fn release(&mut self, id: u64) {
+        self.handles.remove(&id);
+        self.streams.remove(&id);
+        self.results.retain(|event| event.id != id);
+        if let Some(canceller) = self.cancellers.remove(&id) {
+            canceller.abort();
+            self.poll_calls();
+        }
+    }
+
+    #[inline]
+    pub fn submit_transaction(
+        &mut self,
+        id: u64,
+        encoding: &[u8],
+        result: Option<&[u8]>,
+    ) -> Result<TransactionNumber> {
+        let handle = self.handles.get_mut(&id).ok_or_else(|| create_target_error(id))?;
+        handle.submit_transaction(encoding, result, &mut self.buffer)
+    }
+
+    /// Returns the next event. A result follows every event that the handles had by then, so that
+    /// an application's copy of a handle is as recent as what a call on it returns.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        if self.events.is_empty() {
+            self.poll_calls();
+            self.translate_events();
+            self.events.extend(self.results.drain(..));
+        }
+        self.events.pop_front()
+    }
+
+    /// Returns the result of call `id` ahead of the other events.
+    pub fn poll_result(&mut self, id: u64) -> Option<Event> {
+        self.poll_calls();
+        if let Some(index) = self.results.iter().rposition(|event| event.id == id) {
+            return Some(self.results.remove(index));
+        }
+        if self.cancellers.contains_key(&id) {
+            return None;
+        }
+        let index = self.events.iter().position(|event| event.id == id && event.is_result());
+        index.and_then(|index| self.events.remove(index)).or_else(|| {
+            let error = create_invalid_error(format!("call {id} is not in progress"));
+            Some(Event::from_result(id, Err(error)))
+        })
+    }
+
+    fn poll_calls(&mut self) {
+        while let Poll::Ready(Some((id, output))) =
+            self.calls.poll_next_unpin(&mut Context::from_waker(&self.waker))
+        {
+            if let (Some(_), Some(output)) = (self.cancellers.remove(&id), output) {
+                self.complete_call(id, output);
+            }
+        }
+    }
+
+    fn complete_call(&mut self, id: u64, output: Result<Output>) {
+        let result = output.map(|output| match output {
+            Output::Value(value) => value,
+            Output::Handle(delegation) => {
+                self.handles.entry(id).or_default().delegation = Some(delegation);
+                Value::Integer(id)
+            }
+            Output::Stream(stream) => {
+                self.streams.insert(id, stream);
+                Value::Integer(id)
+            }
+        });
+        if result.is_err() {
+            self.handles.remove(&id);
+        }
+        self.results.push(Event::from_result(id, result));
+        self.waker.wake_by_ref();
+    }
+
+    fn translate_events(&mut self) {
+        // Polling until the stream is empty would never end under a steady load.
+        let context = &mut Context::from_waker(&self.waker);
+        if self.event_stream.poll_events(context, &mut self.untranslated_events).is_ready() {
+            self.waker.wake_by_ref();
+        }
+        while let Some((id, event)) = self.untranslated_events.pop_front() {
+            let Some(handle) = self.handles.get_mut(&id) else { continue };
+            handle.translate_event(id, event, &mut self.events);
+            if let Some(delegation) = handle.take_read_request() {
+                // The handle gets the state as an event, so nobody needs the result.
+                self.calls.push(Box::pin(async move {
+                    while let Err(leasehold_client::Error::Timeout(_)) = delegation.read().await {}
+                    (CLIENT_TARGET, None)
+                }));
+            }
+        }
+    }
+}
+
+#[cold]
+fn create_target_error(target: u64) -> leasehold_client::Error {
+    create_invalid_error(format!("{target} is not the ID of an open handle or stream"))
+}

@@ -1,0 +1,138 @@
+//! The sockets and the timer on tokio: one task per connection, and one for the timer.
+
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::task::Waker;
+
+use leasehold_client_core::{Action, ConnectionId, Core, CoreConfig, Peer};
+use leasehold_net::Connector;
+use slotmap::SecondaryMap;
+use tokio::task::AbortHandle;
+
+use super::connection::{FinalOutput, run_connection};
+use super::{Driver, Platform, Shared};
+use crate::{Client, ClientOptions, Error, Profile, Result};
+
+impl Client {
+    /// Creates a client on the current tokio runtime. It connects when it needs to, and signs with
+    /// the profile's key, if the profile has one.
+    pub fn new(profile: &Profile) -> Result<Self> {
+        Self::with_options(profile, ClientOptions::default())
+    }
+
+    /// As [`new`](Self::new), with the profile in the file at `path`.
+    pub fn from_file(path: impl AsRef<Path>) -> Result<Self> {
+        Self::new(&Profile::load(path.as_ref()).map_err(to_configuration_error)?)
+    }
+
+    pub fn with_options(profile: &Profile, options: ClientOptions) -> Result<Self> {
+        let key = profile.load_key().map_err(to_configuration_error)?;
+        Ok(Self::from_driver(start_driver(profile, options)?, key, options.request))
+    }
+}
+
+fn to_configuration_error(error: impl std::fmt::Display) -> Error {
+    Error::Configuration(format!("{error:#}"))
+}
+
+fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>> {
+    let runtime = tokio::runtime::Handle::try_current().map_err(to_configuration_error)?;
+    let connector = profile.create_connector().map_err(to_configuration_error)?;
+    let ledger_addresses = profile.list_ledger_addresses();
+    if ledger_addresses.is_empty() {
+        return Err(to_configuration_error("the profile lists no ledger node"));
+    }
+    let config = CoreConfig {
+        chain_id: profile.chain_id,
+        node_count: ledger_addresses.len(),
+        connections_per_executor: options.connections_per_executor,
+        seed: rand::random(),
+    };
+    let driver = Arc::new_cyclic(|driver| {
+        let (driver, runtime, tasks) = (driver.clone(), runtime.clone(), SecondaryMap::new());
+        let sockets = Sockets { driver, runtime, connector, ledger_addresses, tasks };
+        Driver::new(config, Platform::Native(sockets), leasehold_os::read_clock())
+    });
+    runtime.spawn(run_timer(Arc::downgrade(&driver)));
+    Ok(driver)
+}
+
+async fn run_timer(driver: Weak<Driver>) {
+    while let Some(delay) = driver.upgrade().map(|driver| driver.handle_timeout()) {
+        tokio::time::sleep(delay).await;
+    }
+}
+
+pub(super) struct Sockets {
+    /// Tasks hold weak references, so that they end with the last user of the client.
+    driver: Weak<Driver>,
+    runtime: tokio::runtime::Handle,
+    connector: Connector,
+    ledger_addresses: Vec<String>,
+    tasks: SecondaryMap<ConnectionId, ConnectionTask>,
+}
+
+struct ConnectionTask {
+    task: AbortHandle,
+    /// Present while the task waits for output.
+    waker: Option<Waker>,
+    final_output: FinalOutput,
+}
+
+impl Drop for ConnectionTask {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Sockets {
+    #[inline]
+    pub fn perform_actions(&mut self, core: &mut Core) {
+        while let Some(action) = core.poll_action() {
+            match action {
+                Action::Transmit(id) => {
+                    if let Some(waker) = self.tasks.get_mut(id).and_then(|task| task.waker.take()) {
+                        waker.wake();
+                    }
+                }
+                Action::Connect(id, peer) => self.start_task(id, peer),
+                Action::Disconnect(id) => drop(self.tasks.remove(id)),
+            }
+        }
+    }
+
+    fn start_task(&mut self, id: ConnectionId, peer: Peer) {
+        let address = match peer {
+            Peer::Ledger(node) => self.ledger_addresses[usize::from(node)].clone(),
+            Peer::Executor { address, .. } => address,
+        };
+        let final_output = FinalOutput::default();
+        let (driver, connector) = (self.driver.clone(), self.connector.clone());
+        let run = run_connection(driver, connector, id, address, final_output.clone());
+        let task = self.runtime.spawn(run).abort_handle();
+        self.tasks.insert(id, ConnectionTask { task, waker: None, final_output });
+    }
+}
+
+impl Shared {
+    /// Wakes `waker` when the connection has output.
+    pub(super) fn wait_for_output(&mut self, id: ConnectionId, waker: &Waker) {
+        if let Platform::Native(sockets) = &mut self.platform
+            && let Some(task) = sockets.tasks.get_mut(id)
+        {
+            task.waker.get_or_insert_with(|| waker.clone());
+        }
+    }
+}
+
+/// A process may exit right after it drops its client, and its executors still need the releases.
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let Platform::Native(sockets) = &self.platform else { return };
+        for (id, connection) in &sockets.tasks {
+            let mut output = Vec::new();
+            self.core.take_output(id, &mut output);
+            connection.final_output.get_or_init(|| output);
+        }
+    }
+}
