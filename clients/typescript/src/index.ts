@@ -1,5 +1,5 @@
-export { Client, type ClientOptions, type DelegateOptions, type WatchBlock } from "./client.js";
-export type { Delegation, TokenOptions } from "./delegation.js";
+export { Client, type WatchBlock } from "./client.js";
+export type { Delegation } from "./delegation.js";
 export {
   CheckpointExpiredError,
   ConflictError,
@@ -9,9 +9,8 @@ export {
   RefusedError,
   RolledBackError,
 } from "./errors.js";
-export type { HandleEvent, HandleOptions } from "./handle.js";
-export type { Applied, Committed } from "./pipeline.js";
+export type { HandleEvent } from "./handle.js";
+export type * from "./options.js";
 export type { Records, State } from "./records.js";
 export { Transaction, type Value } from "./transaction.js";
-export type { LeaseInfo, OutcomeEntry, Receipt } from "./wire/ledger.js";
-export type { Assignment, DelegationInfo, Refusal } from "./wire/types.js";
+export type * from "./types.js";

@@ -1,30 +1,47 @@
 /** Record values, as the ledger and executors return them. */
 
 import { createInvalidError } from "./errors.js";
-import type { WireRecords } from "./wire/ledger.js";
-import { decodeText, decodeValues } from "./wire/postcard.js";
-import { operation } from "./wire/types.js";
+import { decodeText } from "./text.js";
 
-const INTEGER_BYTES = 8;
-
-function toView(value: Uint8Array): DataView {
-  return new DataView(value.buffer, value.byteOffset, value.length);
+interface TableFields {
+  keys: readonly string[];
+  values: readonly (Uint8Array | null)[];
+  versions: readonly (string | null)[];
 }
+
+export interface RecordsFields extends TableFields {
+  height: number;
+  delegations: readonly ({ number: number; sequence: number } | null)[];
+}
+
+export interface StateFields extends TableFields {
+  delegation: number;
+  sequence: number;
+}
+
+/** Successive states share their array of keys, and so one index. */
+const keyIndexes = new WeakMap<readonly string[], Map<string, number>>();
 
 /** Values and versions by key. Both are null for an absent record. */
 abstract class RecordTable {
-  #indexes?: Map<string, number>;
+  readonly keys: readonly string[];
+  readonly values: readonly (Uint8Array | null)[];
+  protected readonly versions: readonly (string | null)[];
 
-  constructor(
-    readonly keys: readonly string[],
-    readonly values: readonly (Uint8Array | null)[],
-    protected readonly versions: readonly (string | null)[],
-  ) {}
+  constructor({ keys, values, versions }: TableFields) {
+    this.keys = keys;
+    this.values = values;
+    this.versions = versions;
+  }
 
   /** Throws if `key` is not one of `keys`. */
   getIndex(key: string): number {
-    this.#indexes ??= new Map(this.keys.map((candidate, index) => [candidate, index]));
-    const index = this.#indexes.get(key);
+    let indexes = keyIndexes.get(this.keys);
+    if (!indexes) {
+      indexes = new Map(this.keys.map((candidate, index) => [candidate, index]));
+      keyIndexes.set(this.keys, indexes);
+    }
+    const index = indexes.get(key);
     if (index === undefined)
       throw createInvalidError(`key ${JSON.stringify(key)} is not one of these records' keys`);
     return index;
@@ -42,7 +59,8 @@ abstract class RecordTable {
   /** Returns the unsigned 64-bit integer at `offset`, or 0 for an absent record. */
   getInteger(key: string, offset = 0): bigint {
     const value = this.getValue(key);
-    return value ? toView(value).getBigUint64(offset, true) : 0n;
+    if (!value) return 0n;
+    return new DataView(value.buffer, value.byteOffset, value.length).getBigUint64(offset, true);
   }
 
   getVersion(key: string): string | null {
@@ -52,66 +70,49 @@ abstract class RecordTable {
 
 /** Ledger records at one height. */
 export class Records extends RecordTable {
-  readonly #metadata: WireRecords["metadata"];
+  readonly height: number;
+  readonly #delegations: RecordsFields["delegations"];
 
-  constructor(
-    readonly height: number,
-    keys: readonly string[],
-    { values, metadata }: WireRecords,
-  ) {
-    super(
-      keys,
-      values,
-      metadata.map(({ version }) => version),
-    );
-    this.#metadata = metadata;
+  constructor(fields: RecordsFields) {
+    super(fields);
+    this.height = fields.height;
+    this.#delegations = fields.delegations;
   }
 
   /** Returns the active delegation that locks `key`, and the sequence of its last checkpoint. */
   getDelegation(key: string): { number: number; sequence: number } | null {
-    return this.#metadata[this.getIndex(key)]?.delegation ?? null;
+    return this.#delegations[this.getIndex(key)] ?? null;
   }
+}
+
+/** The records that one transaction changed, with their new values. */
+export interface Changes {
+  sequence: number;
+  /** The version that all of them have now. */
+  version: string;
+  changedKeys: readonly string[];
+  values: readonly (Uint8Array | null)[];
 }
 
 /** All records of a delegation at one sequence. A ledger checkpoint has no versions. */
 export class State extends RecordTable {
-  constructor(
-    readonly delegation: number,
-    readonly sequence: number,
-    keys: readonly string[],
-    values: readonly (Uint8Array | null)[],
-    versions: readonly (string | null)[] = [],
-  ) {
-    super(keys, values, versions);
+  readonly delegation: number;
+  readonly sequence: number;
+
+  constructor(fields: StateFields) {
+    super(fields);
+    this.delegation = fields.delegation;
+    this.sequence = fields.sequence;
   }
 
-  /** Returns the state after a transaction whose guards and limits the executor has checked. */
-  applyUpdate(sequence: number, operations: Uint8Array): State {
-    const values = [...this.values];
-    const versions = [...this.versions];
-    const setValue = (record: number, value: Uint8Array | null): void => {
-      values[record] = value;
-      versions[record] = `d${String(this.delegation)}.${String(sequence)}`;
-    };
-    const copyValue = (record: number): Uint8Array => {
-      const copy = values[record]?.slice() ?? new Uint8Array(INTEGER_BYTES);
-      setValue(record, copy);
-      return copy;
-    };
-    const addInteger = (record: number, offset: number, delta: bigint): void => {
-      const view = toView(copyValue(record));
-      view.setBigUint64(offset, view.getBigUint64(offset, true) + delta, true);
-    };
-    for (const { type, value } of decodeValues(operation, operations)) {
-      if (type === "patch") copyValue(value.record).set(value.bytes, value.offset);
-      else if (type === "put") setValue(value.record, value.bytes);
-      else if (type === "delete") setValue(value.record, null);
-      else if (type === "add") addInteger(value.record, value.offset, value.delta);
-      else if (type === "transfer") {
-        addInteger(value.record, value.offset, -value.amount);
-        addInteger(value.target, value.targetOffset, value.amount);
-      }
-    }
-    return new State(this.delegation, sequence, this.keys, values, versions);
+  /** Returns the next state. This one stays as it is. */
+  applyChanges({ sequence, version, changedKeys, values: changedValues }: Changes): State {
+    const [values, versions] = [[...this.values], [...this.versions]];
+    changedKeys.forEach((key, position) => {
+      const index = this.getIndex(key);
+      values[index] = changedValues[position] ?? null;
+      versions[index] = values[index] && version;
+    });
+    return new State({ delegation: this.delegation, sequence, keys: this.keys, values, versions });
   }
 }

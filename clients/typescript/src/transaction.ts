@@ -1,18 +1,47 @@
 /** The builder of atomic transactions, for the ledger and for executors alike. */
 
 import { createInvalidError } from "./errors.js";
-import { checkLimit, MAX_OPERATION_BYTES } from "./limits.js";
 import type { Records, State } from "./records.js";
-import { bytes, encodeText, int64, uint32, uint64, Writer } from "./wire/postcard.js";
-import { OPERATION_TYPES, version, type Operation } from "./wire/types.js";
+import { encodeText, isValidUnicode } from "./text.js";
 
 /** Text is stored as UTF-8. */
 export type Value = Uint8Array | string;
-export type IndexResolver = (key: string) => number;
 
+/** `LeaseholdOperationKind`. */
+const enum OperationKind {
+  Patch,
+  Put,
+  Delete,
+  Add,
+  Transfer,
+  ExpectValue,
+  ExpectVersion,
+  ExpectAbsent,
+}
+
+/** The kind, the offset, the value's length and the key's length. */
+const HEADER_BYTES = 13;
 /** Holds a typical tick, so that building one allocates once. */
-const FIELD_CAPACITY = 1024;
-const sharedWriter = new Writer();
+const INITIAL_CAPACITY = 2048;
+const SLAB_BYTES = 64 * 1024;
+const NO_BYTES = new Uint8Array(0);
+
+let slab = NO_BYTES;
+let slabOffset = 0;
+
+/** Small arrays share a buffer: the collector's pauses grow with the number of buffers. */
+function allocateBytes(length: number): Uint8Array {
+  if (length > SLAB_BYTES / 4) return new Uint8Array(length);
+  if (slabOffset + length > slab.length) [slab, slabOffset] = [new Uint8Array(SLAB_BYTES), 0];
+  return slab.subarray(slabOffset, (slabOffset += length));
+}
+
+function writeUint32(bytes: Uint8Array, offset: number, value: number): void {
+  bytes[offset] = value;
+  bytes[offset + 1] = value >>> 8;
+  bytes[offset + 2] = value >>> 16;
+  bytes[offset + 3] = value >>> 24;
+}
 
 export function toBytes(value: Value): Uint8Array {
   if (typeof value === "string") return encodeText(value);
@@ -20,50 +49,61 @@ export function toBytes(value: Value): Uint8Array {
   throw createInvalidError("a value must be a string or a Uint8Array");
 }
 
-function toInteger(value: bigint | number): bigint {
-  if (typeof value === "bigint" || Number.isSafeInteger(value)) return BigInt(value);
-  throw createInvalidError(
-    `${String(value)} is not a safe integer; pass a bigint for a large amount`,
-  );
+function checkOffset(offset: number): number {
+  if (offset >>> 0 === offset) return offset;
+  throw new RangeError(`${String(offset)} is not an integer from 0 to 4294967295`);
+}
+
+function encodeKey(key: string): Uint8Array {
+  if (typeof key === "string" && isValidUnicode(key)) return encodeText(key);
+  throw createInvalidError(`key ${JSON.stringify(key)} is not valid Unicode`);
+}
+
+/** Returns `value` in 8 little-endian bytes, followed by `extraBytes` zeros. */
+function encodeInteger(value: bigint | number, isSigned: boolean, extraBytes = 0): Uint8Array {
+  if (typeof value !== "bigint" && !Number.isSafeInteger(value)) {
+    throw createInvalidError(
+      `${String(value)} is not a safe integer; pass a bigint for a large amount`,
+    );
+  }
+  const integer = BigInt(value);
+  if ((isSigned ? BigInt.asIntN(64, integer) : BigInt.asUintN(64, integer)) !== integer)
+    throw new RangeError(`${String(value)} does not fit in 64 ${isSigned ? "" : "un"}signed bits`);
+  const bytes = new Uint8Array(8 + extraBytes);
+  writeUint32(bytes, 0, Number(BigInt.asUintN(32, integer)));
+  writeUint32(bytes, 4, Number(BigInt.asUintN(32, integer >> 32n)));
+  return bytes;
 }
 
 /** Integers are unsigned, 64 bits wide and little-endian. An absent record counts as 0. */
 export class Transaction {
-  /** The encoded operations without their record indexes, which depend on the delegation. */
-  readonly #fields = new Writer(FIELD_CAPACITY);
-  /** Each key that an operation names, and the offset in `#fields` at which its index belongs. */
-  readonly #keys: string[] = [];
-  readonly #keyOffsets: number[] = [];
-  /** Stays set if an operation's arguments were refused, so that half of it is never sent. */
+  /** The operations, in the encoding that `leasehold_submit` takes. */
+  #bytes = allocateBytes(INITIAL_CAPACITY);
+  #length = 0;
+  /** Stays set if an operation's arguments were refused, so that the rest is never sent without it. */
   #isIncomplete = false;
-  #hasVersionGuard = false;
-
-  get hasVersionGuard(): boolean {
-    return this.#hasVersionGuard;
-  }
 
   put(key: string, value: Value): this {
-    bytes.write(this.#beginOperation("put", key), toBytes(value));
-    return this.#endOperation();
+    return this.#beginOperation().#append(OperationKind.Put, key, 0, toBytes(value));
   }
 
   /** Overwrites bytes inside an existing record. */
   patch(key: string, offset: number, value: Value): this {
-    uint32.write(this.#beginOperation("patch", key), offset);
-    bytes.write(this.#fields, toBytes(value));
-    return this.#endOperation();
+    return this.#beginOperation().#append(OperationKind.Patch, key, offset, toBytes(value));
   }
 
   delete(key: string): this {
-    this.#beginOperation("delete", key);
-    return this.#endOperation();
+    return this.#beginOperation().#append(OperationKind.Delete, key, 0, NO_BYTES);
   }
 
   /** Fails the transaction if the result is negative or overflows. */
   add(key: string, delta: bigint | number, offset = 0): this {
-    uint32.write(this.#beginOperation("add", key), offset);
-    int64.write(this.#fields, toInteger(delta));
-    return this.#endOperation();
+    return this.#beginOperation().#append(
+      OperationKind.Add,
+      key,
+      offset,
+      encodeInteger(delta, true),
+    );
   }
 
   /** Fails the transaction if `source` has less than `amount`. */
@@ -73,27 +113,24 @@ export class Transaction {
     amount: bigint | number,
     { sourceOffset = 0, targetOffset = 0 } = {},
   ): this {
-    uint32.write(this.#beginOperation("transfer", source), sourceOffset);
-    this.#addKey(target);
-    uint32.write(this.#fields, targetOffset);
-    uint64.write(this.#fields, toInteger(amount));
-    return this.#endOperation();
+    this.#beginOperation();
+    const targetKey = encodeKey(target);
+    const value = encodeInteger(amount, false, 4 + targetKey.length);
+    writeUint32(value, 8, checkOffset(targetOffset));
+    value.set(targetKey, 12);
+    return this.#append(OperationKind.Transfer, source, sourceOffset, value);
   }
 
   expectValue(key: string, value: Value): this {
-    bytes.write(this.#beginOperation("expectValue", key), toBytes(value));
-    return this.#endOperation();
+    return this.#beginOperation().#append(OperationKind.ExpectValue, key, 0, toBytes(value));
   }
 
   expectVersion(key: string, expected: string): this {
-    this.#hasVersionGuard = true;
-    version.write(this.#beginOperation("expectVersion", key), expected);
-    return this.#endOperation();
+    return this.#beginOperation().#append(OperationKind.ExpectVersion, key, 0, toBytes(expected));
   }
 
   expectAbsent(key: string): this {
-    this.#beginOperation("expectAbsent", key);
-    return this.#endOperation();
+    return this.#beginOperation().#append(OperationKind.ExpectAbsent, key, 0, NO_BYTES);
   }
 
   /**
@@ -110,51 +147,56 @@ export class Transaction {
     return this;
   }
 
-  encodeOperations(getIndex: IndexResolver): Uint8Array {
-    sharedWriter.length = 0;
+  /** Returns a view of the operations so far. */
+  getEncoding(): Uint8Array {
     this.#checkComplete();
-    let start = 0;
-    this.#keyOffsets.forEach((end, index) => {
-      sharedWriter.copyRange(this.#fields, start, end);
-      uint32.write(sharedWriter, getIndex(this.#keys[index] as string));
-      start = end;
-    });
-    sharedWriter.copyRange(this.#fields, start, this.#fields.length);
-    checkLimit("the operations' size in bytes", sharedWriter.length, MAX_OPERATION_BYTES);
-    return sharedWriter.takeBytes();
-  }
-
-  /** Encodes the operations against the list of the keys that they name. */
-  encodeWithKeys(): { keys: string[]; operations: Uint8Array } {
-    const indexes = new Map<string, number>();
-    const operations = this.encodeOperations((key) => {
-      const index = indexes.get(key) ?? indexes.size;
-      indexes.set(key, index);
-      return index;
-    });
-    return { keys: [...indexes.keys()], operations };
-  }
-
-  #beginOperation(type: Operation["type"], key: string): Writer {
-    this.#checkComplete();
-    this.#isIncomplete = true;
-    this.#fields.writeByte(OPERATION_TYPES.indexOf(type));
-    this.#addKey(key);
-    return this.#fields;
-  }
-
-  #addKey(key: string): void {
-    this.#keys.push(key);
-    this.#keyOffsets.push(this.#fields.length);
-  }
-
-  #endOperation(): this {
-    this.#isIncomplete = false;
-    return this;
+    return this.#bytes.subarray(0, this.#length);
   }
 
   #checkComplete(): void {
     if (this.#isIncomplete)
       throw createInvalidError("an earlier operation of this transaction was invalid");
   }
+
+  #beginOperation(): this {
+    this.#checkComplete();
+    this.#isIncomplete = true;
+    return this;
+  }
+
+  #append(kind: OperationKind, key: string, offset: number, value: Uint8Array): this {
+    const start = this.#length;
+    const keyStart = start + HEADER_BYTES + value.length;
+    // A UTF-16 code unit takes at most 3 bytes.
+    const maxEnd = keyStart + 3 * key.length;
+    if (maxEnd > this.#bytes.length) {
+      const grown = allocateBytes(2 * maxEnd);
+      grown.set(this.#bytes);
+      this.#bytes = grown;
+    }
+    const bytes = this.#bytes;
+    const keyLength = writeKey(bytes, keyStart, key);
+    bytes[start] = kind;
+    writeUint32(bytes, start + 1, checkOffset(offset));
+    writeUint32(bytes, start + 5, value.length);
+    writeUint32(bytes, start + 9, keyLength);
+    bytes.set(value, start + HEADER_BYTES);
+    this.#length = keyStart + keyLength;
+    this.#isIncomplete = false;
+    return this;
+  }
+}
+
+/** Returns the number of bytes. For a short ASCII key, a loop is faster than `TextEncoder`. */
+function writeKey(bytes: Uint8Array, offset: number, key: string): number {
+  let codeUnion = 0;
+  for (let index = 0; index < key.length; index++) {
+    const code = key.charCodeAt(index);
+    bytes[offset + index] = code;
+    codeUnion |= code;
+  }
+  if (codeUnion < 0x80 && key.length > 0) return key.length;
+  const encoding = encodeKey(key);
+  bytes.set(encoding, offset);
+  return encoding.length;
 }

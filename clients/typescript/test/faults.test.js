@@ -33,7 +33,9 @@ describe("under faults", { concurrency: 2, timeout: 300_000 }, () => {
     const guard = await guarded.game.apply(
       increment("guarded").expectUnchanged(await guarded.game.read()),
     );
-    const player = await (await createClient({ key: undefined })).join(plain.game.issueToken(1));
+    const player = await (
+      await createClient({ key: undefined })
+    ).join(plain.game.issueToken(1, { keys: ["plain"], operations: ["add"] }));
     const [replay, reopened] = [
       waitForEvent(replayed.game, "replayed"),
       waitForEvent(player, "opened"),

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { Transaction } from "../dist/index.js";
-import { createFilteredSocketFactory, startFixture, waitForEvent } from "./fixture.js";
+import { loadProfile } from "../dist/node.js";
+import { startFixture, waitForEvent } from "./fixture.js";
 
+const MARKER = "the first replayed transaction";
 const increment = (key) => new Transaction().add(key, 1);
 
 /** Queues what `socket` sends, until the returned function is called. */
@@ -19,23 +21,34 @@ function delaySends(socket) {
  * Kills the executor of a handle with four uncommitted transactions. On the successor, another
  * writer puts `item` before the replay arrives, so the guard of the second transaction fails.
  */
-async function startRejectedReplay(context, { subscribe = false, filter = (message) => message }) {
+async function startRejectedReplay(context, { subscribe = false, resetsConnection = false }) {
   const { cluster, client: otherClient, createClient, stop } = await startFixture();
   context.after(stop);
-  let [isKilled, releaseSends] = [false];
-  const createSocket = await createFilteredSocketFactory(cluster, (message, socket) => {
-    if (isKilled && message.type === "opened") releaseSends ??= delaySends(socket);
-    return filter(message, socket);
+  const { createSocket } = await loadProfile(cluster.profilePath);
+  let [isKilled, executorSocket, releaseSends] = [false];
+  const client = await createClient({
+    createSocket(url) {
+      const socket = createSocket(url);
+      if (!isKilled || url.endsWith("/v1/socket")) return socket;
+      executorSocket = socket;
+      // Only a transaction has this value, so everything up to the replay passes.
+      const send = socket.send.bind(socket);
+      socket.send = (payload) => {
+        if (!Buffer.from(payload).includes(MARKER) || releaseSends) return send(payload);
+        releaseSends = delaySends(socket);
+        socket.send(payload);
+      };
+      return socket;
+    },
   });
-  const client = await createClient({ createSocket });
   const game = await client.delegate("match", {
-    keys: ["count", "item"],
+    keys: ["count", "item", "marker"],
     executor: "executor-1",
     checkpointIntervalMs: 100_000,
     replay: true,
     subscribe,
   });
-  const replayed = await game.apply(increment("count"));
+  const replayed = await game.apply(increment("count").put("marker", MARKER));
   const guarded = await game.apply(increment("count").expectAbsent("item"));
   const later = await game.apply(increment("count"));
   const replay = waitForEvent(game, "replayed");
@@ -48,8 +61,9 @@ async function startRejectedReplay(context, { subscribe = false, filter = (messa
   assert.equal((await replay).count, 3);
   const player = await otherClient.attach("match", { slot: 1 });
   await player.apply(new Transaction().put("item", "player"));
+  if (resetsConnection) executorSocket.once("message", () => executorSocket.terminate());
   releaseSends();
-  return { client, game, player, replayed, errors };
+  return { client, game, replayed, errors };
 }
 
 /** The rollback has the successor's state, and only the transaction before the guard commits. */
@@ -74,31 +88,6 @@ describe("a replay that the successor rejects", { concurrency: 2, timeout: 300_0
   });
 
   test("rolls back once if the connection fails after the rejection", async (context) => {
-    let snapshotCount = 0;
-    const filter = (message, socket) => {
-      if (message.type !== "snapshot" || snapshotCount++ > 0) return message;
-      socket.terminate();
-    };
-    await checkPartialRollback(await startRejectedReplay(context, { filter }));
-    assert.equal(snapshotCount, 2);
-  });
-
-  test("rolls back if the handle closes after the rejection", async (context) => {
-    const filter = (message) => {
-      if (message.type === "rejected") {
-        queueMicrotask(() => {
-          game.close();
-          player.requestCheckpoint();
-        });
-      }
-      return message;
-    };
-    const { game, player, replayed, errors } = await startRejectedReplay(context, { filter });
-    const [guarded, later, unacknowledged] = await errors;
-    for (const { code, state } of [guarded, later]) {
-      assert.deepEqual([code, state.sequence, state.getInteger("count")], ["rolled_back", 2, 1n]);
-    }
-    assert.equal(unacknowledged.code, "invalid");
-    assert.equal((await replayed.committed).sequence, 2);
+    await checkPartialRollback(await startRejectedReplay(context, { resetsConnection: true }));
   });
 });

@@ -59,7 +59,13 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
     else await (disk ? cluster.replaceDisk(node, disk) : cluster.saveDisk(node));
   };
   const names = nodes.map((node) => node.name);
-  const start = recordEvent("fault_start", { action, disk, corruption, nodes: names, durationMs }).at;
+  const start = recordEvent("fault_start", {
+    action,
+    disk,
+    corruption,
+    nodes: names,
+    durationMs,
+  }).at;
   const description = `${action} ${names} ${durationMs} ms ${disk ?? corruption ?? ""}`;
   console.error(`${(start / 1000).toFixed(1)} s: ${description}`);
   if (action === "pause") {

@@ -60,3 +60,20 @@ export function decodeTable(table, [marks, ...values]) {
     items: POSITIONS.filter((index) => values[3 + index] !== null),
   };
 }
+
+/**
+ * The rules of a token that allows the table's next 480 transactions, more than any match has. A rule
+ * fixes the offset of an `add`, and a token has at most 64.
+ */
+export function listTransferRules({ marksKey, walletKeys, itemKeys, nextIndex }) {
+  return [
+    { allow: "transfer", keys: walletKeys, to: walletKeys },
+    { allow: "put", keys: itemKeys },
+    { allow: "delete", keys: itemKeys },
+    ...Array.from({ length: 61 }, (_, index) => ({
+      allow: "increase",
+      keys: [marksKey],
+      offset: 8 * (Math.floor(nextIndex / 8) + index),
+    })),
+  ];
+}

@@ -1,5 +1,12 @@
 /** The recorded writers: matches in every recovery mode, and direct writes that race with them. */
-import { buildSetup, buildTransfer, createTable, decodeTable, MARK_COUNT } from "./table.js";
+import {
+  buildSetup,
+  buildTransfer,
+  createTable,
+  decodeTable,
+  listTransferRules,
+  MARK_COUNT,
+} from "./table.js";
 import { createRandom, ignoreRefusal, sleep, waitUntil } from "./support.js";
 
 const MODES = [
@@ -119,7 +126,8 @@ class Match {
 
   async #addSecondWriter(first) {
     if (this.mode === "two_writers") {
-      this.#addWriter(await this.context.playerClient.join(first.handle.issueToken(1)));
+      const token = first.handle.issueToken(1, { rules: listTransferRules(this.table) });
+      this.#addWriter(await this.context.playerClient.join(token));
     } else if (this.mode === "takeover") {
       this.#addWriter(await this.context.otherClient.attach(this.name, this.options));
       this.recordEvent("fenced", { writer: first.id });

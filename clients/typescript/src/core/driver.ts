@@ -1,0 +1,330 @@
+/** Runs one client of the core: it supplies the clock, the timer and the sockets. */
+
+import { createDeferred, type Deferred } from "../async.js";
+import { createError, createInvalidError, LeaseholdError, type ErrorFields } from "../errors.js";
+import { encodeText } from "../text.js";
+import {
+  copyToBuffer,
+  getCore,
+  readCounter,
+  readUint32,
+  type CoreExports,
+  type Pointer,
+} from "./module.js";
+import { Socket } from "./sockets.js";
+import { createValue, readTerminatedText, readValue, viewContents } from "./values.js";
+
+/** `LeaseholdEventKind`. */
+const enum EventKind {
+  Result,
+  Error,
+  Applied,
+  Committed,
+  Failed,
+  Notice,
+  Connect,
+  Transmit,
+  Disconnect,
+}
+
+/** The offsets of the fields of `LeaseholdEvent`. */
+const enum EventField {
+  Kind = 0,
+  IsSequenceExact = 4,
+  Id = 8,
+  First = 16,
+  Last = 24,
+  Delegation = 32,
+  Sequence = 40,
+  Height = 48,
+  Value = 56,
+}
+
+function readEventKind(event: Pointer): EventKind {
+  // eslint-disable-next-line @typescript-eslint/no-unsafe-enum-assignment -- the core's own enum
+  return readUint32(event + EventField.Kind);
+}
+
+/** A panic of the core arrives as a trap without a message. */
+function runWithPanicMessage(run: () => void): void {
+  try {
+    run();
+  } catch (error) {
+    const message = getCore().leasehold_get_panic_message();
+    throw message
+      ? new Error(`the SDK core ${readTerminatedText(message)}`, { cause: error })
+      : error;
+  }
+}
+
+/** Receives the events of one handle. `first` and `last` are transaction numbers. */
+export interface HandleListener {
+  handleApplied(
+    first: number,
+    last: number,
+    delegation: number,
+    lastSequence: number,
+    isSequenceExact: boolean,
+  ): void;
+  handleCommitted(last: number, delegation: number, sequence: number, height: number): void;
+  handleFailed(first: number, last: number, error: Error): void;
+  handleNotice(notice: unknown): void;
+  handleClientClosed(reason: Error): void;
+}
+
+export interface DriverOptions {
+  ledgerUrls: readonly string[];
+  createSocket: (url: string) => WebSocket;
+}
+
+/** The target of the calls that address no handle or stream. */
+export const CLIENT_TARGET = 0;
+const CLOSED_MESSAGE = "the client is closed";
+
+export class Driver {
+  readonly listeners = new Map<number, HandleListener>();
+  readonly #core: CoreExports = getCore();
+  readonly #options: DriverOptions;
+  readonly #calls = new Map<number, Deferred<unknown>>();
+  readonly #sockets = new Map<number, Socket>();
+  /** 0 once the client is closed. */
+  #client: Pointer;
+  #timer?: ReturnType<typeof setTimeout>;
+  #isFlushQueued = false;
+
+  constructor(options: DriverOptions, coreOptions: object) {
+    this.#options = options;
+    if (options.ledgerUrls.length === 0) throw createInvalidError("ledgerUrls is empty");
+    const input = createValue({
+      ...coreOptions,
+      nodeCount: options.ledgerUrls.length,
+      seed: crypto.getRandomValues(new Uint8Array(32)),
+    });
+    this.#client = this.#core.leasehold_create_hosted_client(input, performance.now());
+    if (!this.#client) throw this.#readLastError();
+  }
+
+  get isOpen(): boolean {
+    return this.#client !== 0;
+  }
+
+  /** Starts a call. If it creates a handle or a stream, `id` names that too. */
+  startCall<T>(target: number, method: string, input?: object): { id: number; result: Promise<T> } {
+    const id = this.#invokeMethod(target, method, input);
+    const call = createDeferred<unknown>();
+    this.#calls.set(id, call);
+    this.#timer ??= setTimeout(this.#handleTimeout);
+    return { id, result: call.promise as Promise<T> };
+  }
+
+  async call<T>(target: number, method: string, input?: object): Promise<T> {
+    return this.startCall<T>(target, method, input).result;
+  }
+
+  /** Calls a method that needs no I/O. */
+  callSync(target: number, method: string, input?: object): unknown {
+    const id = this.#invokeMethod(target, method, input);
+    const event = this.#core.leasehold_wait_for_call(this.#client, BigInt(id), 0);
+    const value = readValue(readUint32(event + EventField.Value));
+    const kind = readEventKind(event);
+    if (kind === EventKind.Error) throw createError(value as ErrorFields);
+    return value;
+  }
+
+  /** Yields the items of the stream that `method` creates. */
+  async *iterateStream<T>(method: string, input: object): AsyncGenerator<T, void> {
+    const { id, result } = this.startCall(CLIENT_TARGET, method, input);
+    try {
+      await result;
+      for (let item; (item = await this.call<T | null>(id, "next")) !== null;) yield item;
+    } finally {
+      this.release(id);
+    }
+  }
+
+  /** Returns the transaction's number. A `result` makes it the last one. */
+  submit(handle: number, operations: Uint8Array, result?: Uint8Array): number {
+    this.#checkOpen();
+    let input = operations;
+    if (result) {
+      input = new Uint8Array(operations.length + result.length);
+      input.set(operations);
+      input.set(result, operations.length);
+    }
+    const address = copyToBuffer(input);
+    const number = this.#core.leasehold_submit(
+      this.#client,
+      BigInt(handle),
+      address,
+      operations.length,
+      result ? address + operations.length : 0,
+      result?.length ?? 0,
+    );
+    if (number === 0n) throw this.#readLastError();
+    this.#queueFlush();
+    return Number(number);
+  }
+
+  /** Frees a handle or a stream. */
+  release(id: number): void {
+    if (!this.#client) return;
+    this.#core.leasehold_release(this.#client, BigInt(id));
+    this.#queueFlush();
+  }
+
+  close(): void {
+    if (!this.#client) return;
+    // The executors need the releases of the slots, which are part of the last output.
+    for (const id of this.listeners.keys()) this.release(id);
+    for (const [id, socket] of this.#sockets) {
+      this.#transmitOutput(id);
+      socket.close();
+    }
+    clearTimeout(this.#timer);
+    this.#core.leasehold_free_client(this.#client);
+    this.#client = 0;
+    for (const listener of this.listeners.values())
+      listener.handleClientClosed(createInvalidError(CLOSED_MESSAGE));
+    for (const call of this.#calls.values())
+      call.reject(new LeaseholdError("outcome_unknown", `${CLOSED_MESSAGE}, without an answer`));
+    for (const table of [this.listeners, this.#calls, this.#sockets]) table.clear();
+  }
+
+  #checkOpen(): void {
+    if (!this.#client) throw createInvalidError(CLOSED_MESSAGE);
+  }
+
+  #readLastError(): Error {
+    return createError(readValue(this.#core.leasehold_get_last_error()) as ErrorFields);
+  }
+
+  #invokeMethod(target: number, method: string, input: object = {}): number {
+    this.#checkOpen();
+    const value = createValue(input);
+    this.#core.leasehold_set_time(this.#client, performance.now());
+    const name = copyToBuffer(encodeText(method));
+    this.#queueFlush();
+    return Number(this.#core.leasehold_start_call(this.#client, BigInt(target), name, value));
+  }
+
+  /** Everything that one task submits shares a message per connection. */
+  #queueFlush(): void {
+    if (this.#isFlushQueued) return;
+    this.#isFlushQueued = true;
+    queueMicrotask(this.#flushEvents);
+  }
+
+  readonly #flushEvents = (): void => {
+    this.#isFlushQueued = false;
+    for (let event; this.#client && (event = this.#core.leasehold_poll_event(this.#client, 0));)
+      this.#dispatchEvent(event);
+  };
+
+  /** The timer stops while the client has no work, so that it does not keep a process alive. */
+  readonly #handleTimeout = (): void => {
+    this.#advanceCore(() => {
+      const delayMs = this.#core.leasehold_handle_timeout(this.#client);
+      const isIdle = this.#calls.size + this.listeners.size + this.#sockets.size === 0;
+      this.#timer = isIdle ? undefined : setTimeout(this.#handleTimeout, delayMs);
+    });
+  };
+
+  /** Passes the time and then an input to the core, and dispatches what they cause. */
+  #advanceCore(passInput: () => void): void {
+    if (!this.#client) return;
+    runWithPanicMessage(() => {
+      this.#core.leasehold_set_time(this.#client, performance.now());
+      passInput();
+      this.#flushEvents();
+    });
+  }
+
+  /** It runs no application code, so nothing calls into the core while `event` is read. */
+  #dispatchEvent(event: Pointer): void {
+    const kind = readEventKind(event);
+    const id = readCounter(event + EventField.Id);
+    const first = readCounter(event + EventField.First);
+    const last = readCounter(event + EventField.Last);
+    const delegation = readCounter(event + EventField.Delegation);
+    const sequence = readCounter(event + EventField.Sequence);
+    const value = readValue(readUint32(event + EventField.Value));
+    switch (kind) {
+      case EventKind.Result:
+        this.#calls.get(id)?.resolve(value);
+        this.#calls.delete(id);
+        break;
+      case EventKind.Error:
+        this.#calls.get(id)?.reject(createError(value as ErrorFields));
+        this.#calls.delete(id);
+        break;
+      case EventKind.Applied: {
+        const isExact = (readUint32(event + EventField.IsSequenceExact) & 0xff) !== 0;
+        this.listeners.get(id)?.handleApplied(first, last, delegation, sequence, isExact);
+        break;
+      }
+      case EventKind.Committed: {
+        const height = readCounter(event + EventField.Height);
+        this.listeners.get(id)?.handleCommitted(last, delegation, sequence, height);
+        break;
+      }
+      case EventKind.Failed:
+        this.listeners.get(id)?.handleFailed(first, last, createError(value as ErrorFields));
+        break;
+      case EventKind.Notice:
+        this.listeners.get(id)?.handleNotice(value);
+        break;
+      case EventKind.Connect:
+        this.#openSocket(id, value as number | string);
+        break;
+      case EventKind.Transmit:
+        this.#transmitOutput(id);
+        break;
+      case EventKind.Disconnect:
+        this.#sockets.get(id)?.close();
+        this.#sockets.delete(id);
+    }
+  }
+
+  /** `peer` is the index of a ledger node, or the address of an executor. */
+  #openSocket(id: number, peer: number | string): void {
+    const { ledgerUrls, createSocket } = this.#options;
+    const url =
+      typeof peer === "number"
+        ? `${(ledgerUrls[peer] ?? "").replace(/^http/, "ws").replace(/\/$/, "")}/v1/socket`
+        : `${ledgerUrls[0]?.startsWith("https:") ? "wss" : "ws"}://${peer}/`;
+    const connection = BigInt(id);
+    const handleDisconnect = (reason: string): void => {
+      this.#advanceCore(() => {
+        const text = copyToBuffer(encodeText(reason));
+        this.#core.leasehold_handle_disconnect(this.#client, connection, text);
+      });
+    };
+    try {
+      const socket = new Socket(createSocket(url), url, {
+        handleOpen: () => {
+          this.#transmitOutput(id);
+        },
+        handleInput: (bytes) => {
+          this.#advanceCore(() => {
+            const address = copyToBuffer(bytes);
+            this.#core.leasehold_handle_input(this.#client, connection, address, bytes.length);
+          });
+        },
+        handleDisconnect,
+      });
+      this.#sockets.set(id, socket);
+    } catch (error) {
+      queueMicrotask(() => {
+        handleDisconnect(`${url}: ${String(error)}`);
+      });
+    }
+  }
+
+  #transmitOutput(id: number): void {
+    const socket = this.#sockets.get(id);
+    if (!socket?.isOpen) return;
+    // A copy, because a socket may queue the array.
+    const output = viewContents(this.#core.leasehold_take_output(this.#client, BigInt(id)));
+    socket.sendFrames(output.slice());
+  }
+}

@@ -1,0 +1,80 @@
+/** The options of clients, handles and tokens. The core validates them and has their defaults. */
+
+import type { Transaction } from "./transaction.js";
+
+export interface ClientOptions {
+  chainId: string;
+  /** The base URL of each ledger node's HTTP API: the voters by index, then the replicas. */
+  ledgerUrls: readonly string[];
+  /** The contents of a `.key` file. Without it the client can read, and join with a token. */
+  key?: string;
+  /** Limits a ledger request with its retries, and the opening of a handle. 30 s by default. */
+  timeoutMs?: number;
+  createSocket?: (url: string) => WebSocket;
+}
+
+export interface HandleOptions {
+  /** The writer slot, 0 by default, or null to observe only. A token names its own. */
+  slot?: number | null;
+  /** Keeps `state` current with every writer's transactions. */
+  subscribe?: boolean;
+  /** Resumes the delegation when it reverts. Needs the owner's key. */
+  autoResume?: boolean;
+  /** Revokes the delegation if its executor renews but is silent. On by default for an owner. */
+  autoRevoke?: boolean;
+  /** Submits rolled-back transactions again on the successor. Implies `autoResume`. */
+  replay?: boolean;
+  /** Without a successor after this long, 60 s by default, a replay becomes a rollback. */
+  replayTimeoutMs?: number;
+  /** `apply` is refused with `overloaded` while this much, 4 MiB by default, is uncommitted. */
+  bufferBytes?: number;
+}
+
+export interface DelegateOptions extends HandleOptions {
+  keys: readonly string[];
+  /** Runs atomically with the lock, as entry fees do. It may name only `keys`. */
+  transaction?: Transaction;
+  /** The executor that must take the delegation. The least loaded by default. */
+  executor?: string;
+  /** 30 minutes by default. */
+  durationMs?: number;
+  /** 1 s by default. */
+  checkpointIntervalMs?: number;
+  /** From 1 to 8: that many times the checkpoint rate when the ledger is overloaded. */
+  weight?: number;
+}
+
+/** The records with one of these keys, or whose key starts with one of these prefixes. */
+export interface KeySet {
+  keys?: readonly string[];
+  prefixes?: readonly string[];
+}
+
+/** One kind of change that a token allows on some records. An offset is 0 by default. */
+export type TokenRule = KeySet &
+  (
+    | { allow: "put" | "delete" }
+    /** The bytes from `start` to before `end`. All of them by default. */
+    | { allow: "patch"; start?: number; end?: number }
+    /** An `add` in one direction. */
+    | { allow: "increase" | "decrease"; offset?: number }
+    /** From these records to those of `to`. */
+    | { allow: "transfer"; to: readonly string[] | KeySet; offset?: number; targetOffset?: number }
+  );
+
+/** A token allows guards, and only the changes that `rules`, or `keys` with `operations`, list. */
+export interface TokenOptions {
+  rules?: readonly TokenRule[];
+  /** The records on which the holder may use `operations` without further restriction. */
+  keys?: readonly string[];
+  operations?: readonly ("patch" | "put" | "delete" | "add")[];
+  mayFinish?: boolean;
+  /** The total size to which the holder may grow its records. 16 KiB by default. */
+  maxBytes?: number;
+  /** 250 by default. Transactions beyond a rate wait in the holder's handle. */
+  transactionsPerSecond?: number;
+  /** 256 KiB by default. */
+  bytesPerSecond?: number;
+  /** One hour by default. */
+  validityMs?: number;
+}

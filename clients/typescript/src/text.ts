@@ -1,0 +1,17 @@
+/** Conversions between strings and UTF-8. */
+
+const textEncoder = new TextEncoder();
+const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
+
+export function encodeText(text: string): Uint8Array {
+  return textEncoder.encode(text);
+}
+
+export function decodeText(encoding: Uint8Array): string {
+  return textDecoder.decode(encoding);
+}
+
+/** UTF-8 encoding would replace a lone surrogate, and so map distinct keys to one record. */
+export function isValidUnicode(text: string): boolean {
+  return !/\p{Surrogate}/u.test(text);
+}

@@ -1,0 +1,140 @@
+/** The plain values that the core returns. `crates/client-ffi/src/views` defines their fields. */
+
+type Variants<Values> = {
+  [Type in keyof Values]: { type: Type; value: Values[Type] };
+}[keyof Values];
+
+/** The details of a `RefusedError`. */
+export type Refusal = Variants<{
+  malformed: string;
+  invalid: string;
+  too_large: { subject: string; size: number; limit: number };
+  unauthorized: string;
+  not_found: string;
+  delegated: { key: string; delegation: number };
+  stale_delegation: number;
+  operation_failed: { operationIndex: number; key: string; cause: OperationFailure };
+  overloaded: { reason: string; retryAfterMs: number };
+  unavailable: string;
+  not_leader: number | null;
+  expired: { validUntilHeight: number; height: number };
+  lease_ended: number;
+  name_conflict: { name: string; delegation: number };
+  resume_conflict: { delegation: number; keys: readonly string[] };
+  not_resumable: { delegation: number; reason: string };
+  gap: { oldest: number };
+  suspended: null;
+  ending: number;
+  displaced: null;
+  out_of_order: { expected: number };
+  slow_consumer: null;
+}>;
+
+export type OperationFailure = Variants<{
+  absent: null;
+  present: null;
+  value_mismatch: null;
+  version_mismatch: null;
+  out_of_range: { end: number; length: number };
+  insufficient_balance: { balance: bigint; amount: bigint };
+  overflow: { balance: bigint; amount: bigint };
+  overlap: { offset: number; targetOffset: number };
+}>;
+
+export interface Assignment {
+  number: number;
+  /** The number of the first delegation with this name. */
+  origin: number;
+  lease: number;
+  startHeight: number;
+}
+
+/** How a name ended. Each name has exactly one. */
+export type Outcome = Variants<{
+  finished: Uint8Array;
+  timed_out: null;
+  abandoned: Variants<{ closed: null; not_resumed: null; keys_changed: readonly string[] }>;
+}>;
+
+export interface DelegationEnd {
+  height: number;
+  /** True if no final checkpoint arrived, so that uncommitted transactions were rolled back. */
+  isReverted: boolean;
+  reason: "finished" | "timed_out" | "moved" | "revoked" | "lease_expired";
+  continuation: Variants<{ resumable: null; successor: Assignment; terminal: Outcome }>;
+}
+
+export interface DelegationInfo {
+  assignment: Assignment;
+  name: string;
+  owner: number;
+  executor: string;
+  terms: { endHeight: number; checkpointIntervalMs: number; weight: number; closedSlots: bigint };
+  revokeHeight: number | null;
+  committedSequence: number;
+  committedHeight: number;
+  slots: readonly {
+    slot: number;
+    count: number;
+    epochStarts: readonly number[];
+    rank: { delegation: number; epoch: number };
+  }[];
+  /** Null while the delegation is active. */
+  end: DelegationEnd | null;
+  /** Null if they were not requested, or are no longer retained. */
+  keys: readonly string[] | null;
+}
+
+export interface OutcomeEntry {
+  cursor: number;
+  height: number;
+  owner: number;
+  name: string;
+  /** The last delegation with this name. */
+  number: number;
+  committedSequence: number;
+  outcome: Outcome;
+}
+
+export interface LeaseInfo {
+  id: number;
+  executor: string;
+  address: string;
+  capacity: number;
+  delegationCount: number;
+  renewalHeight: number;
+  expiryHeight: number;
+  isDraining: boolean;
+  isCordoned: boolean;
+}
+
+/** The result of a ledger transaction that is in a block. */
+export interface Receipt {
+  height: number;
+  index: number;
+  result: Variants<{ ok: Effect; error: Refusal }>;
+}
+
+export type Effect = Variants<{
+  done: null;
+  delegated: { assignment: Assignment; isNew: boolean };
+  resumed: readonly Variants<{ ok: Assignment; error: Refusal }>[];
+  batch: readonly { delegation: number; error: Refusal }[];
+}>;
+
+/** A checkpoint on the ledger that includes a transaction. */
+export interface Committed {
+  delegation: number;
+  sequence: number;
+  height: number;
+}
+
+/** A transaction that the executor applied. A revert can still roll it back. */
+export interface Applied {
+  delegation: number;
+  sequence: number;
+  /** False if the acknowledgement was lost, so that `sequence` is only an upper bound. */
+  isSequenceExact: boolean;
+  /** Resolves when the ledger has the transaction, or rejects with `RolledBackError`. */
+  committed: Promise<Committed>;
+}
