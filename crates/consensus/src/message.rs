@@ -17,14 +17,19 @@ pub struct Message {
     pub body: Body,
 }
 
+/// Holds a commit of one write.
+const MAX_CONTROL_BYTES: usize = 8 * 1024;
+
 impl Message {
     pub fn is_append(&self) -> bool {
         matches!(&self.body, Body::Raft(message) if message.kind == RaftKind::Append)
     }
 
-    /// Appends, empty ones too, share one connection so that they stay in order.
+    /// Appends, empty ones too, share one connection so that they stay in order. A small forwarded
+    /// message may be a lease's renewal or credit, which must not wait behind them.
     pub fn is_bulk(&self) -> bool {
-        self.is_append() || matches!(self.body, Body::Forwarded(_))
+        self.is_append()
+            || matches!(&self.body, Body::Forwarded(data) if data.len() > MAX_CONTROL_BYTES)
     }
 }
 

@@ -29,6 +29,7 @@ struct Harness {
     engine: Engine,
     now: Time,
     height: Height,
+    transfers: leasehold_ledger_core::Transfers,
     feed_id: RequestId,
     events: Vec<LeaseEvent>,
     task_time: Duration,
@@ -87,7 +88,23 @@ impl Harness {
                 self.respond(LedgerResponse::Receipt { id, receipt });
             }
             LedgerRequest::FollowLease { id, .. } => self.feed_id = id,
-            LedgerRequest::Commit { transaction, .. } => {
+            LedgerRequest::ReadGrants { id, ranges, .. } => {
+                let read_range = |range: GrantRange| {
+                    let encoding = encode_value(&create_grant(range.number.0 as usize - 1));
+                    let [start, end] =
+                        [range.start, range.end].map(|at| encoding.len().min(at as usize));
+                    Some(encoding[start..end].to_vec().into())
+                };
+                let parts = ranges.into_iter().map(read_range).collect();
+                self.respond(LedgerResponse::GrantParts { id, parts });
+            }
+            LedgerRequest::CommitPart { id, bytes } => {
+                self.transfers.add_commit_part(id, &bytes);
+                self.respond(LedgerResponse::Received { id });
+            }
+            LedgerRequest::Commit { id, transaction, .. } => {
+                self.respond(LedgerResponse::Received { id });
+                let transaction = self.transfers.complete_commit(id, transaction);
                 let id = SignedTransaction::decode(transaction).expect("a valid commit").id;
                 self.events.push(LeaseEvent::Committed { id, expiry_height, failures: Vec::new() });
             }
@@ -97,7 +114,11 @@ impl Harness {
 
     fn seal_block(&mut self) {
         self.height += 1;
-        let block = FeedBlock { height: self.height, events: std::mem::take(&mut self.events) };
+        let block = FeedBlock {
+            height: self.height,
+            events: std::mem::take(&mut self.events),
+            move_bytes: 0,
+        };
         self.respond(LedgerResponse::FeedBlock { id: self.feed_id, block, leader: Some(0) });
         self.run_tasks();
         let credit = Credit { height: self.height + 1, write_count: 800, deadline_in_us: 390_000 };
@@ -129,23 +150,31 @@ fn create_assignment(index: usize) -> Assignment {
     Assignment { number, origin: number, lease: LEASE, start_height: Height(1) }
 }
 
-fn create_grant(index: usize) -> LeaseEvent {
-    let keys = (0..RECORD_COUNT).map(|record| format!("match/{index}/{record}"));
-    LeaseEvent::Granted(Grant {
-        assignment: create_assignment(index),
-        owner: PrincipalId(0),
+fn create_notice(index: usize) -> LeaseEvent {
+    let grant = create_grant(index);
+    LeaseEvent::Granted(GrantNotice {
+        number: grant.assignment.number,
         terms: Terms {
             end_height: Height::MAX,
             checkpoint_interval_ms: 1000,
             weight: 1,
             closed_slots: 0,
         },
+        byte_count: count_grant_bytes(&grant.keys, grant.records.get_value_bytes()),
+    })
+}
+
+fn create_grant(index: usize) -> Grant {
+    let keys = (0..RECORD_COUNT).map(|record| format!("match/{index}/{record}"));
+    Grant {
+        assignment: create_assignment(index),
+        owner: PrincipalId(0),
         sequence: Sequence(0),
         slots: Vec::new(),
         keys: KeyList::new(keys).expect("valid keys"),
         records: Arc::new((0..RECORD_COUNT).map(|_| Some([0; 64])).collect()),
         versions: vec![Version::Ledger { height: Height(0), index: 0 }; RECORD_COUNT.into()],
-    })
+    }
 }
 
 fn start_harness(match_count: usize) -> Harness {
@@ -172,13 +201,14 @@ fn start_harness(match_count: usize) -> Harness {
         engine: Engine::new(config),
         now: Time::ZERO,
         height: Height(0),
+        transfers: Default::default(),
         feed_id: 0,
         events: vec![LeaseEvent::OwnerKeys { owner: PrincipalId(0), keys: vec![signer] }],
         task_time: Duration::ZERO,
         longest_task: Duration::ZERO,
     };
     harness.run_tasks();
-    harness.events.extend((0..match_count).map(create_grant));
+    harness.events.extend((0..match_count).map(create_notice));
     harness.seal_block();
     (0..CONNECTION_COUNT).for_each(|_| _ = harness.engine.open_connection(Time::ZERO));
     (0..match_count).for_each(|index| harness.open_match(index, &token));

@@ -16,5 +16,5 @@ mod view;
 pub use class::{Class, PerClass};
 pub use message::{Command, ConnectionId, Output, Requester};
 pub use sequencer::Sequencer;
-pub use session::{ReadBatchId, Session};
+pub use session::{ReadBatchId, Session, Transfers};
 pub use view::{BlockRecord, TransactionRecord, View};

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    Assignment, Continuation, DelegationInfo, DelegationNumber, End, Grant, Height, KeyList,
-    Principal, PrincipalId, Sequence, SlotState, Terms,
+    Assignment, Continuation, DelegationInfo, DelegationNumber, End, Grant, GrantNotice, Height,
+    KeyList, Principal, PrincipalId, Sequence, SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,11 +158,19 @@ impl Delegation {
         }
     }
 
+    pub fn count_grant_bytes(&self) -> u32 {
+        count_grant_bytes(&self.lineage.keys, self.get_value_bytes() as usize)
+    }
+
+    pub fn to_notice(&self) -> GrantNotice {
+        let (number, byte_count) = (self.get_number(), self.count_grant_bytes());
+        GrantNotice { number, terms: self.terms, byte_count }
+    }
+
     pub fn to_grant(&self) -> Grant {
         Grant {
             assignment: self.assignment,
             owner: self.lineage.owner,
-            terms: self.terms,
             sequence: self.sequence,
             slots: self.slots.to_vec(),
             keys: self.lineage.keys.clone(),

@@ -10,14 +10,16 @@ use leasehold_protocol::{
 
 use crate::State;
 use crate::delegation::{Delegation, Lineage};
+use crate::intake::Intake;
 use crate::records::collect_records;
-use crate::store::SharedRow;
 
 pub struct BlockEffects {
     state: State,
     log: EffectLog,
     /// Built by the first watch that needs it, so that a node without watches does not pay for it.
     watch_index: OnceLock<WatchIndex>,
+    /// Built by the first feed that needs it.
+    intake: OnceLock<Intake>,
 }
 
 #[derive(Clone, Debug)]
@@ -43,15 +45,9 @@ pub(crate) struct EffectLog {
     pub reverts: Vec<Revert>,
     pub previous_committed_heights: Vec<Height>,
     pub transactions: Vec<IncludedTransaction>,
-    pub lease_events: BTreeMap<LeaseId, Vec<FeedEntry>>,
+    pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
     pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
     pub delegation_changes: Vec<DelegationChange>,
-}
-
-pub(crate) enum FeedEntry {
-    Event(Box<LeaseEvent>),
-    /// Only the node that serves the lease's feed builds the `Grant`, and outside the block.
-    Granted(SharedRow<Delegation>),
 }
 
 pub(crate) struct DelegationChange {
@@ -83,11 +79,7 @@ impl EffectLog {
     }
 
     pub fn push_event(&mut self, lease: LeaseId, event: LeaseEvent) {
-        self.lease_events.entry(lease).or_default().push(FeedEntry::Event(event.into()));
-    }
-
-    pub fn push_grant(&mut self, row: SharedRow<Delegation>) {
-        self.lease_events.entry(row.assignment.lease).or_default().push(FeedEntry::Granted(row));
+        self.lease_events.entry(lease).or_default().push(event);
     }
 }
 
@@ -108,7 +100,7 @@ impl DelegationChange {
 
 impl BlockEffects {
     pub(crate) fn new(state: State, log: EffectLog) -> Self {
-        Self { state, log, watch_index: OnceLock::new() }
+        Self { state, log, watch_index: OnceLock::new(), intake: OnceLock::new() }
     }
 
     pub fn get_height(&self) -> Height {
@@ -138,17 +130,14 @@ impl BlockEffects {
     }
 
     pub fn to_feed_block(&self, lease: LeaseId) -> FeedBlock {
-        let entries = self.log.lease_events.get(&lease).into_iter().flatten();
-        let events = entries.map(|entry| match entry {
-            FeedEntry::Event(event) => LeaseEvent::clone(event),
-            FeedEntry::Granted(row) => LeaseEvent::Granted(row.to_grant()),
-        });
-        let mut events: Vec<_> = events.collect();
+        let mut events = self.log.lease_events.get(&lease).cloned().unwrap_or_default();
         if !events.is_empty() {
             let allowances = self.state.list_allowances(lease);
             events.extend((!allowances.is_empty()).then_some(LeaseEvent::Allowances(allowances)));
         }
-        FeedBlock { height: self.get_height(), events }
+        let intake = self.intake.get_or_init(|| Intake::new(&self.state));
+        let move_bytes = intake.count_move_bytes(&self.state, lease);
+        FeedBlock { height: self.get_height(), events, move_bytes }
     }
 
     /// The keys are in ascending order, and so are the delegations.

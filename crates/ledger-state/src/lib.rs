@@ -9,6 +9,7 @@ mod delegation;
 mod effects;
 mod execute;
 mod genesis;
+mod intake;
 mod parallel;
 mod query;
 mod records;

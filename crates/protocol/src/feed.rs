@@ -14,6 +14,9 @@ use crate::{
 pub struct FeedBlock {
     pub height: Height,
     pub events: Vec<LeaseEvent>,
+    /// The grants that other leases can take from this one now, as counted by `count_grant_bytes`.
+    /// A draining executor keeps serving the rest of its delegations.
+    pub move_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +26,8 @@ pub enum LeaseEvent {
         owner: PrincipalId,
         keys: Vec<PublicKey>,
     },
-    Granted(Grant),
+    /// The executor reads the delegation's state with `LedgerRequest::ReadGrants`.
+    Granted(GrantNotice),
     /// A commit was included. All its checkpoints committed, except those in `failures`.
     Committed {
         id: TransactionId,
@@ -47,12 +51,42 @@ pub enum LeaseEvent {
     Allowances(Vec<(PrincipalId, u64)>),
 }
 
-/// A new delegation with the ledger's values.
+/// What the feed says about a new delegation. Its size does not depend on the delegation's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantNotice {
+    pub number: DelegationNumber,
+    pub terms: Terms,
+    /// The result of `count_grant_bytes`.
+    pub byte_count: u32,
+}
+
+/// A range of the bytes of an encoded `Grant`. It may extend beyond the encoding's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantRange {
+    pub number: DelegationNumber,
+    pub start: u32,
+    pub end: u32,
+}
+
+impl GrantRange {
+    pub const END: u32 = u32::MAX;
+}
+
+/// Estimates the size of a `Grant` in constant time. Placement is paced by this estimate, and its
+/// fixed part thereby bounds the number of notices in a feed.
+pub fn count_grant_bytes(keys: &KeyList, value_bytes: usize) -> u32 {
+    const FIXED_BYTES: usize = 512;
+    /// A version, and the lengths of a key and a value.
+    const RECORD_BYTES: usize = 8;
+    (FIXED_BYTES + keys.len() * RECORD_BYTES + keys.get_text_bytes() + value_bytes) as u32
+}
+
+/// A new delegation with the ledger's values. Only a checkpoint changes any of its fields, so
+/// every node has the same encoding until the executor has read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub assignment: Assignment,
     pub owner: PrincipalId,
-    pub terms: Terms,
     pub sequence: Sequence,
     /// The slots of the predecessor, with their ranks but without counts or epochs.
     pub slots: Vec<SlotState>,
@@ -78,6 +112,21 @@ pub struct Demand {
     pub min_write_count: u32,
     /// One checkpoint of every delegation that is changing, for admission control.
     pub round_milliwrites: u64,
+}
+
+impl Demand {
+    /// Drops the work that is not among the first `write_count` writes.
+    pub fn limit_writes(&mut self, write_count: u32) {
+        let mut remaining = u64::from(write_count) * 1000;
+        let periodic = self.periodic.iter_mut().map(|bucket| &mut bucket.milliwrites);
+        for milliwrites in [&mut self.urgent_milliwrites].into_iter().chain(periodic) {
+            *milliwrites = remaining.min(*milliwrites);
+            remaining -= *milliwrites;
+        }
+        self.periodic.retain(|bucket| bucket.milliwrites > 0);
+        self.revoked_milliwrites = self.revoked_milliwrites.min(self.urgent_milliwrites);
+        self.min_write_count = self.min_write_count.min(write_count);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

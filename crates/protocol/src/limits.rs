@@ -35,8 +35,13 @@ pub const MAX_CHECKPOINT_OVERHEAD_BYTES: usize = 20 * 1024;
 
 /// A frame that a server accepts.
 pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_TRANSACTION_BYTES + 1024;
-/// A frame that a client accepts: a read of `MAX_RECORDS` full records, or a block of grants.
+/// A frame that a client accepts: a read of `MAX_RECORDS` full records, or a block of a watch.
 pub const MAX_RESPONSE_FRAME_BYTES: usize = 1024 * 1024 * 1024;
+
+/// A node leaves the ranges of one `ReadGrants` unanswered that start beyond this many bytes.
+pub const MAX_GRANT_READ_BYTES: usize = 1024 * 1024;
+/// The grants that a lease takes before its executor has measured its link: 1.3 s at 100 Mbit/s.
+pub const INITIAL_INTAKE_BYTES: u64 = 16 * 1024 * 1024;
 
 /// An executor renews its lease after this many blocks.
 pub const RENEWAL_BLOCKS: u64 = 3;

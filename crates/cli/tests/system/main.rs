@@ -12,6 +12,7 @@ mod executor_faults;
 mod http_api;
 mod key_encoding;
 mod overload;
+mod slow_links;
 mod stale_messages;
 mod subscribers;
 mod support;

@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use leasehold_client::{Committed, Transaction};
-use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Assignment, Body, Checkpoint, Commit, DelegationNumber, DeltaEncoder, Effect, Error, LeaseId,
     Placement, RecordSet, Sequence, SignedTransaction, truncate_checksum,
@@ -240,6 +240,7 @@ async fn renew_lease(system: &System, lease: LeaseId) -> Result<()> {
         connection
             .send_request(&LedgerRequest::Commit { id: 1, transaction, is_renewal: true })
             .await?;
+        while !matches!(connection.receive_response().await?, LedgerResponse::FeedBlock { .. }) {}
     }
 }
 

@@ -54,7 +54,7 @@ impl Engine {
         work_bytes
     }
 
-    /// Returns `None` if the feed has yet to reach the delegation's grant.
+    /// Returns `None` if the delegation's grant has yet to arrive.
     fn find_delegation(&self, open: &Open) -> Result<Option<DelegationIndex>, Error> {
         check_limit("the token's size in bytes", open.token.len(), MAX_TOKEN_BYTES)?;
         let assignment = &open.assignment;
@@ -62,6 +62,7 @@ impl Engine {
         match (&self.lease, self.delegation_indexes.get(&assignment.number)) {
             (None, _) => Err(Error::Unavailable("the executor has no lease".to_owned())),
             (_, Some(&index)) => Ok(Some(index)),
+            _ if self.voters.loader.is_loading(assignment.number) => Ok(None),
             (Some(lease), _)
                 if lease.id != assignment.lease || assignment.start_height <= height =>
             {

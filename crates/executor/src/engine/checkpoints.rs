@@ -4,7 +4,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest, RequestId};
 use leasehold_protocol::{
     Body, Commit, Credit, DelegationNumber, DeltaEncoder, Ending, Error, Height, Time, Transaction,
@@ -16,6 +16,7 @@ use super::delegation::{Delegation, DelegationIndex, PendingState};
 use super::packer::{Packer, count_milliwrites, count_minimum_writes};
 use super::schedule::{Candidate, Urgency};
 use super::upload::UploadMonitor;
+use super::voters::Voters;
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
 const VALIDITY_BLOCKS: u64 = 3;
@@ -73,7 +74,9 @@ pub(super) struct SentCommit {
     /// Read before the first transmission.
     send_time: Time,
     target_height: Height,
+    valid_until_height: Height,
     reference_height: Height,
+    intake_limit: u64,
     is_renewal: bool,
     is_draining: bool,
     is_refused: bool,
@@ -94,6 +97,8 @@ pub(super) struct Checkpointer {
     has_missed_deadline: bool,
     is_demand_stale: bool,
     next_demand_at: Time,
+    /// That of the last report.
+    min_write_count: u32,
     commit_count: u64,
     upload: UploadMonitor,
 }
@@ -164,9 +169,21 @@ impl Engine {
             count_minimum_writes(budget, milliwrites).min(budget.get_max_transaction_writes())
         });
         demand.height = self.feed.height;
+        demand.limit_writes(self.count_uplink_writes(demand.min_write_count));
+        self.checkpointer.min_write_count = demand.min_write_count;
         let has_demand = demand.min_write_count > 0;
         self.voters.send_to_leader(LedgerRequest::Demand(demand));
         has_demand
+    }
+
+    /// Returns the credit that the link can carry. More would be lost to the other executors.
+    fn count_uplink_writes(&self, min_write_count: u32) -> u32 {
+        let max_write_bytes = self.parameters.budget.max_write_bytes as usize;
+        match self.voters.uplink.get_block_bytes() {
+            None => u32::MAX,
+            Some(0) => 0,
+            Some(byte_count) => min_write_count.max(byte_count.div_ceil(max_write_bytes) as u32),
+        }
     }
 
     pub(super) fn accept_credit(&mut self, credit: Credit, now: Time) {
@@ -179,6 +196,8 @@ impl Engine {
         let mut commits = self.checkpointer.sent_commits.iter();
         let has_renewal = commits.any(|c| c.is_renewal && c.reference_height + 1 == credit.height);
         let write_count = credit.write_count.saturating_sub(has_renewal.into());
+        let write_count =
+            write_count.min(self.count_uplink_writes(self.checkpointer.min_write_count));
         let deadline = now + Duration::from_micros(credit.deadline_in_us.into())
             - self.voters.get_leader_round_trip();
         let margin = self.checkpointer.update_margin();
@@ -257,7 +276,7 @@ impl Engine {
         }
         let work_bytes = CHECKPOINT_BYTES + delegation.get_value_bytes();
         let (mut checkpoint, state) = delegation.encode_checkpoint(encoder, buffer);
-        if self.is_draining {
+        if self.schedule.is_ending(index) {
             checkpoint.ending.get_or_insert(Ending::Moved);
         }
         let bytes = checkpoint.get_encoded_length() as u32;
@@ -282,6 +301,10 @@ impl Engine {
 
     fn seal_commit(&mut self, plan: &mut Plan, now: Time) {
         let Some(lease) = &self.lease else { return };
+        let upload_time = match plan.is_renewal {
+            true => Duration::ZERO,
+            false => self.voters.uplink.estimate_upload_time(plan.packer.get_byte_count()),
+        };
         let Packer { checkpoints, states, .. } = std::mem::take(&mut plan.packer);
         let pending = (checkpoints.iter().zip(states))
             .map(|(checkpoint, (index, state))| (checkpoint.delegation, index, state))
@@ -289,13 +312,17 @@ impl Engine {
         let (reference_height, is_draining) = (self.feed.height, self.is_draining);
         // A plan can outlast its block, and a commit that has expired would never be resolved.
         let target_height = plan.target_height.max(reference_height + 1);
+        let upload_blocks = upload_time.div_duration_f64(BLOCK_TIME) as u64;
+        let valid_until_height = (target_height + VALIDITY_BLOCKS + upload_blocks)
+            .min((reference_height + MAX_VALIDITY_BLOCKS).max(target_height));
+        let intake_limit = self.voters.loader.get_intake_limit();
         self.checkpointer.commit_count += 1;
         let commit =
-            Commit { lease: lease.id, reference_height, is_draining, intake_limit: 0, checkpoints };
+            Commit { lease: lease.id, reference_height, is_draining, intake_limit, checkpoints };
         let transaction = Transaction {
             chain_id: self.config.chain_id,
             signer: self.config.key.get_public_key(),
-            valid_until_height: target_height + VALIDITY_BLOCKS,
+            valid_until_height,
             nonce: self.checkpointer.commit_count,
             body: Body::Commit(commit),
         }
@@ -311,21 +338,23 @@ impl Engine {
             encoding: transaction.encoding,
             send_time: now,
             target_height,
+            valid_until_height,
             reference_height,
+            intake_limit,
             is_renewal: plan.is_renewal,
             is_draining,
             is_refused: false,
             checkpoints: pending,
         };
-        self.voters.send_to_leader(commit.to_request());
+        commit.send_copy(&mut self.voters, now);
         self.checkpointer.sent_commits.push(commit);
     }
 
     /// Sends the refused commits again, or all of them to a new leader.
-    pub(super) fn resend_commits(&mut self, is_new_leader: bool) {
+    pub(super) fn resend_commits(&mut self, is_new_leader: bool, now: Time) {
         for commit in &mut self.checkpointer.sent_commits {
             if std::mem::take(&mut commit.is_refused) || is_new_leader {
-                self.voters.send_to_leader(commit.to_request());
+                commit.send_copy(&mut self.voters, now);
             }
         }
     }
@@ -347,6 +376,7 @@ impl Engine {
             lease.reference_height = lease.reference_height.max(commit.reference_height);
             lease.is_drain_committed |= commit.is_draining;
         }
+        self.voters.loader.confirm_intake_limit(commit.intake_limit);
         let checkpoint_count = commit.checkpoints.len();
         (commit.checkpoints.iter().filter_map(|(_, index, _)| self.delegations.get(*index)))
             .for_each(Delegation::prefetch_committed_pages);
@@ -380,17 +410,22 @@ impl Engine {
     }
 
     /// Releases the checkpoints of the commits that no later block can include.
-    pub(super) fn release_expired_commits(&mut self) {
+    pub(super) fn release_expired_commits(&mut self, now: Time) {
         let height = self.feed.height;
         let expired: Vec<_> = (self.checkpointer.sent_commits)
-            .extract_if(.., |commit| commit.target_height + VALIDITY_BLOCKS <= height)
+            .extract_if(.., |commit| commit.valid_until_height <= height)
             .collect();
         self.counters.expired_commits += expired.len() as u64;
         for commit in expired {
+            let is_link_slow = self.voters.uplink.cancel_commit(commit.request_id, now);
             for (number, index, _) in commit.checkpoints {
                 if self.is_active(number, index) {
                     self.schedule.finish_checkpoint(index, false);
-                    self.checkpointer.upload.record_loss(number, commit.reference_height, height);
+                    let upload = &mut self.checkpointer.upload;
+                    match is_link_slow {
+                        true => upload.record_answer(number),
+                        false => upload.record_loss(number, commit.reference_height, height),
+                    }
                 }
             }
         }
@@ -426,11 +461,7 @@ impl Engine {
 }
 
 impl SentCommit {
-    fn to_request(&self) -> LedgerRequest {
-        LedgerRequest::Commit {
-            id: self.request_id,
-            transaction: self.encoding.clone(),
-            is_renewal: self.is_renewal,
-        }
+    fn send_copy(&self, voters: &mut Voters, now: Time) {
+        voters.send_commit(self.request_id, self.encoding.clone(), self.is_renewal, now);
     }
 }

@@ -126,8 +126,8 @@ pub(super) struct Delegation {
 }
 
 impl Delegation {
-    pub fn new(grant: Grant) -> Self {
-        let Grant { assignment, owner, terms, sequence, slots, keys, records, versions } = grant;
+    pub fn new(grant: Grant, terms: Terms) -> Self {
+        let Grant { assignment, owner, sequence, slots, keys, records, versions } = grant;
         Self {
             records: records.to_compact(),
             versions: (records.iter().zip(versions))

@@ -18,6 +18,8 @@ use super::feed::Feed;
 const SAFE_BLOCK_TIME: Duration = Duration::from_micros(BLOCK_TIME.as_micros() as u64 * 975 / 1000);
 /// How long after a block a due renewal waits for a credit, so that one commit can serve both.
 const CREDIT_TIMEOUT: Duration = Duration::from_millis(260);
+/// A higher intake limit should arrive just before the leader executes the queued transactions.
+const INTAKE_UPDATE_DELAY: Duration = Duration::from_millis(120);
 const REGISTER_VALIDITY_BLOCKS: u64 = 10;
 const REGISTER_RETRY_PERIOD: Duration = Duration::from_secs(2);
 const REGISTER_BACKOFF: Duration = Duration::from_millis(500);
@@ -119,7 +121,10 @@ impl Engine {
         if now >= lease.renew_at && !is_planned {
             lease.renew_at = Time::MAX;
             let is_drain_pending = self.is_draining && !lease.is_drain_committed;
-            if is_drain_pending || self.count_unrenewed_blocks() >= RENEWAL_BLOCKS {
+            if is_drain_pending
+                || self.voters.loader.needs_intake_update()
+                || self.count_unrenewed_blocks() >= RENEWAL_BLOCKS
+            {
                 self.send_renewal(now);
             }
         }
@@ -139,6 +144,7 @@ impl Engine {
         self.voters.set_renewal_overdue(self.feed.height >= overdue_height);
         lease.renew_at = match block_count {
             _ if self.is_draining && !lease.is_drain_committed => Time::ZERO,
+            ..=RENEWAL_BLOCKS if self.voters.loader.is_intake_low() => now + INTAKE_UPDATE_DELAY,
             ..RENEWAL_BLOCKS => Time::MAX,
             RENEWAL_BLOCKS if has_demand => now + CREDIT_TIMEOUT,
             _ => Time::ZERO,

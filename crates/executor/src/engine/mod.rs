@@ -6,12 +6,15 @@ mod checkpoints;
 mod connection;
 mod delegation;
 mod feed;
+mod flow_window;
 mod lease;
+mod loader;
 mod lookahead;
 mod packer;
 mod rate_limit;
 mod requests;
 mod schedule;
+mod uplink;
 mod upload;
 mod version;
 mod voters;
@@ -156,6 +159,7 @@ impl Engine {
         self.voters.run_timers(now);
         self.maintain_lease(now);
         self.process_feed(now);
+        self.add_loaded_delegations(now);
         self.run_checkpointer(now);
         self.resume_backlog(now);
         self.connections.schedule_heartbeats(now);
@@ -163,7 +167,10 @@ impl Engine {
 
     /// Returns when `run_tasks` has work, which may be in the past.
     pub fn get_deadline(&self) -> Time {
-        if self.feed.has_pending_blocks() || self.connections.has_runnable_backlog() {
+        if self.feed.has_pending_blocks()
+            || self.voters.loader.has_completed_loads()
+            || self.connections.has_runnable_backlog()
+        {
             return Time::ZERO;
         }
         self.voters
@@ -192,7 +199,7 @@ impl Engine {
             LedgerResponse::Status { status, .. } => {
                 if self.voters.handle_status(node, &status, now) {
                     self.registration.retry_now();
-                    self.resend_commits(true);
+                    self.resend_commits(true, now);
                     self.checkpointer.request_demand_report();
                 } else if status.role == NodeRole::Follower && !self.voters.has_leader() {
                     self.request_registration_receipt(node);
@@ -202,6 +209,11 @@ impl Engine {
                 if self.voters.accept_block(node, id, block.height, leader, now) {
                     self.feed.push_block(block);
                 }
+            }
+            LedgerResponse::Received { id } => self.voters.handle_received(node, id, now),
+            LedgerResponse::GrantParts { id, parts } => {
+                self.voters.loader.handle_parts(id, parts, now);
+                self.voters.continue_transfers(now);
             }
             LedgerResponse::Credit(credit) => self.accept_credit(credit, now),
             LedgerResponse::Answer { id, height, answer: Answer::Parameters(parameters) } => {
@@ -282,8 +294,8 @@ impl Engine {
     /// Moves every delegation to another executor, and asks for no new ones.
     pub fn start_drain(&mut self) {
         self.is_draining = true;
-        let indexes: Vec<_> = self.delegations.iter().map(|(index, _)| index).collect();
-        indexes.into_iter().for_each(|index| self.request_move(index));
+        self.feed.start_drain();
+        self.request_moves();
         if let Some(lease) = &mut self.lease {
             lease.renew_at = Time::ZERO;
         }
@@ -293,6 +305,7 @@ impl Engine {
     pub fn is_drained(&self) -> bool {
         self.is_draining
             && self.delegations.is_empty()
+            && self.voters.loader.count_loads() == 0
             && !self.registration.is_pending()
             && !self.feed.has_pending_blocks()
             && self.lease.as_ref().is_none_or(|l| l.is_drain_committed || l.was_suspended)

@@ -42,6 +42,10 @@ impl Packer {
         self.checkpoints.is_empty()
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.checkpoint_bytes as usize
+    }
+
     pub fn push_checkpoint(
         &mut self,
         checkpoint: Checkpoint,

@@ -133,6 +133,11 @@ impl Schedule {
         entry.urgency = entry.urgency.max(urgency);
     }
 
+    /// Whether the delegation's next checkpoint is its last.
+    pub fn is_ending(&self, index: DelegationIndex) -> bool {
+        self.entries[index].urgency != Urgency::Periodic
+    }
+
     /// Returns whether the request adds to the demand.
     pub fn request_explicit(&mut self, index: DelegationIndex, now: Time) -> bool {
         let entry = &mut self.entries[index];

@@ -2,7 +2,7 @@
 //!
 //! In steady state the feed comes from the leader, and nothing else is sent. Otherwise all voters
 //! are asked for their status every `PROBE_PERIOD`, and the follower that supplies the feed
-//! forwards demand and commits.
+//! forwards demand and commits. Grants and commits cross the link to the feed's source.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +16,8 @@ use leasehold_protocol::{
 };
 
 use super::LedgerAction;
+use super::loader::Loader;
+use super::uplink::Uplink;
 
 const PROBE_PERIOD: Duration = Duration::from_millis(200);
 const FEED_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(2);
@@ -23,7 +25,7 @@ const FEED_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(2);
 const FEED_RETRY_DELAY: Duration = Duration::from_millis(300);
 /// A silent link is replaced, because TCP's own retransmissions back off beyond a lease.
 const LINK_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A large block on a slow link looks like silence, so the timeout of an established link doubles
+/// Any message on a very slow link looks like silence, so the timeout of an established link doubles
 /// up to this many times until it delivers something.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 /// A follower may hear the leader and not reach it. While a renewal is overdue, each follower gets
@@ -68,6 +70,8 @@ pub(super) struct Voters {
     probe_at: Time,
     last_request_id: RequestId,
     actions: VecDeque<LedgerAction>,
+    pub loader: Loader,
+    pub uplink: Uplink,
 }
 
 impl Voters {
@@ -82,6 +86,8 @@ impl Voters {
             probe_at: Time::ZERO,
             last_request_id: 0,
             actions: VecDeque::new(),
+            loader: Loader::default(),
+            uplink: Uplink::new(),
         }
     }
 
@@ -100,7 +106,11 @@ impl Voters {
 
     /// Returns the leader, or else the follower that can forward to it.
     fn find_route(&self) -> Option<NodeIndex> {
-        self.leader.or_else(|| Some(self.feed.as_ref()?.source?.0))
+        self.leader.or_else(|| self.find_source())
+    }
+
+    fn find_source(&self) -> Option<NodeIndex> {
+        Some(self.feed.as_ref()?.source?.0)
     }
 
     pub fn get_leader_round_trip(&self) -> Duration {
@@ -117,6 +127,39 @@ impl Voters {
         }
     }
 
+    /// Drops the commit if there is no route, as `send_to_leader` does.
+    pub fn send_commit(&mut self, id: RequestId, encoding: Bytes, is_renewal: bool, now: Time) {
+        let Some(node) = self.find_source() else { return };
+        if is_renewal {
+            let request = self.uplink.start_renewal(id, encoding, now);
+            self.send_request(node, request);
+        } else {
+            self.uplink.push_commit(id, encoding);
+            self.continue_transfers(now);
+        }
+    }
+
+    /// Sends and requests as much bulk data as the windows allow.
+    pub fn continue_transfers(&mut self, now: Time) {
+        let Some(&LeaseFeed { source: Some((node, _)), height, .. }) = self.feed.as_ref() else {
+            return;
+        };
+        while let Some(ranges) = self.loader.poll_request(self.last_request_id + 1, now) {
+            let id = self.allocate_request_id();
+            self.send_request(node, LedgerRequest::ReadGrants { id, min_height: height, ranges });
+        }
+        while let Some(request) = self.uplink.poll_request(now) {
+            self.send_request(node, request);
+        }
+    }
+
+    pub fn handle_received(&mut self, node: NodeIndex, id: RequestId, now: Time) {
+        if self.find_source() == Some(node) {
+            self.uplink.handle_received(id, now);
+            self.continue_transfers(now);
+        }
+    }
+
     pub fn send_request(&mut self, node: NodeIndex, request: LedgerRequest) {
         self.actions.push_back(LedgerAction::Send(node, request));
     }
@@ -126,6 +169,15 @@ impl Voters {
     }
 
     pub fn get_deadline(&self) -> Time {
+        self.get_probe_deadline().min(self.get_backlog_deadline())
+    }
+
+    fn get_backlog_deadline(&self) -> Time {
+        let deadline = self.loader.get_deadline().min(self.uplink.get_deadline());
+        self.find_source().map_or(Time::MAX, |_| deadline)
+    }
+
+    fn get_probe_deadline(&self) -> Time {
         match &self.feed {
             Some(feed) if self.has_leader() => self.probe_at.max(feed.progress_time + FEED_TIMEOUT),
             _ => self.probe_at,
@@ -133,7 +185,10 @@ impl Voters {
     }
 
     pub fn run_timers(&mut self, now: Time) {
-        if now < self.get_deadline() {
+        if let Some(node) = self.find_source().filter(|_| now >= self.get_backlog_deadline()) {
+            self.replace_link(node, now);
+        }
+        if now < self.get_probe_deadline() {
             return;
         }
         self.probe_at = now + PROBE_PERIOD;
@@ -146,12 +201,16 @@ impl Voters {
                 _ => {
                     let timeout_count = link.timeout_count + u32::from(link.nonce.is_some());
                     link.timeout_count = timeout_count.min(MAX_TIMEOUT_DOUBLINGS);
-                    self.handle_disconnected(node);
-                    self.links[usize::from(node)].pending_since = Some(now);
-                    self.actions.push_back(LedgerAction::Connect(node));
+                    self.replace_link(node, now);
                 }
             }
         }
+    }
+
+    fn replace_link(&mut self, node: NodeIndex, now: Time) {
+        self.handle_disconnected(node);
+        self.links[usize::from(node)].pending_since = Some(now);
+        self.actions.push_back(LedgerAction::Connect(node));
     }
 
     fn request_status(&mut self, node: NodeIndex, now: Time) {
@@ -228,6 +287,7 @@ impl Voters {
     }
 
     pub fn stop_feed(&mut self) {
+        (self.loader, self.uplink) = (Loader::default(), Uplink::new());
         if let Some((node, id)) = self.feed.take().and_then(|feed| feed.source) {
             self.send_request(node, LedgerRequest::Cancel { id });
         }
@@ -254,6 +314,9 @@ impl Voters {
         let request =
             LedgerRequest::FollowLease { id, lease: feed.lease, after_height: feed.height, proof };
         self.send_request(node, request);
+        self.loader.reset(now);
+        self.uplink.reset(now);
+        self.continue_transfers(now);
     }
 
     /// Returns whether the block is the feed's next.

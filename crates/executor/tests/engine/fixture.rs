@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use leasehold_executor::engine::{Engine, EngineConfig, LedgerAction};
+use leasehold_ledger_core::Transfers;
 use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
@@ -31,6 +32,8 @@ pub struct Fixture {
     /// Commits are kept in `held_commits` instead of entering a block.
     pub holds_commits: bool,
     pub holds_feed: bool,
+    /// No voter supplies the state of a new delegation.
+    pub holds_grants: bool,
     /// The engine gets no input and runs no task.
     pub is_paused: bool,
     /// Feeds can start only after this height or later.
@@ -42,6 +45,7 @@ pub struct Fixture {
     blocks: Vec<BlockEffects>,
     queue: Vec<(Option<RequestId>, SignedTransaction)>,
     feed: Option<(NodeIndex, RequestId, LeaseId, Height)>,
+    transfers: Transfers,
     term: u64,
     nonce: u64,
 }
@@ -76,6 +80,7 @@ impl Fixture {
             is_partitioned: false,
             holds_commits: false,
             holds_feed: false,
+            holds_grants: false,
             is_paused: false,
             min_feed_height: Height(0),
             held_commits: Vec::new(),
@@ -84,6 +89,7 @@ impl Fixture {
             blocks: Vec::new(),
             queue: Vec::new(),
             feed: None,
+            transfers: Transfers::default(),
             term: 1,
             nonce: 0,
         };
@@ -241,15 +247,30 @@ impl Fixture {
                 self.feed = Some((node, id, lease, after_height));
                 return;
             }
-            LedgerRequest::Submit { .. } | LedgerRequest::Commit { .. } if node != self.leader => {
-                return;
+            LedgerRequest::CommitPart { id, bytes } => {
+                self.transfers.add_commit_part(id, &bytes);
+                LedgerResponse::Received { id }
             }
+            LedgerRequest::ReadGrants { id, ranges, .. } => {
+                let Some((_, _, lease, _)) = self.feed else { return };
+                let parts = match self.holds_grants {
+                    true => Vec::new(),
+                    false => self.transfers.read_grants(&self.state, lease, &ranges),
+                };
+                LedgerResponse::GrantParts { id, parts }
+            }
+            LedgerRequest::Commit { id, .. } if node != self.leader => {
+                LedgerResponse::Received { id }
+            }
+            LedgerRequest::Submit { .. } if node != self.leader => return,
             LedgerRequest::Submit { id, transaction } => {
                 return self
                     .queue
                     .push((Some(id), SignedTransaction::decode(transaction).unwrap()));
             }
-            LedgerRequest::Commit { transaction, .. } => {
+            LedgerRequest::Commit { id, transaction, .. } => {
+                self.respond(node, LedgerResponse::Received { id });
+                let transaction = self.transfers.complete_commit(id, transaction);
                 let commit = SignedTransaction::decode(transaction).unwrap();
                 commit.verify_signature().unwrap();
                 self.sent_commits.push((height, commit.clone()));

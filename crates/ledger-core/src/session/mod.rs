@@ -5,6 +5,7 @@
 
 mod reads;
 mod streams;
+mod transfers;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -16,6 +17,7 @@ use leasehold_protocol::{Body, Error, SignedTransaction, Time};
 pub use reads::ReadBatchId;
 use reads::Reads;
 use streams::Streams;
+pub use transfers::Transfers;
 
 use crate::{Command, ConnectionId, Requester, View};
 
@@ -91,7 +93,25 @@ impl Session {
                 (id, view.check_recovered().and_then(|()| self.submit(view, id, transaction)))
             }
             LedgerRequest::Commit { id, transaction, is_renewal } => {
+                self.responses.push_back(LedgerResponse::Received { id });
+                let transaction = match self.streams.get_transfers() {
+                    Some((_, transfers)) => transfers.complete_commit(id, transaction),
+                    None => transaction,
+                };
                 (id, self.submit_commit(view, id, transaction, is_renewal))
+            }
+            LedgerRequest::CommitPart { id, bytes } => {
+                if let Some((_, transfers)) = self.streams.get_transfers() {
+                    transfers.add_commit_part(id, &bytes);
+                }
+                return self.responses.push_back(LedgerResponse::Received { id });
+            }
+            LedgerRequest::ReadGrants { id, min_height, ranges } => {
+                let parts = (self.streams.get_transfers())
+                    .filter(|_| view.get_height() >= min_height)
+                    .map(|(lease, transfers)| transfers.read_grants(&view.state, lease, &ranges));
+                let parts = parts.unwrap_or_default();
+                return self.responses.push_back(LedgerResponse::GrantParts { id, parts });
             }
             LedgerRequest::Query { id, consistency, query } => {
                 let add = |()| self.reads.add_read(now, view, id, consistency, query, byte_count);

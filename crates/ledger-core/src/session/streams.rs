@@ -10,6 +10,7 @@ use leasehold_protocol::{
 };
 
 use super::refuse_overload;
+use super::transfers::Transfers;
 use crate::{Command, ConnectionId, View};
 
 const MAX_WATCHES: usize = 1024;
@@ -20,6 +21,7 @@ struct Feed {
     next_height: Height,
     /// Remains until this node has the block that tells it the lease's key.
     unverified_proof: Option<Bytes>,
+    transfers: Transfers,
 }
 
 pub(super) struct Streams {
@@ -37,6 +39,12 @@ impl Streams {
 
     pub fn get_lease(&self) -> Option<LeaseId> {
         self.feed.as_ref().filter(|feed| feed.unverified_proof.is_none()).map(|feed| feed.lease)
+    }
+
+    /// Returns `None` until the connection has proved a lease.
+    pub fn get_transfers(&mut self) -> Option<(LeaseId, &mut Transfers)> {
+        let feed = self.feed.as_mut().filter(|feed| feed.unverified_proof.is_none())?;
+        Some((feed.lease, &mut feed.transfers))
     }
 
     pub fn needs_view(&self) -> bool {
@@ -72,7 +80,13 @@ impl Streams {
         check_limit("the proof's size in bytes", proof.len(), SIGNATURE_BYTES)?;
         self.detach_lease(commands);
         let next_height = after_height.saturating_add(1);
-        self.feed = Some(Feed { id, lease, next_height, unverified_proof: Some(proof) });
+        self.feed = Some(Feed {
+            id,
+            lease,
+            next_height,
+            unverified_proof: Some(proof),
+            transfers: Transfers::default(),
+        });
         self.authenticate_feed(view).inspect_err(|_| self.feed = None)
     }
 

@@ -225,6 +225,8 @@ impl Node {
             LedgerResponse::WatchBlock { .. } => "watch_block",
             LedgerResponse::Status { .. } => "status",
             LedgerResponse::FeedBlock { .. } => "feed_block",
+            LedgerResponse::Received { .. } => "received",
+            LedgerResponse::GrantParts { .. } => "grant_parts",
             LedgerResponse::Credit(_) => "credit",
             LedgerResponse::BackupChunk { .. } | LedgerResponse::Operated { .. } => "operation",
         };

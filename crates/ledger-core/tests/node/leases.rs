@@ -32,7 +32,7 @@ fn expires_a_silent_lease_on_time_in_a_full_block_and_charges_nothing_for_its_co
     };
     assert_eq!(block.events, [LeaseEvent::LeaseExpired]);
     node.send_renewal(lease);
-    assert_eq!(node.take_kinds(EXECUTOR), ["lease_ended"]);
+    assert_eq!(node.take_kinds(EXECUTOR), ["received", "lease_ended"]);
     assert!(node.run_block().transactions.iter().all(|transaction| transaction.kind == "write"));
 }
 
@@ -68,7 +68,7 @@ fn replays_the_feed_of_an_ended_lease_only_for_its_key() {
     node.follow_lease(EXECUTOR, lease, Height(13));
     assert_eq!(node.take_kinds(EXECUTOR), ["feed_block"; 3]);
     node.follow_lease(EXECUTOR, lease, Height(17));
-    assert_eq!(node.take_kinds(EXECUTOR), ["lease_ended"]);
+    assert_eq!(node.take_kinds(EXECUTOR), ["received", "lease_ended"]);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn forwards_a_renewal_once_and_returns_its_refusal_to_the_executor() {
     let (to, refusal) = node.forwarded.pop().unwrap();
     assert_eq!(to, 4);
     node.deliver_event(Event::Forwarded { from: 3, data: refusal });
-    assert_eq!(node.take_kinds(EXECUTOR), ["not_leader"]);
+    assert_eq!(node.take_kinds(EXECUTOR), ["received", "not_leader"]);
     node.win_election();
     for expected_count in [1, 0] {
         node.deliver_event(Event::Forwarded { from: 4, data: renewal.clone() });

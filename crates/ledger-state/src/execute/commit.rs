@@ -7,6 +7,7 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use super::checkpoint::PreparedCheckpoint;
+use crate::Lease;
 
 impl PendingBlock {
     pub(super) fn apply_commit(
@@ -43,7 +44,8 @@ impl PendingBlock {
         }
 
         let value_growth = accepted.iter().map(|(_, prepared)| prepared.value_growth).sum();
-        self.update_lease(lease, |info| {
+        self.update_lease_row(lease, |Lease { info, intake_limit, .. }| {
+            *intake_limit = commit.intake_limit.max(*intake_limit);
             info.byte_count = info.byte_count.strict_add_signed(value_growth);
             (info.renewal_height, info.expiry_height) = (height, expiry_height);
             info.is_draining = is_draining;

@@ -155,9 +155,17 @@ impl PendingBlock {
         id: LeaseId,
         update: impl FnOnce(&mut LeaseInfo),
     ) -> SharedRow<Lease> {
+        self.update_lease_row(id, |lease| update(&mut lease.info))
+    }
+
+    pub(super) fn update_lease_row(
+        &mut self,
+        id: LeaseId,
+        update: impl FnOnce(&mut Lease),
+    ) -> SharedRow<Lease> {
         self.state.leases.update_row(id.0, |lease| match &mut self.ranking {
             Some(ranking) => ranking.update_lease(lease, update),
-            None => update(&mut lease.info),
+            None => update(lease),
         })
     }
 

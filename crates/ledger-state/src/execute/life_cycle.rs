@@ -38,9 +38,13 @@ impl PendingBlock {
             let keys = self.state.get_principal(owner).keys.clone();
             self.log.push_event(lease, LeaseEvent::OwnerKeys { owner, keys });
         }
-        self.update_lease(lease, |info| info.byte_count += row.get_value_bytes());
+        let is_paced = !self.state.is_replaying_version_2();
+        self.update_lease_row(lease, |lease| {
+            lease.info.byte_count += row.get_value_bytes();
+            lease.granted_bytes += if is_paced { row.count_grant_bytes().into() } else { 0 };
+        });
         let row = row.into_shared();
-        self.log.push_grant(row.clone());
+        self.log.push_event(lease, LeaseEvent::Granted(row.to_notice()));
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
         self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
         self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
@@ -82,11 +86,15 @@ impl PendingBlock {
         number: DelegationNumber,
         lease: LeaseId,
     ) -> Continuation {
-        match self.choose_lease(&PlacementRequest::new(&Placement::default()), Some(lease)) {
-            Ok(target) if target != lease => {
-                Continuation::Successor(self.start_successor(number, target))
-            }
-            _ => Continuation::Resumable,
+        let (placement, size) = (Placement::default(), self.get_row(number).get_size());
+        let request = PlacementRequest::new(&placement);
+        // The executor paces its moves, and has stopped serving this delegation.
+        let mut targets = [size, size.without_pacing()]
+            .into_iter()
+            .filter_map(|size| self.choose_lease(&request, Some(lease), size).ok());
+        match targets.find(|target| *target != lease) {
+            Some(target) => Continuation::Successor(self.start_successor(number, target)),
+            None => Continuation::Resumable,
         }
     }
 

@@ -1,17 +1,48 @@
-//! Chooses the lease of a new delegation in O(log n).
+//! Chooses the lease of a new delegation.
+//!
+//! That takes O(log n), unless many of the least loaded leases lack room for its bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leasehold_protocol::{Error, Height, LeaseId, LeaseInfo, Placement};
+use leasehold_protocol::{
+    Error, Height, KeyList, LeaseId, LeaseInfo, Placement, count_grant_bytes,
+};
 
 use super::{PendingBlock, create_overload_error};
 use crate::Lease;
+use crate::delegation::Delegation;
+
+/// The size of a delegation, or that of the largest one that a lease takes.
+#[derive(Clone, Copy)]
+pub(super) struct Size {
+    /// Counts toward the lease's `capacity_bytes`.
+    value_bytes: u64,
+    /// Counts toward the lease's `intake_limit`.
+    grant_bytes: u32,
+}
+
+impl Size {
+    pub fn new(keys: &KeyList, value_bytes: usize) -> Self {
+        Self { value_bytes: value_bytes as u64, grant_bytes: count_grant_bytes(keys, value_bytes) }
+    }
+
+    /// The delegation is placed even if every lease is at its intake limit.
+    pub fn without_pacing(self) -> Self {
+        Self { grant_bytes: 0, ..self }
+    }
+}
+
+impl Delegation {
+    pub(super) fn get_size(&self) -> Size {
+        Size { value_bytes: self.get_value_bytes(), grant_bytes: self.count_grant_bytes() }
+    }
+}
 
 /// The leases of one block, indexed for placement.
 pub(super) struct LeaseRanking {
     height: Height,
-    /// The usable leases, by the used fraction of their capacity.
-    by_load: BTreeSet<(u64, LeaseId)>,
+    /// The usable leases with their room, by the used fraction of their capacity.
+    by_load: BTreeMap<(u64, LeaseId), Size>,
     /// All leases. A restarted executor has two until the older one expires.
     by_executor: BTreeMap<String, BTreeSet<LeaseId>>,
 }
@@ -27,8 +58,21 @@ impl<'a> PlacementRequest<'a> {
     }
 }
 
+/// The load is the greater of the fractions in delegations and in bytes.
 fn get_rank(info: &LeaseInfo) -> (u64, LeaseId) {
-    ((u64::from(info.delegation_count) << u32::BITS) / u64::from(info.capacity), info.id)
+    let get_fraction = |used: u64, capacity: u64| {
+        let fraction = (u128::from(used) << u32::BITS) / u128::from(capacity.max(1));
+        u64::try_from(fraction).unwrap_or(u64::MAX)
+    };
+    let by_count = get_fraction(info.delegation_count.into(), info.capacity.into());
+    (by_count.max(get_fraction(info.byte_count, info.capacity_bytes)), info.id)
+}
+
+/// Returns `None` if the lease is not usable in block `height`.
+fn find_room(lease: &Lease, height: Height) -> Option<Size> {
+    let value_bytes = lease.info.capacity_bytes.saturating_sub(lease.info.byte_count);
+    (lease.is_usable(height) && value_bytes > 0)
+        .then(|| Size { value_bytes, grant_bytes: lease.get_max_grant_bytes() })
 }
 
 impl LeaseRanking {
@@ -44,46 +88,45 @@ impl LeaseRanking {
         }
     }
 
-    pub fn update_lease(&mut self, lease: &mut Lease, update: impl FnOnce(&mut LeaseInfo)) {
+    pub fn update_lease(&mut self, lease: &mut Lease, update: impl FnOnce(&mut Lease)) {
         self.by_load.remove(&get_rank(&lease.info));
-        update(&mut lease.info);
+        update(lease);
         self.rank_lease(lease);
     }
 
     fn rank_lease(&mut self, lease: &Lease) {
-        if lease.is_usable(self.height) {
-            self.by_load.insert(get_rank(&lease.info));
-        }
+        let room = find_room(lease, self.height);
+        self.by_load.extend(room.map(|room| (get_rank(&lease.info), room)));
     }
 }
 
 impl PendingBlock {
-    /// Returns an avoided lease, or the one of the `predecessor`, only if no other is usable.
+    /// Returns an avoided lease, or the one of the `predecessor`, only if no other has capacity.
     pub(super) fn choose_lease(
         &mut self,
         request: &PlacementRequest<'_>,
         predecessor: Option<LeaseId>,
+        size: Size,
     ) -> Result<LeaseId, Error> {
         let (state, height) = (&self.state, self.state.get_height());
         let ranking = self.ranking.get_or_insert_with(|| {
             let mut ranking =
-                LeaseRanking { height, by_load: BTreeSet::new(), by_executor: BTreeMap::new() };
+                LeaseRanking { height, by_load: BTreeMap::new(), by_executor: BTreeMap::new() };
             state.iterate_leases().for_each(|lease| ranking.insert_lease(lease));
             ranking
         });
         let executor = request.placement.executor.as_ref();
         let named_ids = executor.and_then(|name| ranking.by_executor.get(name));
-        let named = named_ids
-            .into_iter()
-            .flatten()
-            .rev()
-            .copied()
-            .filter(|&id| state.find_lease(id).is_some_and(|lease| lease.is_usable(height)));
+        let named = (named_ids.into_iter().flatten().rev())
+            .filter_map(|&id| Some((id, find_room(state.find_lease(id)?, height)?)));
         let others = (!request.placement.is_required).then_some(&ranking.by_load);
-        let mut candidates = named.chain(others.into_iter().flatten().map(|&(_, id)| id));
-        let is_preferred = |id: &LeaseId| Some(*id) != predecessor && !request.avoided.contains(id);
-        candidates.clone().find(is_preferred).or_else(|| candidates.next()).ok_or_else(|| {
-            match executor.filter(|_| request.placement.is_required) {
+        let others = others.into_iter().flatten().map(|(&(_, id), &room)| (id, room));
+        let mut candidates =
+            named.chain(others).filter(|(_, room)| size.value_bytes <= room.value_bytes);
+        let is_preferred = |id: LeaseId| Some(id) != predecessor && !request.avoided.contains(&id);
+        let has_preferred = candidates.clone().any(|(id, _)| is_preferred(id));
+        if !has_preferred && candidates.clone().next().is_none() {
+            return Err(match executor.filter(|_| request.placement.is_required) {
                 Some(name) if named_ids.is_none_or(BTreeSet::is_empty) => {
                     Error::NotFound(format!("a lease of executor {name:?}"))
                 }
@@ -91,7 +134,12 @@ impl PendingBlock {
                     "executor {name:?} is full, draining, cordoned or late with its renewal"
                 )),
                 None => create_overload_error("no usable executor has free capacity".to_owned()),
-            }
-        })
+            });
+        }
+        let chosen = candidates.find(|&(id, room)| {
+            is_preferred(id) == has_preferred && size.grant_bytes <= room.grant_bytes
+        });
+        let reason = "the executors are still loading earlier delegations";
+        chosen.map(|(id, _)| id).ok_or_else(|| create_overload_error(reason.to_owned()))
     }
 }

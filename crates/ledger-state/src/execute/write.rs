@@ -10,7 +10,7 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use super::cleanup::count_release_work;
-use super::placement::PlacementRequest;
+use super::placement::{PlacementRequest, Size};
 use crate::contents::Contents;
 use crate::delegation::{Delegation, Lineage};
 use crate::records::{RecordView, RecordWrite, collect_values, get_version_height, unpack_version};
@@ -73,6 +73,7 @@ impl PendingBlock {
         for index in list_written_records(&request.operations, keys.len())? {
             versions[usize::from(index)] = self.get_version();
         }
+        let size = Size::new(keys, values.get_value_bytes());
         let checksum = values.compute_checksum();
         let contents = Contents::new(values, checksum, versions.as_slice().into(), |index| {
             let view = &views[usize::from(index)];
@@ -80,7 +81,7 @@ impl PendingBlock {
             view.holder.filter(|_| is_unchanged)?.contents.find_shared(view.index)
         });
         let transfers = count_transferred_bytes(&views, &contents);
-        let lease = self.choose_lease(&PlacementRequest::new(&request.placement), None)?;
+        let lease = self.choose_lease(&PlacementRequest::new(&request.placement), None, size)?;
 
         self.abandon_conflicts(conflicts);
         if !self.state.is_replaying_version_2() {

@@ -49,9 +49,11 @@ fn delegate_runs_its_operations_and_locks_all_keys_or_none() {
         [6_u64, 4].map(|balance| Some(balance.to_le_bytes())).into_iter().collect();
     assert_matches!(
         &ledger.get_events(first.lease)[..],
-        [LeaseEvent::OwnerKeys { owner: OWNER_ID, keys }, LeaseEvent::Granted(grant)]
-            if *keys == [OWNER] && grant.assignment == second && *grant.records == expected
+        [LeaseEvent::OwnerKeys { owner: OWNER_ID, keys }, LeaseEvent::Granted(notice)]
+            if *keys == [OWNER] && notice.number == second.number
     );
+    let grant = ledger.state.find_grant(second.lease, second.number).unwrap();
+    assert_eq!((grant.assignment, &*grant.records), (second, &expected));
 
     let repeated = ledger.submit(OWNER, Body::Delegate(create_entry(4)));
     assert_eq!(repeated, Ok(Effect::Delegated { assignment: second, is_new: false }));
@@ -117,14 +119,18 @@ fn move_starts_a_successor_that_inherits_terms_and_slot_ranks() {
     assert_eq!((successor.origin, successor.lease), (first.number, second_lease));
     ledger.assert_record("a", "moved", Some(successor.number));
     let events = ledger.get_events(second_lease);
-    let [LeaseEvent::OwnerKeys { .. }, LeaseEvent::Granted(grant)] = &events[..] else { panic!() };
+    let [LeaseEvent::OwnerKeys { .. }, LeaseEvent::Granted(notice)] = &events[..] else { panic!() };
+    let grant = ledger
+        .state
+        .find_grant(ledger.find_info(notice.number).unwrap().assignment.lease, notice.number)
+        .unwrap();
     let predecessor = ledger.find_info(first.number).unwrap();
     assert_eq!(
         predecessor.slots,
         [SlotState { slot: 3, count: 7, epoch_starts: vec![0, 2], rank }]
     );
     assert_eq!(grant.slots, [SlotState { slot: 3, count: 0, epoch_starts: vec![], rank }]);
-    assert_eq!((grant.sequence, grant.terms), (Sequence(2), predecessor.terms));
+    assert_eq!((grant.sequence, notice.terms), (Sequence(2), predecessor.terms));
 
     ledger.submit(OWNER, Body::CloseSlots { delegation: first.number, slots: 0b01 }).unwrap();
     assert_eq!(ledger.find_info(successor.number).unwrap().terms.closed_slots, 0b11);

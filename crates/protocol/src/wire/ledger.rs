@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Consistency, Credit, Demand, Error, FeedBlock, Height, LeaseId, NodeIndex, NodeStatus,
-    PublicKey, Query, Receipt, StateHash, WatchBlock, WatchFilter,
+    Answer, Consistency, Credit, Demand, Error, FeedBlock, GrantRange, Height, LeaseId, NodeIndex,
+    NodeStatus, PublicKey, Query, Receipt, StateHash, WatchBlock, WatchFilter,
 };
 
 /// Chosen by the client. Responses repeat it, and may arrive in any order.
@@ -50,6 +50,7 @@ pub enum LedgerRequest {
     Demand(Demand),
     /// Only the feed resolves a commit. A `Refused` says that this copy of it was dropped.
     /// `is_renewal` marks the commit of one write that renews the lease without credit.
+    /// `transaction` continues the `CommitPart`s with this `id`. Answered with `Received`.
     Commit {
         id: RequestId,
         transaction: Bytes,
@@ -62,6 +63,19 @@ pub enum LedgerRequest {
         key: PublicKey,
         proof: Bytes,
         operation: NodeOperation,
+    },
+    /// The next bytes of a commit. Only renewals may come between its parts. Answered with
+    /// `Received`.
+    CommitPart {
+        id: RequestId,
+        bytes: Bytes,
+    },
+    /// Reads grants of the lease that this connection follows, from a state at `min_height` or
+    /// later. Answered with `GrantParts`, in the order of the requests.
+    ReadGrants {
+        id: RequestId,
+        min_height: Height,
+        ranges: Vec<GrantRange>,
     },
 }
 
@@ -120,5 +134,14 @@ pub enum LedgerResponse {
     Operated {
         id: RequestId,
         state_hash: StateHash,
+    },
+    /// Only says that a `Commit` or a `CommitPart` has crossed the link.
+    Received {
+        id: RequestId,
+    },
+    /// One part per range. It is `None` or missing if the node cannot supply it now.
+    GrantParts {
+        id: RequestId,
+        parts: Vec<Option<Bytes>>,
     },
 }

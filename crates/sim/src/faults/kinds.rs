@@ -294,7 +294,7 @@ impl Faults {
     /// The executor stays healthy, however long its delegations and checkpoints take to transfer.
     fn limit_executor_bandwidth(&mut self, world: &mut World) -> Option<()> {
         let index = pick_running(EXECUTORS, world)?;
-        let bytes_per_s = [200_000, 1_000_000][world.context.rng.random_range(0..2)];
+        let bytes_per_s = [8_000, 8_000, 30_000, 300_000][world.context.rng.random_range(0..4)];
         world.context.write_trace(index, format_args!("limit to {bytes_per_s} B/s"));
         let links = world.context.limit_bandwidth(index, VOTERS, bytes_per_s);
         self.add_undo(Undo::RestoreBandwidth(links))

@@ -1,17 +1,21 @@
 //! A proxy between one executor and the voters, which acts on single messages.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_cluster::NodeId;
 use leasehold_config::ExecutorConfig;
+use leasehold_ledger_core::Transfers;
 use leasehold_net::{FrameReader, write_frame};
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, decode_messages, encode_value};
 use leasehold_protocol::{Body, Commit, SignedTransaction};
+use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use super::{System, TIMEOUT};
 
@@ -29,8 +33,44 @@ pub enum Policy {
     DropCommits,
 }
 
+/// One direction of a link, which all connections share in turns of `SEGMENT_BYTES`.
+#[derive(Default)]
+struct Shaper {
+    bytes_per_s: Option<u64>,
+    idle_time: Option<Instant>,
+}
+
+const SEGMENT_BYTES: usize = 16 * 1024;
+/// The link makes up for a timer that fires this much too late.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(5);
+
+async fn forward_frame(
+    shaper: &Mutex<Shaper>,
+    output: &mut WriteHalf<'_>,
+    payload: &[u8],
+) -> Result<()> {
+    let mut frame = Vec::new();
+    write_frame(&mut frame, payload).await?;
+    for segment in frame.chunks(SEGMENT_BYTES) {
+        let end_time = {
+            let (mut shaper, now) = (shaper.lock().unwrap(), Instant::now());
+            let duration =
+                shaper.bytes_per_s.map_or(0.0, |rate| segment.len() as f64 / rate as f64);
+            let start_time = shaper.idle_time.unwrap_or(now).max(now - MAX_TIMER_DELAY);
+            *shaper.idle_time.insert(start_time + Duration::from_secs_f64(duration))
+        };
+        if end_time > Instant::now() {
+            sleep_until(end_time).await;
+        }
+        output.write_all(segment).await?;
+    }
+    Ok(())
+}
+
 #[derive(Clone)]
 pub struct Interceptor {
+    /// To the ledger, and from it.
+    shapers: Arc<[Mutex<Shaper>; 2]>,
     policy: watch::Sender<Policy>,
     /// The commits that a policy acted on.
     commits: Arc<Mutex<Vec<SignedTransaction>>>,
@@ -39,8 +79,8 @@ pub struct Interceptor {
 impl Interceptor {
     /// Restarts `executor` behind the proxy.
     pub async fn install(system: &System, executor: NodeId) -> Result<Self> {
-        let interceptor =
-            Self { policy: watch::Sender::new(Policy::Forward), commits: Arc::default() };
+        let policy = watch::Sender::new(Policy::Forward);
+        let interceptor = Self { shapers: Arc::default(), policy, commits: Arc::default() };
         let path = &system.get_node(executor).config;
         let mut config = ExecutorConfig::load(path)?;
         for voter in &mut config.voters {
@@ -66,6 +106,11 @@ impl Interceptor {
         self.policy.send_replace(policy);
     }
 
+    /// Limits each direction of the executor's link to all voters together.
+    pub fn set_bandwidth(&self, bytes_per_s: Option<u64>) {
+        self.shapers.iter().for_each(|shaper| shaper.lock().unwrap().bytes_per_s = bytes_per_s);
+    }
+
     pub fn list_commits(&self) -> Vec<SignedTransaction> {
         self.commits.lock().unwrap().clone()
     }
@@ -84,18 +129,28 @@ impl Interceptor {
     async fn forward_requests(&self, input: ReadHalf<'_>, mut output: WriteHalf<'_>) -> Result<()> {
         let mut reader = FrameReader::new(input, MAX_RESPONSE_FRAME_BYTES);
         write_frame(&mut output, &reader.read_frame().await?.unwrap_or_default()).await?;
+        let mut transfers = Transfers::default();
         while let Some(payload) = reader.read_frame().await? {
             for request in decode_messages(&payload).collect::<Result<Vec<_>, _>>()? {
-                if self.admit_request(&request)? {
-                    write_frame(&mut output, &encode_value(&request)).await?;
+                if self.admit_request(&request, &mut transfers)? {
+                    forward_frame(&self.shapers[0], &mut output, &encode_value(&request)).await?;
                 }
             }
         }
         Ok(())
     }
 
-    fn admit_request(&self, request: &LedgerRequest) -> Result<bool> {
-        let LedgerRequest::Commit { transaction, .. } = request else { return Ok(true) };
+    fn admit_request(&self, request: &LedgerRequest, transfers: &mut Transfers) -> Result<bool> {
+        let transaction = match request {
+            LedgerRequest::Commit { id, transaction, .. } => {
+                transfers.complete_commit(*id, transaction.clone())
+            }
+            LedgerRequest::CommitPart { id, bytes } => {
+                transfers.add_commit_part(*id, bytes);
+                return Ok(*self.policy.borrow() != Policy::DropLargeCommits);
+            }
+            _ => return Ok(true),
+        };
         let signed = SignedTransaction::decode(transaction.clone())?;
         let Body::Commit(Commit { checkpoints, .. }) = &signed.transaction.body else {
             unreachable!()
@@ -125,7 +180,7 @@ impl Interceptor {
         let mut policy = self.policy.subscribe();
         while let Some(payload) = reader.read_frame().await? {
             drop(policy.wait_for(|&policy| policy != Policy::HoldResponses).await?);
-            write_frame(&mut output, &payload).await?;
+            forward_frame(&self.shapers[1], &mut output, &payload).await?;
         }
         Ok(())
     }

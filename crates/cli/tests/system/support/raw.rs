@@ -80,7 +80,12 @@ pub async fn send_refused_commit(connection: &mut NodeConnection, commit: Bytes)
     let request = LedgerRequest::Commit { id: 1, transaction: commit, is_renewal: false };
     let receive_refusal = async {
         let mut response = connection.send_request(&request).await;
-        while let Ok(LedgerResponse::FeedBlock { .. } | LedgerResponse::Credit(_)) = response {
+        while let Ok(
+            LedgerResponse::FeedBlock { .. }
+            | LedgerResponse::Credit(_)
+            | LedgerResponse::Received { .. },
+        ) = response
+        {
             response = connection.receive_response().await;
         }
         response.err().context("the commit got an answer")?.downcast()

@@ -142,6 +142,8 @@ impl Ledger {
             LedgerResponse::WatchBlock { id, block } => self.handle_watch_block(id, block),
             LedgerResponse::Disconnect(error) => self.drop_connection(node, error.to_string()),
             LedgerResponse::FeedBlock { .. }
+            | LedgerResponse::Received { .. }
+            | LedgerResponse::GrantParts { .. }
             | LedgerResponse::Credit(_)
             | LedgerResponse::BackupChunk { .. }
             | LedgerResponse::Operated { .. } => {}
