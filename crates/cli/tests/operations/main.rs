@@ -6,6 +6,8 @@ mod compatibility;
 mod deployed;
 mod dev;
 mod init;
+mod log_readers;
+mod versions;
 
 use std::path::Path;
 use std::process::Command;
