@@ -6,10 +6,11 @@ use leasehold_client::ReadOptions;
 use leasehold_protocol::{
     Answer, DelegationNumber, Error, Height, PrincipalId, Query, WatchFilter,
 };
+use serde_json::json;
 
 use super::Context;
 use super::delegations::format_delegations;
-use super::output::{Result, format_outcome, format_records, format_rows, format_table};
+use super::output::{RecordFormat, Result, format_outcome, format_rows, format_table};
 
 const PAGE_LENGTH: u32 = 1000;
 
@@ -39,6 +40,8 @@ pub struct WatchArguments {
     /// Start after this height [default: the latest]
     #[arg(long, value_name = "HEIGHT")]
     after: Option<u64>,
+    #[command(flatten)]
+    format: RecordFormat,
 }
 
 pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArguments) -> Result {
@@ -86,6 +89,7 @@ async fn find_principal(context: &Context, name: &str) -> Result<PrincipalId> {
 }
 
 pub(super) async fn watch_changes(context: &Context, arguments: WatchArguments) -> Result {
+    let format = arguments.format;
     let filter = match arguments.delegation {
         Some(number) => {
             context.client.get_delegation(number).await?;
@@ -97,16 +101,19 @@ pub(super) async fn watch_changes(context: &Context, arguments: WatchArguments) 
     loop {
         let event = WatchEvent::from(&watch.next_block().await?);
         if !event.records.is_empty() || !event.delegations.is_empty() {
-            context.output.print_value(&event, format_event)?;
+            let records: Vec<_> =
+                event.records.iter().map(|record| format.to_json(record)).collect();
+            let fields = json!({ "height": event.height, "records": records, "delegations": event.delegations });
+            context.output.print_value(&fields, |_| format_event(&event, format))?;
         }
     }
 }
 
-fn format_event(event: &WatchEvent) -> String {
+fn format_event(event: &WatchEvent, format: RecordFormat) -> String {
     let sections = [
         Some(format!("height {}", event.height)),
         (!event.delegations.is_empty()).then(|| format_delegations(&event.delegations)),
-        (!event.records.is_empty()).then(|| format_records(&event.records)),
+        (!event.records.is_empty()).then(|| format.format_records(&event.records)),
     ];
     sections.into_iter().flatten().map(|section| section + "\n").collect()
 }

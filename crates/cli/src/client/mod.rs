@@ -2,6 +2,7 @@
 
 mod delegations;
 mod feeds;
+mod listing;
 mod output;
 mod records;
 mod status;

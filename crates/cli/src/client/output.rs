@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use clap::Args;
 use leasehold_api::{ErrorDetail, ErrorResponse, Outcome, Record};
 use serde::Serialize;
 
@@ -52,13 +53,7 @@ impl Output {
         describe: impl FnOnce(&T) -> String,
     ) -> Result {
         let text = if self.is_json { encode_json(value) } else { describe(value) };
-        match writeln!(io::stdout(), "{text}") {
-            // The reader, such as `head`, has all that it needs.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
-            result => result.map_err(|error| {
-                Failure::new("outcome_unknown", format!("cannot print the result: {error}"))
-            }),
-        }
+        print_text(&(text + "\n"))
     }
 
     pub fn report_failure(self, Failure(error): Failure) -> ExitCode {
@@ -75,6 +70,17 @@ impl Output {
     }
 }
 
+pub fn print_text(text: &str) -> Result {
+    let mut output = io::stdout();
+    match output.write_all(text.as_bytes()).and_then(|()| output.flush()) {
+        // The reader, such as `head`, has all that it needs.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+        result => result.map_err(|error| {
+            Failure::new("outcome_unknown", format!("cannot print the result: {error}"))
+        }),
+    }
+}
+
 /// Prints an error in the arguments, as JSON if they ask for it, or the requested help.
 pub fn report_usage_error(error: clap::Error) -> ExitCode {
     if !error.use_stderr() || std::env::args_os().all(|argument| argument != "--json") {
@@ -86,7 +92,7 @@ pub fn report_usage_error(error: clap::Error) -> ExitCode {
     ExitCode::from(2)
 }
 
-fn encode_json(value: &impl Serialize) -> String {
+pub fn encode_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("the API's types have string keys")
 }
 
@@ -99,11 +105,19 @@ pub fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
 }
 
+/// Returns the value as `add` and `transfer` see it, if it is one integer.
+pub fn decode_integer(value: &[u8]) -> Option<u64> {
+    value.try_into().ok().map(u64::from_le_bytes)
+}
+
 /// Returns printable UTF-8 in quotes, and anything else in hexadecimal.
 fn format_value(value: &[u8]) -> String {
     let is_printable = |text: &&str| text.chars().all(|c| !c.is_control() || c.is_whitespace());
     let shown = match str::from_utf8(value).ok().filter(is_printable) {
         Some(text) => format!("{:?}", &text[..text.floor_char_boundary(MAX_SHOWN_BYTES)]),
+        None if let Some(integer) = decode_integer(value) => {
+            format!("0x{} (integer {integer})", hex::encode(value))
+        }
         None => format!("0x{}", hex::encode(&value[..value.len().min(MAX_SHOWN_BYTES)])),
     };
     if value.len() <= MAX_SHOWN_BYTES {
@@ -113,19 +127,27 @@ fn format_value(value: &[u8]) -> String {
     }
 }
 
-/// Aligns the columns. Control characters are escaped, so that no key can command the terminal.
 pub fn format_rows<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    align_rows(rows, &mut [0; N])
+}
+
+/// Widens `widths` to fit the rows, and pads the columns to them. Control characters are escaped,
+/// so that no key can command the terminal.
+pub fn align_rows<const N: usize>(
+    rows: impl IntoIterator<Item = [String; N]>,
+    widths: &mut [usize; N],
+) -> String {
     let escape = |cell: String| -> String {
         let escape = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
         cell.chars().map(escape).collect()
     };
     let rows: Vec<_> = rows.into_iter().map(|row| row.map(escape)).collect();
-    let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
-    });
+    for (column, width) in widths.iter_mut().enumerate() {
+        *width = rows.iter().map(|row| row[column].chars().count()).fold(*width, usize::max);
+    }
     let format_row = |row: &[String; N]| {
         let padded =
-            row[..N - 1].iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+            row[..N - 1].iter().zip(*widths).map(|(cell, width)| format!("{cell:width$}  "));
         padded.collect::<String>() + &row[N - 1]
     };
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
@@ -138,17 +160,51 @@ pub fn format_table<const N: usize>(
     format_rows(std::iter::once(headings.map(str::to_owned)).chain(rows))
 }
 
-pub fn format_records(records: &[Record]) -> String {
-    let rows = records.iter().map(|record| {
+pub const RECORD_HEADINGS: [&str; 5] = ["KEY", "VERSION", "DELEGATION", "SEQUENCE", "VALUE"];
+
+/// How a command shows the values of records.
+#[derive(Args, Clone, Copy)]
+pub struct RecordFormat {
+    /// Show each 8-byte value as an unsigned 64-bit integer.
+    #[arg(long = "integer")]
+    is_integer: bool,
+}
+
+impl RecordFormat {
+    /// An integer is a string, because many JSON parsers round numbers above 2^53.
+    pub fn to_json(self, record: &Record) -> impl Serialize {
+        #[derive(Serialize)]
+        struct Fields<'a> {
+            #[serde(flatten)]
+            record: &'a Record,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            integer: Option<Option<String>>,
+        }
+        let get_integer = || Some(decode_integer(&record.value.as_ref()?.0)?.to_string());
+        Fields { record, integer: self.is_integer.then(get_integer) }
+    }
+
+    pub fn to_row(self, record: &Record) -> [String; 5] {
+        let value = match &record.value {
+            None => "(absent)".to_owned(),
+            Some(value) if !self.is_integer => format_value(&value.0),
+            Some(value) => match decode_integer(&value.0) {
+                Some(integer) => integer.to_string(),
+                None => format!("{} (not an 8-byte integer)", format_value(&value.0)),
+            },
+        };
         [
             record.key.clone(),
             format_optional(record.version.as_ref()),
             format_optional(record.delegation),
             format_optional(record.sequence),
-            record.value.as_ref().map_or("(absent)".to_owned(), |value| format_value(&value.0)),
+            value,
         ]
-    });
-    format_table(["KEY", "VERSION", "DELEGATION", "SEQUENCE", "VALUE"], rows)
+    }
+
+    pub fn format_records(self, records: &[Record]) -> String {
+        format_table(RECORD_HEADINGS, records.iter().map(|record| self.to_row(record)))
+    }
 }
 
 pub fn format_outcome(outcome: &Outcome) -> String {

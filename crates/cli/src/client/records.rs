@@ -6,15 +6,15 @@ use std::os::unix::ffi::OsStrExt;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use clap::Args;
-use leasehold_api::{Record, RecordPage, RecordsResponse, convert_records};
+use leasehold_api::{Record, convert_records};
 use leasehold_client::{ReadOptions, Records, Transaction};
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{Consistency, Height, KeyList, Version};
-use serde::Serialize;
 use serde_json::json;
 
 use super::Context;
-use super::output::{Failure, Result, format_records};
+use super::listing::{Listing, Summary};
+use super::output::{Failure, RECORD_HEADINGS, RecordFormat, Result};
 
 #[derive(Args)]
 pub struct PutArguments {
@@ -41,6 +41,9 @@ pub struct TransactionOptions {
     /// Decode each VALUE from base64.
     #[arg(long)]
     base64: bool,
+    /// Each VALUE is an unsigned 64-bit integer, stored as the 8 bytes that transfers use.
+    #[arg(long, conflicts_with = "base64")]
+    integer: bool,
 }
 
 #[derive(Args)]
@@ -50,6 +53,8 @@ pub struct GetArguments {
     /// Read one node's own state at this height or later, instead of linearizably.
     #[arg(long, value_name = "HEIGHT")]
     min_height: Option<u64>,
+    #[command(flatten)]
+    format: RecordFormat,
 }
 
 #[derive(Args)]
@@ -62,15 +67,8 @@ pub struct ListArguments {
     /// Show at most this many records.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
-}
-
-/// Each page is read at one height, so the listing is atomic only if its two heights are equal.
-#[derive(Serialize)]
-struct Listing {
-    first_height: u64,
-    /// Has the height of the last page.
-    #[serde(flatten)]
-    page: RecordPage,
+    #[command(flatten)]
+    format: RecordFormat,
 }
 
 impl TransactionOptions {
@@ -91,6 +89,13 @@ impl TransactionOptions {
     }
 
     pub fn decode_value(&self, value: &[u8]) -> Result<Vec<u8>> {
+        if self.integer {
+            let integer = str::from_utf8(value).ok().and_then(|text| text.parse::<u64>().ok());
+            return integer.map(|integer| integer.to_le_bytes().into()).ok_or_else(|| {
+                let (value, max) = (value.escape_ascii(), u64::MAX);
+                Failure::invalid(format!("value \"{value}\" is not an integer from 0 to {max}"))
+            });
+        }
         if !self.base64 {
             return Ok(value.to_vec());
         }
@@ -136,33 +141,46 @@ pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> R
         arguments.min_height.map(Height).map_or_else(Consistency::default, Consistency::MinHeight);
     let options = ReadOptions { consistency, ..ReadOptions::default() };
     let records = context.client.read_with_options(KeyList::new(arguments.keys)?, options).await?;
-    let response = RecordsResponse { height: records.height.0, records: to_json_records(&records) };
-    context.output.print_value(&response, |response| {
-        format!("{}\n(at height {})", format_records(&response.records), response.height)
+    let (height, records, format) = (records.height, to_json_records(&records), arguments.format);
+    let items: Vec<_> = records.iter().map(|record| format.to_json(record)).collect();
+    context.output.print_value(&json!({ "height": height, "records": items }), |_| {
+        format!("{}\n(at height {height})", format.format_records(&records))
     })
 }
 
+/// Each page is read at one height, so the listing is atomic only if its two heights are equal.
 pub(super) async fn list_records(context: &Context, arguments: ListArguments) -> Result {
-    let ListArguments { prefix, mut after, limit } = arguments;
-    let mut listing = RecordPage { height: 0, records: Vec::new(), has_more: true };
-    let mut first_height = None;
-    while listing.has_more && listing.records.len() < limit as usize {
-        let page_length = (limit - listing.records.len() as u32).min(MAX_RECORDS as u32);
-        let page = context.client.list_records(&prefix, after.as_deref(), page_length).await?;
-        listing.records.extend(to_json_records(&page.records));
-        (listing.height, listing.has_more) = (page.records.height.0, page.next_after.is_some());
-        first_height.get_or_insert(listing.height);
-        after = page.next_after;
-    }
-    let listing = Listing { first_height: first_height.unwrap_or_default(), page: listing };
-    context.output.print_value(&listing, |Listing { first_height, page }| {
-        let heights = match page.height {
-            height if height == *first_height => format!("at height {height}"),
-            height => format!("in pages, at heights {first_height} to {height}"),
+    let ListArguments { prefix, mut after, limit, format } = arguments;
+    let mut listing = Listing::new(context.output, "records", RECORD_HEADINGS);
+    let print_pages = async {
+        let mut first_height = None;
+        let height = loop {
+            let page_length = (limit - listing.item_count as u32).min(MAX_RECORDS as u32);
+            let page = context.client.list_records(&prefix, after.as_deref(), page_length).await?;
+            let records = to_json_records(&page.records);
+            listing.print_page(
+                &records,
+                |item| format.to_json(item),
+                |item| format.to_row(item),
+            )?;
+            first_height.get_or_insert(page.records.height);
+            after = page.next_after;
+            if after.is_none() || listing.item_count >= limit.into() {
+                break page.records.height;
+            }
+        };
+        let first_height = first_height.unwrap_or(height);
+        let fields =
+            json!({ "first_height": first_height, "height": height, "has_more": after.is_some() });
+        let heights = match first_height == height {
+            true => format!("at height {height}"),
+            false => format!("in pages, at heights {first_height} to {height}"),
         };
         let hint = after.map(|key| format!("; continue with --after {key:?}")).unwrap_or_default();
-        format!("{}\n({heights}{hint})", format_records(&page.records))
-    })
+        Ok(Summary { fields, last_line: Some(format!("({heights}{hint})")) })
+    };
+    let result = print_pages.await;
+    listing.finish_listing(result)
 }
 
 fn to_json_records(records: &Records) -> Vec<Record> {

@@ -87,14 +87,15 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let latest = serving.clone().max_by_key(|status| status.height);
     let leader =
         serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
-    let mut leases = Vec::new();
+    // The leases' own height, because an unreachable node delays them until after `statuses`.
+    let (mut height, mut leases) = (0, Vec::new());
     if let Some(latest) = latest {
         // A local read also works without a quorum, when this command matters most.
         let (consistency, node) =
             (Consistency::MinHeight(Height(0)), NodeChoice::Only(latest.index));
         let answer = client.query(Query::Leases(None), ReadOptions { consistency, node }).await?;
-        if let (_, Answer::Leases(infos)) = answer {
-            leases = infos.iter().map(Lease::from).collect();
+        if let (answer_height, Answer::Leases(infos)) = answer {
+            (height, leases) = (answer_height.0, infos.iter().map(Lease::from).collect());
         }
     }
     let nodes = addresses.into_iter().enumerate().map(|(index, address)| LedgerNode {
@@ -112,7 +113,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     });
     Ok(ClusterStatus {
         chain_id: context.profile.chain_id.to_string(),
-        height: latest.map_or(0, |status| status.height),
+        height,
         leader: leader.map(|status| status.name.clone()),
         nodes: nodes.collect(),
         executors: executors.collect(),

@@ -96,7 +96,8 @@ pub(super) async fn apply_transaction(context: &Context, arguments: ApplyArgumen
 pub(super) async fn finish_delegation(context: &Context, arguments: UndelegateArguments) -> Result {
     let UndelegateArguments { writer, result } = arguments;
     let transaction = writer.options.build_transaction(split_assignments(&writer.puts)?)?;
-    let result = writer.options.decode_value(result.unwrap_or_default().as_bytes())?;
+    let result = result.map(|value| writer.options.decode_value(value.as_bytes()));
+    let result = result.transpose()?.unwrap_or_default();
     let finish =
         async |handle: &Delegation| handle.finish_with_result(transaction.clone(), &result).await;
     let committed =

@@ -9,6 +9,7 @@ use anyhow::Result;
 use leasehold_client::Transaction;
 use leasehold_cluster::NodeId;
 use leasehold_os::create_node_command;
+use leasehold_protocol::Parameters;
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -276,6 +277,75 @@ fn names_the_cause_of_an_error_and_escapes_control_characters() {
         let listing = cli.run_text("list");
         assert!(listing.contains("[2Jkey") && !listing.contains('\u{1b}'), "{listing:?}");
         Ok(())
+    });
+}
+
+#[test]
+fn writes_and_shows_integers_that_a_transfer_can_use() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        cli.run_text(&format!("put --integer ann 100 bob 0 max {}", u64::MAX));
+        system.client.write(Transaction::new().transfer("ann", "bob", 30)).await?;
+        cli.run_text("put text 7");
+        let read = cli.run_json("get --integer ann max text absent");
+        let integers: Vec<_> = (0..4).map(|index| read["records"][index].get("integer")).collect();
+        assert_eq!(json!(integers), json!(["70", u64::MAX.to_string(), null, null]));
+        assert!(cli.run_text("get bob").contains("(integer 30)"));
+        let listing = cli.run_text("list --integer");
+        assert!(listing.contains(" 70\n") && listing.contains("not an 8-byte"), "{listing}");
+        for value in ["-1", "1.5", "1,000", "18446744073709551616"] {
+            cli.assert_fails(&format!("put --integer ann {value}"), "invalid", value);
+        }
+        cli.run_text("delegate ann");
+        cli.run_text("undelegate 1 --integer --expect ann=70 --put ann=71");
+        assert_eq!(cli.run_json("list ann --integer")["records"][0]["integer"], "71");
+        Ok(())
+    });
+}
+
+#[test]
+fn shows_no_lease_margin_above_the_lease_duration_while_a_voter_is_silent() {
+    run_system(keep_defaults, async |system| {
+        let leader = system.find_leader(TIMEOUT)?;
+        let follower = system.list_ledgers().find(|&node| node != leader).unwrap();
+        system.pause_node(follower)?;
+        let status = Cli::new(system).run_json("status");
+        system.resume_node(follower)?;
+        let executors = status["executors"].as_array().unwrap();
+        assert_eq!(executors.len(), 2);
+        for lease in executors {
+            let [expiry_height, height] = [&lease["expiry_height"], &status["height"]];
+            let margin_blocks = expiry_height.as_i64().unwrap() - height.as_i64().unwrap();
+            assert!(margin_blocks <= Parameters::default().lease_ttl_blocks as i64, "{status}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn prints_each_page_of_a_listing_before_it_reads_the_next() {
+    const RECORD_COUNT: usize = 3000;
+    run_system(keep_defaults, async |system| {
+        // A page of these is larger than a pipe, so the command cannot run ahead of its reader.
+        let add_record = |batch: Transaction, index| batch.put(format!("{index:04}"), [0; 200]);
+        for start in (0..RECORD_COUNT).step_by(1000) {
+            system.client.write((start..start + 1000).fold(Transaction::new(), add_record)).await?;
+        }
+        let cli = Cli::new(system);
+        let listing = cli.run_json("list --limit 2500");
+        assert_eq!(listing["records"].as_array().unwrap().len(), 2500);
+        assert_eq!(listing["has_more"], true);
+        assert_eq!(cli.run_text("list --limit 9999").lines().count(), RECORD_COUNT + 2);
+        assert_eq!(cli.run_json("list none")["records"], json!([]));
+
+        let mut command = cli.spawn_json("list --limit 9999 --timeout 5s");
+        let mut output = BufReader::new(command.0.stdout.take().unwrap());
+        output.fill_buf()?;
+        system.kill_nodes(&system.list_ledgers().collect::<Vec<_>>())?;
+        let listing: Value = serde_json::from_reader(output)?;
+        assert_eq!(listing["records"].as_array().unwrap().len(), 1024);
+        assert!(listing["error"]["code"].is_string() && !command.0.wait()?.success());
+        system.list_ledgers().try_for_each(|node| system.restart_node(node))
     });
 }
 
