@@ -72,6 +72,7 @@ pub enum Abandonment {
     Closed,
     NotResumed,
     KeysChanged,
+    Reclaimed,
 }
 
 /// A delegation at one height.
@@ -180,6 +181,7 @@ impl From<&protocol::Outcome> for Outcome {
             protocol::Outcome::Abandoned(cause) => {
                 let (cause, changed_keys) = match cause {
                     AbandonCause::Closed => (Abandonment::Closed, Vec::new()),
+                    AbandonCause::Reclaimed => (Abandonment::Reclaimed, Vec::new()),
                     AbandonCause::NotResumed => (Abandonment::NotResumed, Vec::new()),
                     AbandonCause::KeysChanged(keys) => (Abandonment::KeysChanged, keys.clone()),
                 };

@@ -1,7 +1,8 @@
 //! The checks of a transaction that need no record or delegation.
 
 use leasehold_protocol::limits::{
-    MAX_BATCH_DELEGATIONS, MAX_NAME_BYTES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
+    BLOCK_TIME, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS, MAX_NAME_BYTES, MAX_VALIDITY_BLOCKS,
+    MAX_WEIGHT,
 };
 use leasehold_protocol::{
     Body, Commit, Delegate, DelegationNumber, Error, Height, KeyList, Permission, Placement,
@@ -82,9 +83,16 @@ impl State {
             Body::Write { keys, .. } => check_keys(keys),
             Body::Delegate(request) => {
                 self.check_placement(&request.placement)?;
+                self.check_duration(request.duration_blocks)?;
                 check_delegate(request)
             }
-            Body::Extend(extensions) => check_batch(extensions.iter().map(|&(number, _)| number)),
+            Body::Extend(extensions) => {
+                let end_height = extensions.iter().map(|&(_, height)| height).max();
+                self.check_duration(
+                    end_height.map_or(0, |end| end.0.saturating_sub(self.get_height().0)),
+                )?;
+                check_batch(extensions.iter().map(|&(number, _)| number))
+            }
             Body::Revoke(numbers) | Body::Close(numbers) => check_batch(numbers.iter().copied()),
             Body::Resume { delegations, placement } => {
                 self.check_placement(placement)?;
@@ -103,6 +111,20 @@ impl State {
             Body::SetQuota(_) => Ok(()),
             Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
         }
+    }
+
+    fn check_duration(&self, block_count: u64) -> Result<(), Error> {
+        if block_count <= MAX_DURATION_BLOCKS || self.is_replaying_version_2() {
+            return Ok(());
+        }
+        let to_seconds = |blocks: u64| (BLOCK_TIME.as_secs_f64() * blocks as f64).round() as u64;
+        Err(Error::TooLarge {
+            subject: "a delegation lasts at most 7 days from now, so ask for less and extend it \
+                      later: the duration in seconds"
+                .to_owned(),
+            size: to_seconds(block_count).max(to_seconds(MAX_DURATION_BLOCKS) + 1),
+            limit: to_seconds(MAX_DURATION_BLOCKS),
+        })
     }
 
     fn check_placement(&self, placement: &Placement) -> Result<(), Error> {

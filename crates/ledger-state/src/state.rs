@@ -121,6 +121,12 @@ define_maps! {
     cordons,
     /// `(principal)` to `usage::Account`.
     accounts,
+    /// An executor's name to the principal and the lease of its last registration.
+    executor_names,
+    /// The set of `(number)` of active delegations that an administrator has revoked.
+    reclaimed,
+    /// `(owner)` to the least delegation number that is yet to be checked after a withdrawal.
+    withdrawals,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -85,6 +85,8 @@ pub enum AbandonCause {
     NotResumed,
     /// A transaction changed or delegated these keys while the delegation was resumable.
     KeysChanged(Vec<String>),
+    /// An administrator revoked or closed it.
+    Reclaimed,
 }
 
 /// An entry of the outcome feed. Cursors start at 1 and increase by 1 across all owners.

@@ -54,6 +54,8 @@ pub const FEED_RETENTION_BLOCKS: u64 = 40;
 pub const MAX_VALIDITY_BLOCKS: u64 = 150;
 /// A receipt is queryable until this many blocks after its `valid_until_height`: 5 minutes.
 pub const RECEIPT_RETENTION_BLOCKS: u64 = 750;
+/// `end_height` is at most this far above the block that sets it: 7 days.
+pub const MAX_DURATION_BLOCKS: u64 = 1_512_000;
 /// A resumable delegation is abandoned after this many blocks: 10 minutes.
 pub const RESUMABLE_BLOCKS: u64 = 1500;
 /// Ended delegations and their outcomes stay queryable for this many blocks: 24 hours.

@@ -87,8 +87,23 @@ pub(super) async fn list_delegations(context: &Context, _: NoArguments) -> Resul
 
 pub(super) async fn revoke_delegation(context: &Context, argument: NumberArgument) -> Result {
     context.client.revoke(argument.number).await?;
+    print_revoked_delegation(context, argument.number).await
+}
+
+/// Waits until the records are writable. An administrator's request applies to the latest
+/// delegation with this one's name.
+async fn print_revoked_delegation(context: &Context, number: DelegationNumber) -> Result {
+    let find_latest = async {
+        let origin = context.client.get_delegation(number).await.ok()?.assignment.origin;
+        let query = context.client.query(Query::DelegationByOrigin(origin), ReadOptions::default());
+        let (_, Answer::Delegations(mut found)) = query.await.ok()? else { return None };
+        // A successor that another process of the owner has resumed since is not waited for.
+        let latest = found.pop()??;
+        (latest.revoke_height.is_some() || latest.end.is_some()).then_some(latest.assignment.number)
+    };
+    let number = find_latest.await.unwrap_or(number);
     let has_ended = |delegation: &Delegation| delegation.state != DelegationState::Active;
-    print_result_when(context, argument.number, has_ended).await
+    print_result_when(context, number, has_ended).await
 }
 
 pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArguments) -> Result {
@@ -103,7 +118,7 @@ pub(super) async fn extend_delegation(context: &Context, arguments: ExtendArgume
 
 pub(super) async fn close_delegation(context: &Context, argument: NumberArgument) -> Result {
     context.client.close(argument.number).await?;
-    print_result(context, argument.number).await
+    print_revoked_delegation(context, argument.number).await
 }
 
 /// Prints the delegation that a request has just changed.

@@ -42,7 +42,8 @@ pub enum ClientCommand {
     Delegation(Invocation<delegations::NumberArgument>),
     /// List the active and resumable delegations of the profile's principal.
     Delegations(Invocation<NoArguments>),
-    /// Take a delegation's records back, and wait until they are writable. It stays resumable.
+    /// Take a delegation's records back, and wait until they are writable. It stays resumable,
+    /// unless an administrator takes it from another principal.
     Revoke(Invocation<delegations::NumberArgument>),
     /// Continue a resumable delegation under a new number.
     Resume(Invocation<delegations::ResumeArguments>),

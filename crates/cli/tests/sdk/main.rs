@@ -1,5 +1,6 @@
 //! The Rust SDK against real processes.
 
+mod authority;
 mod documentation;
 mod fixture;
 mod handles;

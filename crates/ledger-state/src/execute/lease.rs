@@ -79,8 +79,11 @@ impl PendingBlock {
             let reason = format!("the ledger has max_leases = {} leases", parameters.max_leases);
             return Err(create_overload_error(reason));
         }
-        self.state.header.last_lease_id += 1;
-        let id = LeaseId(self.state.header.last_lease_id);
+        let id = LeaseId(self.state.header.last_lease_id + 1);
+        if !self.state.is_replaying_version_2() {
+            self.state.claim_executor_name(executor, principal, id)?;
+        }
+        self.state.header.last_lease_id = id.0;
         let expiry_height = self.get_height() + parameters.lease_ttl_blocks;
         let info = LeaseInfo {
             id,
@@ -142,7 +145,7 @@ impl PendingBlock {
                 height: self.get_height(),
                 is_reverted: true,
                 reason: EndReason::LeaseExpired,
-                continuation: Continuation::Resumable,
+                continuation: self.resolve_continuation(number, Continuation::Resumable),
             };
             self.end_delegation(number, end);
         }

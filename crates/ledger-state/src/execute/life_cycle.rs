@@ -105,6 +105,7 @@ impl PendingBlock {
         reason: EndReason,
         continuation: Continuation,
     ) {
+        let continuation = self.resolve_continuation(number, continuation);
         let end = End { height: self.get_height(), is_reverted, reason, continuation };
         let lease = self.end_delegation(number, end.clone());
         let byte_count = self.get_row(number).get_value_bytes();
@@ -121,7 +122,7 @@ impl PendingBlock {
         // successor's, if it ends while the client is replaying on it.
         let row = self.state.find_delegation(number).expect("the caller found the row");
         let (task, due_height) = match end.continuation {
-            Continuation::Terminal(_) if row.assignment.origin == number => {
+            Continuation::Terminal(_) if row.assignment.origin == number && !end.is_reverted => {
                 // Recent states hold large values this long anyway, and a new delegation of their
                 // keys meanwhile shares them instead of copying.
                 let is_kept = row.contents.is_split() && !self.state.is_replaying_version_2();

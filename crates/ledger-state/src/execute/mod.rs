@@ -3,9 +3,11 @@
 //! Every handler makes all of its checks before its first change, so a refused transaction needs no
 //! undo and leaves no trace.
 
+mod administrator;
 mod checkpoint;
 mod cleanup;
 mod commit;
+mod executor_names;
 mod lease;
 mod life_cycle;
 mod owner;
@@ -150,6 +152,7 @@ impl PendingBlock {
 
     /// Runs the cleanup, and returns the next state with the block that leads to it.
     pub fn finish(mut self, sealed_unix_ms: u64) -> (State, Block, BlockEffects) {
+        self.continue_withdrawals();
         self.run_cleanup();
         let block = Block { sealed_unix_ms, ..self.block };
         (self.state.clone(), block, BlockEffects::new(self.state, self.log))

@@ -110,9 +110,19 @@ impl PendingBlock {
     }
 
     fn revoke_one(&mut self, owner: PrincipalId, number: DelegationNumber) -> Result<(), Error> {
+        if self.state.is_administering(owner, number) {
+            return self.reclaim_delegation(number);
+        }
+        self.find_active_row(owner, number)?;
+        self.start_revocation(number);
+        Ok(())
+    }
+
+    /// The delegation must be active.
+    pub(super) fn start_revocation(&mut self, number: DelegationNumber) {
         // Repeating a revoke must not postpone its deadline.
-        if self.find_active_row(owner, number)?.revoke_height.is_some() {
-            return Ok(());
+        if self.get_row(number).revoke_height.is_some() {
+            return;
         }
         let height = Some(self.get_height());
         let row =
@@ -120,10 +130,12 @@ impl PendingBlock {
         let entry = row.get_revocation_entry().expect("revoke_height is set");
         self.state.maps.revocations.insert_tuple(&entry);
         self.log.push_event(row.assignment.lease, LeaseEvent::Revoked(number));
-        Ok(())
     }
 
     fn close_one(&mut self, owner: PrincipalId, number: DelegationNumber) -> Result<(), Error> {
+        if self.state.is_administering(owner, number) {
+            return self.reclaim_delegation(number);
+        }
         match self.find_owned_end(owner, number)?.map(|end| end.continuation) {
             Some(Continuation::Resumable) => self.abandon_delegation(number, AbandonCause::Closed),
             Some(Continuation::Terminal(Outcome::Abandoned(_))) => {}
@@ -220,6 +232,7 @@ fn describe_continuation(continuation: Option<&Continuation>) -> String {
             Outcome::Abandoned(AbandonCause::Closed) => "its owner closed it",
             Outcome::Abandoned(AbandonCause::NotResumed) => "it was not resumed in time",
             Outcome::Abandoned(AbandonCause::KeysChanged(_)) => "its keys changed",
+            Outcome::Abandoned(AbandonCause::Reclaimed) => "an administrator took it back",
         },
     };
     description.to_owned()

@@ -109,6 +109,12 @@ impl PendingBlock {
         if !has_administrator {
             return Err(Error::Invalid("the change leaves no administrator with a key".to_owned()));
         }
+        let loses_prefix =
+            |change: &_| matches!(change, PrincipalChange::Withdraw(Permission::Write(_)));
+        let is_withdrawal = changed.principal.keys.is_empty() || changes.iter().any(loses_prefix);
+        if is_withdrawal && !self.state.is_replaying_version_2() {
+            self.start_withdrawal(changed.id);
+        }
         let event =
             LeaseEvent::OwnerKeys { owner: changed.id, keys: changed.principal.keys.clone() };
         if self.state.store_principal(changed) {

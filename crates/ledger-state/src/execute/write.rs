@@ -36,7 +36,7 @@ impl PendingBlock {
         check_permission(principal, written_keys.find(|key| !principal.may_write(key)))?;
         let views = self.state.read_views(keys.iter());
         let conflicts = check_locks(keys, &views, written.iter().copied())?;
-        let values = run_operations(keys, &views, operations, usize::MAX)?;
+        let values = run_operations(&self.state, keys, &views, operations, usize::MAX)?;
         let version = self.get_version();
         let create_write = |&index: &RecordIndex| {
             let (old, value) = (&views[usize::from(index)], values.get_value(index));
@@ -68,7 +68,8 @@ impl PendingBlock {
         let views = self.state.read_views(keys.iter());
         let conflicts = check_locks(keys, &views, 0..keys.len() as RecordIndex)?;
         let max_bytes = self.state.get_parameters().budget.get_max_delegation_bytes();
-        let values = run_operations(keys, &views, &request.operations, max_bytes)?.to_compact();
+        let values =
+            run_operations(&self.state, keys, &views, &request.operations, max_bytes)?.to_compact();
         let mut versions: Vec<_> = views.iter().map(|view| view.version).collect();
         for index in list_written_records(&request.operations, keys.len())? {
             versions[usize::from(index)] = self.get_version();
@@ -198,6 +199,7 @@ fn check_locks(
 }
 
 fn run_operations(
+    state: &crate::State,
     keys: &KeyList,
     views: &[RecordView<'_>],
     operations: &[u8],
@@ -208,8 +210,12 @@ fn run_operations(
         let view = &views[usize::from(index)];
         view.value.is_some() && unpack_version(&view.version) == expected
     };
-    let constraints =
-        Constraints { keys, allows_overlapping_transfers: true, max_value_bytes, has_version };
+    let constraints = Constraints {
+        keys,
+        allows_overlapping_transfers: state.is_replaying_version_2(),
+        max_value_bytes,
+        has_version,
+    };
     Transition::default().apply_operations(&mut values, operations, &constraints)?;
     Ok(values)
 }

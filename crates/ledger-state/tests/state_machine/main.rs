@@ -1,5 +1,6 @@
 //! Tests of the state machine through its public interface.
 
+mod administrator;
 mod blocks;
 mod fixture;
 mod life_cycle;

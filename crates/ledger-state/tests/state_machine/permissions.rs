@@ -1,10 +1,12 @@
 //! Principals, roles and key rotation.
 
+use leasehold_protocol::limits::MAX_DURATION_BLOCKS;
+
 use crate::fixture::*;
 
 const NEW_KEY: PublicKey = PublicKey([9; 32]);
 
-fn create_administer(principal: &str, changes: &[PrincipalChange]) -> Body {
+pub fn create_administer(principal: &str, changes: &[PrincipalChange]) -> Body {
     Body::Administer { principal: principal.to_owned(), changes: changes.to_vec() }
 }
 
@@ -66,19 +68,90 @@ fn rotated_key_keeps_the_delegations_and_reaches_every_lease() {
 }
 
 #[test]
-fn withdrawn_prefix_can_be_handed_back_but_not_kept() {
+fn duration_has_a_maximum_that_extend_cannot_pass() {
     let (mut ledger, first) = Ledger::with_delegation();
-    let changes = [
-        PrincipalChange::Withdraw(Permission::Write(String::new())),
-        PrincipalChange::Grant(Permission::Write("a".to_owned())),
+    let create_request =
+        |duration_blocks| Delegate { duration_blocks, ..create_delegate("c", &["c"]) };
+    for duration_blocks in [MAX_DURATION_BLOCKS + 1, u64::MAX] {
+        let result = ledger.submit_delegate(create_request(duration_blocks));
+        assert_matches!(result, Err(error) if error.to_string().contains("extend it later"));
+    }
+    ledger.submit_delegate(create_request(MAX_DURATION_BLOCKS)).unwrap();
+    let mut extend = |duration_blocks| {
+        let end_height = (ledger.get_height() + 1).saturating_add(duration_blocks);
+        ledger.submit_batch(OWNER, Body::Extend(vec![(first.number, end_height)]))
+    };
+    assert_matches!(extend(MAX_DURATION_BLOCKS + 1), Err(Error::TooLarge { .. }));
+    assert_matches!(extend(u64::MAX), Err(Error::TooLarge { .. }));
+    extend(MAX_DURATION_BLOCKS).unwrap();
+}
+
+#[test]
+fn transfer_between_overlapping_integers_is_refused() {
+    let (mut ledger, _) = Ledger::with_delegation();
+    let operations = [
+        Operation::Put { record: 0, value: &[1; 16] },
+        Operation::Transfer { record: 0, offset: 0, target: 0, target_offset: 4, amount: 1 },
     ];
-    ledger.submit(ADMINISTRATOR, create_administer("owner", &changes)).unwrap();
-    let extend = Body::Extend(vec![(first.number, Height(99_999))]);
-    assert_matches!(ledger.submit_batch(OWNER, extend), Err(Error::Unauthorized(_)));
-    ledger.submit_batch(OWNER, Body::Revoke(vec![first.number])).unwrap();
-    ledger.commit_value(first, "1", Some(Ending::Revoked));
-    assert_matches!(ledger.resume_delegation(first.number), Err(Error::Unauthorized(_)));
-    ledger.submit_batch(OWNER, Body::Close(vec![first.number])).unwrap();
+    let request =
+        Delegate { operations: encode_operations(&operations), ..create_delegate("c", &["c"]) };
+    for body in [create_write(&["c"], &operations), Body::Delegate(request)] {
+        assert_matches!(
+            ledger.submit(OWNER, body),
+            Err(Error::OperationFailed { cause: OperationFailure::Overlap { .. }, .. })
+        );
+    }
+}
+
+/// Creates an executor's principal, whose key is `key_byte` repeated.
+fn create_executor(ledger: &mut Ledger, name: &str, key_byte: u8) -> PublicKey {
+    let key = PublicKey([key_byte; 32]);
+    let changes = [PrincipalChange::AddKey(key), PrincipalChange::Grant(Permission::Execute)];
+    ledger.submit(ADMINISTRATOR, create_administer(name, &changes)).unwrap();
+    key
+}
+
+fn may_register(ledger: &mut Ledger, key: PublicKey, name: &str) -> bool {
+    match ledger.submit(key, create_register(name, 1)) {
+        Ok(Effect::Registered { lease, .. }) => ledger.expire_lease(lease),
+        Err(Error::Unauthorized(_)) => return false,
+        result => panic!("expected a lease or Unauthorized, not {result:?}"),
+    }
+    true
+}
+
+#[test]
+fn executor_name_belongs_to_the_principal_that_it_is_derived_from() {
+    let mut ledger = Ledger::new();
+    let second = create_executor(&mut ledger, "host-b", 21);
+    assert!(may_register(&mut ledger, second, "host-a-2"));
+    let first = create_executor(&mut ledger, "host-a", 20);
+    for name in ["host-a", "host-a-1", "host-a-2"] {
+        assert!(!may_register(&mut ledger, second, name), "{name}");
+        assert!(may_register(&mut ledger, first, name), "{name}");
+    }
+    let numbered = create_executor(&mut ledger, "host-a-2", 22);
+    assert!(may_register(&mut ledger, first, "host-a-2"));
+    assert!(may_register(&mut ledger, numbered, "host-a-2"));
+    assert!(!may_register(&mut ledger, first, "host-a-2"));
+}
+
+#[test]
+fn other_executor_name_belongs_to_its_first_principal_while_that_may_execute() {
+    let mut ledger = Ledger::with_parameters(Parameters { max_leases: 1, ..Parameters::default() });
+    let rival = create_executor(&mut ledger, "rival", 20);
+    assert!(may_register(&mut ledger, EXECUTOR, "tokyo"));
+    assert!(may_register(&mut ledger, SECOND_EXECUTOR, "tokyo"));
+    // The table holds four names, so the rival's later ones replace its earlier ones.
+    for index in 0..6 {
+        assert!(may_register(&mut ledger, rival, &format!("spare{index}")));
+    }
+    assert!(!may_register(&mut ledger, rival, "tokyo"));
+    assert!(!may_register(&mut ledger, EXECUTOR, "spare5"));
+    assert!(may_register(&mut ledger, EXECUTOR, "spare0"));
+    let withdrawal = create_administer("rival", &[PrincipalChange::Withdraw(Permission::Execute)]);
+    ledger.submit(ADMINISTRATOR, withdrawal).unwrap();
+    assert!(may_register(&mut ledger, EXECUTOR, "spare5"));
 }
 
 #[test]

@@ -40,6 +40,7 @@ pub enum Body {
     Delegate(Delegate),
     /// Sets each `end_height`.
     Extend(Vec<(DelegationNumber, Height)>),
+    /// An administrator's revoke of another principal's delegation also abandons it.
     Revoke(Vec<DelegationNumber>),
     /// Revokes all of the signer's delegations on one lease.
     RevokeLease(LeaseId),
