@@ -82,6 +82,7 @@ impl ToValue for AbandonCause {
             Self::Closed => create_variant("closed", &()),
             Self::NotResumed => create_variant("not_resumed", &()),
             Self::KeysChanged(keys) => create_variant("keys_changed", keys),
+            Self::Reclaimed => create_variant("reclaimed", &()),
         }
     }
 }
