@@ -1,26 +1,27 @@
-//! Operations apply whole or not at all, and within the size limit.
+//! Operations apply whole or not at all, within the size limit, and as their write set does.
 #![no_main]
 
-use leasehold_protocol::{Constraints, KeyList, RecordSet, Transition};
+use leasehold_machine::{Constraints, Transition};
+use leasehold_protocol::{KeyList, KeyTable, RecordSet, apply_write_set, check_limit};
 
 const MAX_VALUE_BYTES: usize = 200;
 
 libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
-    let keys = KeyList::new(["a", "b", "c"]).unwrap();
+    let keys = KeyTable::new(KeyList::new(["a", "b", "c"]).unwrap());
     let constraints = Constraints {
         keys: &keys,
         allows_overlapping_transfers: false,
-        max_value_bytes: MAX_VALUE_BYTES,
+        check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),
         has_version: |record, _| record == 0,
     };
     let mut records = RecordSet::from_iter([Some(&[1; 70][..]), None, Some(&[0; 8])]);
     let mut transition = Transition::default();
     for operations in transactions {
-        let before = records.clone();
-        let changed =
-            transition.apply_operations(&mut records, operations, &constraints).unwrap_or_default();
-        assert!((0..3).all(|record| changed.contains(&record)
-            || records.get_value(record) == before.get_value(record)));
+        let mut replica = records.clone();
+        if let Ok(changes) = transition.apply_operations(&mut records, operations, &constraints) {
+            apply_write_set(&mut replica, &keys, changes.write_set, |_| {}).unwrap();
+        }
+        assert_eq!(records, replica);
         assert_eq!(
             records.get_value_bytes(),
             records.iter().flatten().map(<[u8]>::len).sum::<usize>()

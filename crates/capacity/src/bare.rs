@@ -6,7 +6,7 @@
 use std::io::{self, Read};
 use std::net::SocketAddr;
 
-use leasehold_protocol::prefetch_memory;
+use leasehold_protocol::prefetch::prefetch_memory;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 

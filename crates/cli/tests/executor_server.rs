@@ -69,7 +69,8 @@ fn encode_frames(payloads: &[&[u8]]) -> Vec<u8> {
     frames
 }
 
-/// Reads until the executor closes the connection. Returns its reason and the updates before it.
+/// Reads until the executor closes the connection. Returns the first reason that it gave for
+/// closing a channel or the connection, and the updates before it.
 fn read_until_disconnected(mut socket: TcpStream) -> Result<(Error, Vec<u64>)> {
     let (mut received, mut sequences) = (Vec::new(), Vec::new());
     socket.read_to_end(&mut received)?;
@@ -80,6 +81,11 @@ fn read_until_disconnected(mut socket: TcpStream) -> Result<(Error, Vec<u64>)> {
             match response? {
                 ExecutorResponse::Update { sequence, .. } => sequences.push(sequence.0),
                 ExecutorResponse::Disconnect(error) => return Ok((*error, sequences)),
+                ExecutorResponse::Closed { ref reason, .. }
+                    if let CloseReason::Error(error) = &**reason =>
+                {
+                    return Ok((error.clone(), sequences));
+                }
                 _ => {}
             }
         }
@@ -110,13 +116,13 @@ async fn names_the_cause_of_bad_input_and_keeps_serving() -> Result<()> {
     assert!(response.starts_with("HTTP/1.1 400"), "{response}");
 
     assert_eq!(silent.read(&mut [0; 1])?, 0);
-    assert!(read_until_disconnected(truncated)?.0.to_string().contains("not complete"));
+    assert!(read_until_disconnected(truncated)?.0.to_string().contains("no more of a frame"));
     fixture.handle.finish(Transaction::new().put("a", "b")).await?;
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn disconnects_a_subscriber_that_stops_reading_and_serves_the_writer() -> Result<()> {
+async fn closes_a_subscription_that_stops_reading_and_serves_the_writer() -> Result<()> {
     let fixture = Fixture::start(false).await?;
     let mut socket = fixture.connect()?;
     let subscription = fixture.encode_subscription().await?;
@@ -125,9 +131,11 @@ async fn disconnects_a_subscriber_that_stops_reading_and_serves_the_writer() -> 
     for step in 0..1000 {
         fixture.handle.apply(Transaction::new().put("a", [step as u8; 60_000])).await?;
     }
+    // A malformed request ends the connection, which the closed channel leaves open.
+    socket.write_all(&encode_frames(&[&[200, 1]]))?;
     let (error, sequences) = read_until_disconnected(socket)?;
     assert_eq!(error, Error::SlowConsumer);
-    assert!((100..1000).contains(&sequences.len()));
+    assert_eq!(sequences.len(), UPDATE_WINDOW.div_ceil(60_000) as usize);
     assert!(sequences.windows(2).all(|pair| pair[1] == pair[0] + 1));
     fixture.handle.finish(Transaction::new()).await?;
     Ok(())
@@ -152,9 +160,7 @@ async fn serves_websocket_and_frames_over_tls_and_refuses_plaintext() -> Result<
                 ExecutorResponse::Opened { .. } => {
                     fixture.handle.apply(Transaction::new().put("a", [7; 65_536])).await?;
                 }
-                ExecutorResponse::Update { operations, .. } => {
-                    update_bytes = Some(operations.len())
-                }
+                ExecutorResponse::Update { writes, .. } => update_bytes = Some(writes.len()),
                 response => assert!(matches!(response, ExecutorResponse::Heartbeat { .. })),
             }
         }

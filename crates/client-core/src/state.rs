@@ -1,8 +1,8 @@
 //! Record values, as the ledger and executors return them.
 
 use leasehold_protocol::{
-    self as protocol, Constraints, DelegationNumber, Height, KeyList, RecordIndex, RecordSet,
-    Sequence, Transition, Version,
+    self as protocol, DelegationNumber, Height, KeyList, KeyTable, RecordIndex, RecordSet,
+    Sequence, Version, apply_write_set,
 };
 
 use crate::{Error, Result, Update};
@@ -96,22 +96,13 @@ impl State {
         if update.sequence != self.sequence + 1 {
             return Err(Error::Refused(protocol::Error::Gap { oldest: update.sequence.0 }));
         }
-        // The executor has checked the guards and limits.
-        let constraints = Constraints {
-            keys: &self.keys,
-            allows_overlapping_transfers: false,
-            max_value_bytes: usize::MAX,
-            has_version: |_, _| true,
-        };
-        let mut transition = Transition::default();
         let version = Version::Executor { delegation: self.delegation, sequence: update.sequence };
-        for &index in
-            transition.apply_operations(&mut self.values, &update.operations, &constraints)?
-        {
+        let keys = KeyTable::new(self.keys.clone());
+        apply_write_set(&mut self.values, &keys, &update.operations, |index| {
             if let Some(entry) = self.versions.get_mut(usize::from(index)) {
                 *entry = version;
             }
-        }
+        })?;
         self.sequence = update.sequence;
         self.is_committed = false;
         Ok(())

@@ -1,7 +1,9 @@
-//! Times the engine alone, without sockets: `measure_engine MATCHES UPDATES_PER_TRANSACTION`.
+//! Times the engine alone, without sockets:
+//! `measure_engine MATCHES UPDATES_PER_TRANSACTION [--guarded]`.
 //!
 //! Each match has 50 records of 64 bytes, and patches 12 bytes of each ten times per virtual
 //! second. A stub ledger grants the whole budget and includes every commit.
+//! `--guarded` adds a value guard and a transfer to each transaction.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -165,15 +167,18 @@ fn create_notice(index: usize) -> LeaseEvent {
 }
 
 fn create_grant(index: usize) -> Grant {
-    let keys = (0..RECORD_COUNT).map(|record| format!("match/{index}/{record}"));
+    let keys = (0..=RECORD_COUNT).map(|record| format!("match/{index}/{record}"));
     Grant {
         assignment: create_assignment(index),
         owner: PrincipalId(0),
         sequence: Sequence(0),
         slots: Vec::new(),
         keys: KeyList::new(keys).expect("valid keys"),
-        records: Arc::new((0..RECORD_COUNT).map(|_| Some([0; 64])).collect()),
-        versions: vec![Version::Ledger { height: Height(0), index: 0 }; RECORD_COUNT.into()],
+        records: Arc::new((0..=RECORD_COUNT).map(|_| Some([0; 64])).collect()),
+        versions: vec![
+            Version::Ledger { height: Height(0), index: 0 };
+            usize::from(RECORD_COUNT) + 1
+        ],
     }
 }
 
@@ -192,6 +197,7 @@ fn start_harness(match_count: usize) -> Harness {
         name,
         address,
         capacity: 0,
+        capacity_bytes: u64::MAX,
         chain_id: CHAIN_ID,
         key,
         voter_count: 1,
@@ -220,6 +226,7 @@ fn append_tick(
     index: usize,
     tick: usize,
     batch_size: usize,
+    is_guarded: bool,
     rng: &mut SmallRng,
 ) {
     let records: [u16; RECORD_COUNT as usize] = std::array::from_fn(|record| record as u16);
@@ -227,8 +234,11 @@ fn append_tick(
     let mut operations = Vec::new();
     for (number, batch) in ((tick * batches.len()) as u64 + 1..).zip(batches) {
         operations.clear();
+        if is_guarded {
+            append_guarded_transfer(&mut operations, rng);
+        }
         for &record in batch {
-            let (offset, bytes) = (index as u32 % 53, &rng.random::<u128>().to_le_bytes()[..12]);
+            let (offset, bytes) = (index as u32 % 45, &rng.random::<u128>().to_le_bytes()[..12]);
             Operation::Patch { record, offset, bytes }.encode(&mut operations);
         }
         let channel = (index / CONNECTION_COUNT) as u32;
@@ -236,11 +246,20 @@ fn append_tick(
     }
 }
 
+/// The guard is on a record that nothing writes, and the patches leave each record's last integer alone.
+fn append_guarded_transfer(operations: &mut Vec<u8>, rng: &mut SmallRng) {
+    let [record, target] = [(); 2].map(|()| rng.random_range(0..RECORD_COUNT));
+    Operation::ExpectValue { record: RECORD_COUNT, value: &[0; 64] }.encode(operations);
+    Operation::Transfer { record, offset: 56, target, target_offset: 56, amount: 0 }
+        .encode(operations);
+}
+
 fn main() {
+    let is_guarded = std::env::args().any(|argument| argument == "--guarded");
     let arguments: Vec<usize> =
         std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
     let [match_count @ (1..), batch_size @ (1..)] = arguments[..] else {
-        eprintln!("usage: measure_engine MATCHES UPDATES_PER_TRANSACTION");
+        eprintln!("usage: measure_engine MATCHES UPDATES_PER_TRANSACTION [--guarded]");
         std::process::exit(2);
     };
     let mut harness = start_harness(match_count);
@@ -257,7 +276,7 @@ fn main() {
         }
         for &index in order.iter().skip(elapsed_ms % TICK_MS).step_by(TICK_MS) {
             let payload = &mut payloads[index % CONNECTION_COUNT];
-            append_tick(payload, index, elapsed_ms / TICK_MS, batch_size, &mut rng);
+            append_tick(payload, index, elapsed_ms / TICK_MS, batch_size, is_guarded, &mut rng);
         }
         let start = read_cpu_time();
         for (connection, payload) in payloads.iter_mut().enumerate() {

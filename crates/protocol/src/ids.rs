@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub type NodeIndex = u16;
 /// A key's position in the key list of a delegation or of a direct write.
 pub type RecordIndex = u16;
+/// Names a record in operations and write sets. A `KeyTable` maps it to a `RecordIndex`.
+pub type RecordId = u16;
 /// A writer slot's position in its delegation, below `MAX_SLOTS`.
 pub type SlotIndex = u8;
 

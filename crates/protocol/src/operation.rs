@@ -1,6 +1,6 @@
 //! The operations of a transaction and their encoding.
 //!
-//! An operation is its kind, its record index and its fields, as varints and length-prefixed byte
+//! An operation is its kind, its record ID and its fields, as varints and length-prefixed byte
 //! strings. A transaction's operations are concatenated.
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Height;
 use crate::Sequence;
 use crate::varint::{DecodeError, Reader, write_bytes, write_varint};
-use crate::{DelegationNumber, RecordIndex, Version};
+use crate::{DelegationNumber, RecordId, Version};
 
 /// An integer is unsigned, 64 bits wide and little-endian, at `offset` of its record. An absent
 /// record counts as the integer 0 at offset 0, and is created with 8 bytes.
@@ -16,43 +16,43 @@ use crate::{DelegationNumber, RecordIndex, Version};
 pub enum Operation<'a> {
     /// Overwrites bytes inside an existing record.
     Patch {
-        record: RecordIndex,
+        record: RecordId,
         offset: u32,
         bytes: &'a [u8],
     },
     Put {
-        record: RecordIndex,
+        record: RecordId,
         value: &'a [u8],
     },
     Delete {
-        record: RecordIndex,
+        record: RecordId,
     },
     /// Fails if the result is negative or overflows.
     Add {
-        record: RecordIndex,
+        record: RecordId,
         offset: u32,
         delta: i64,
     },
     /// Subtracts `amount` from one integer and adds it to another. Fails if the two overlap,
     /// since that would change their sum.
     Transfer {
-        record: RecordIndex,
+        record: RecordId,
         offset: u32,
-        target: RecordIndex,
+        target: RecordId,
         target_offset: u32,
         amount: u64,
     },
     ExpectValue {
-        record: RecordIndex,
+        record: RecordId,
         value: &'a [u8],
     },
     /// Compares with the version before the transaction.
     ExpectVersion {
-        record: RecordIndex,
+        record: RecordId,
         version: Version,
     },
     ExpectAbsent {
-        record: RecordIndex,
+        record: RecordId,
     },
 }
 
@@ -78,7 +78,7 @@ pub fn integers_overlap(offset: u32, other_offset: u32) -> bool {
 impl<'a> Operation<'a> {
     /// Returns the kind and the first record.
     #[inline]
-    pub fn get_header(&self) -> (OperationKind, RecordIndex) {
+    pub fn get_header(&self) -> (OperationKind, RecordId) {
         match *self {
             Self::Patch { record, .. } => (OperationKind::Patch, record),
             Self::Put { record, .. } => (OperationKind::Put, record),

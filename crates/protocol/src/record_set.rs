@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{PrefetchCursor, RecordIndex, prefetch_address, prefetch_memory};
+use crate::RecordIndex;
 
 /// The values of a fixed number of records, each present or absent.
 ///
@@ -24,8 +24,9 @@ pub struct RecordSet {
     is_fragmented: bool,
 }
 
+/// The position of one value in the buffer of a [`RecordSet`].
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Span {
+pub struct Span {
     offset: u32,
     length: u32,
 }
@@ -68,6 +69,7 @@ impl RecordSet {
         self.spans.is_empty()
     }
 
+    #[inline]
     pub fn get_value_bytes(&self) -> usize {
         self.value_bytes
     }
@@ -84,37 +86,17 @@ impl RecordSet {
 
     /// Returns each record's span, and the buffer that the spans refer to.
     #[inline]
-    pub(crate) fn get_buffers(&mut self) -> (&[Span], &mut [u8]) {
+    pub fn get_buffers(&self) -> (&[Span], &[u8]) {
+        (&self.spans, &self.data)
+    }
+
+    #[inline]
+    pub fn get_buffers_mut(&mut self) -> (&[Span], &mut [u8]) {
         (&self.spans, &mut self.data)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> + Clone {
         self.spans.iter().map(|span| self.data.get(span.to_range()))
-    }
-
-    /// Starts loading the set's index into the cache, and returns a cursor for its values.
-    /// Omits either if it exceeds `max_bytes`.
-    #[inline]
-    #[must_use]
-    pub fn start_prefetch(&self, max_bytes: usize) -> PrefetchCursor {
-        if size_of_val(self.spans.as_slice()) <= max_bytes {
-            prefetch_memory(self.spans.as_slice());
-        }
-        if self.data.len() <= max_bytes {
-            PrefetchCursor::new(&self.data)
-        } else {
-            PrefetchCursor::default()
-        }
-    }
-
-    /// Starts translating the addresses of a small set. A TLB miss costs more than a cache miss in
-    /// a virtual machine, and those of many sets overlap if they start together.
-    #[inline(always)]
-    pub fn prefetch_pages(&self) {
-        let values = self.data.as_ptr_range();
-        prefetch_address(self.spans.as_ptr().cast());
-        prefetch_address(values.start);
-        prefetch_address(values.end.wrapping_sub(1));
     }
 
     /// Appends a record.
@@ -155,7 +137,7 @@ impl RecordSet {
     }
 
     /// Replaces a value and leaves the old bytes intact. Returns their span for `restore_span`.
-    pub(crate) fn relocate_value(&mut self, index: RecordIndex, value: Option<&[u8]>) -> Span {
+    pub fn relocate_value(&mut self, index: RecordIndex, value: Option<&[u8]>) -> Span {
         self.value_bytes -= self.get_value(index).map_or(0, <[u8]>::len);
         self.is_fragmented = true;
         let span = self.append_value(value);
@@ -163,14 +145,15 @@ impl RecordSet {
     }
 
     /// Undoes `relocate_value`. No `reclaim_space` may have run in between.
-    pub(crate) fn restore_span(&mut self, index: RecordIndex, span: Span) {
+    pub fn restore_span(&mut self, index: RecordIndex, span: Span) {
         self.value_bytes -= self.get_value(index).map_or(0, <[u8]>::len);
         self.spans[usize::from(index)] = span;
         self.value_bytes += self.get_value(index).map_or(0, <[u8]>::len);
     }
 
     /// Compacts once the unused space exceeds half of what compaction copies, which amortizes it.
-    pub(crate) fn reclaim_space(&mut self) {
+    #[inline]
+    pub fn reclaim_space(&mut self) {
         if self.data.len() - self.value_bytes > self.value_bytes / 2 + self.len() {
             *self = self.to_compact();
         }

@@ -187,6 +187,7 @@ fn encode_errors() -> Vec<u8> {
         Error::Displaced,
         Error::OutOfOrder { expected: 1 },
         Error::SlowConsumer,
+        Error::QuotaExceeded { subject: "s".to_owned(), size: 2, limit: 1 },
     ];
     concatenate(errors.into_iter().chain(causes.map(|cause| Error::OperationFailed {
         operation_index: 1,
@@ -341,18 +342,29 @@ fn create_executor_vectors() -> Vectors {
         ExecutorRequest::Close { channel },
         ExecutorRequest::Release { channel },
         ExecutorRequest::OpenIfVacant(open),
+        ExecutorRequest::Consumed { channel, cost: 300 },
+        ExecutorRequest::Ping,
     ];
     let snapshot =
         Snapshot { sequence: Sequence(5), records: create_values(), versions: vec![VERSION; 2] };
     let writer = Some(SlotGrant { epoch: 1, rank: RANK, count: 4, last_sequence: Sequence(5) });
-    let opened =
-        Opened { keys: create_keys(), snapshot: snapshot.clone(), watermark: WATERMARK, writer };
+    let opened = Opened {
+        keys: KeyTable::new(create_keys()),
+        snapshot: snapshot.clone(),
+        watermark: WATERMARK,
+        writer,
+    };
     let close = |reason| ExecutorResponse::Closed { channel, reason: Box::new(reason) };
     let responses = [
         ExecutorResponse::Applied { channel, number, sequence: Sequence(5), run_length: 2 },
         ExecutorResponse::Committed { channel, watermark: WATERMARK },
         ExecutorResponse::Rejected { channel, number, error: Box::new(Error::Suspended) },
-        ExecutorResponse::Update { channel, sequence: Sequence(5), operations },
+        ExecutorResponse::Update {
+            channel,
+            sequence: Sequence(5),
+            origin: Origin::Slot { slot: 2, number },
+            writes: operations,
+        },
         ExecutorResponse::Opened { channel, opened: Box::new(opened) },
         ExecutorResponse::Snapshot { channel, snapshot: Box::new(snapshot) },
         close(CloseReason::Requested),
@@ -363,6 +375,7 @@ fn create_executor_vectors() -> Vectors {
             lease: Some(LeaseId(3)),
             height: Height(9),
             is_suspended: true,
+            received_bytes: 300,
         },
         ExecutorResponse::Disconnect(Box::new(Error::Suspended)),
     ];

@@ -28,6 +28,7 @@ impl ExecutorNode {
             name: get_executor_name(process),
             address: format!("{process}:1"),
             capacity: 100,
+            capacity_bytes: u64::MAX,
             chain_id: CHAIN_ID,
             key: get_key(process),
             voter_count: VOTER_COUNT,
@@ -86,6 +87,7 @@ impl ExecutorNode {
                 // A driver reports how long a frame waited, and the engine sheds load by it.
                 let is_overloaded = context.accepts_new_work && context.rng.random_ratio(1, 200);
                 let queue_delay = engine::MAX_QUEUE_DELAY * 2 * u32::from(is_overloaded);
+                self.engine.record_input(client, frame.len(), now);
                 self.engine.handle_client_payload(client, &frame, queue_delay, now);
             }
             (Payload::Close, _, Some(client)) => {

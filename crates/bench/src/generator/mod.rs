@@ -24,7 +24,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use leasehold_checker::{Event, Nanos};
 use leasehold_client::{Client, ClientOptions, EventStream, RequestOptions};
-use leasehold_protocol::prefetch_memory;
+use leasehold_protocol::prefetch::prefetch_memory;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 

@@ -101,7 +101,7 @@ impl Core {
         let context = &mut self.context;
         let Some(link) = context.executors.links.get_mut(connection) else { return Ok(()) };
         let channel = match response {
-            ExecutorResponse::Heartbeat { lease, height, is_suspended } => {
+            ExecutorResponse::Heartbeat { lease, height, is_suspended, .. } => {
                 link.observe_heartbeat(lease, is_suspended);
                 context.ledger.height = context.ledger.height.max(height);
                 return Ok(());
@@ -130,8 +130,13 @@ impl Core {
             (ExecutorResponse::Rejected { number, error, .. }, Some(handle)) => {
                 handle.handle_rejected(context, number, *error);
             }
-            (ExecutorResponse::Update { sequence, operations, .. }, Some(handle)) => {
-                handle.handle_update(context, sequence, operations);
+            (ExecutorResponse::Update { sequence, writes, .. }, Some(handle)) => {
+                let cost = leasehold_protocol::wire::get_update_cost(writes);
+                context
+                    .ledger
+                    .network
+                    .send(connection, &ExecutorRequest::Consumed { channel, cost });
+                handle.handle_update(context, sequence, writes);
             }
             (ExecutorResponse::Snapshot { snapshot, .. }, Some(handle)) => {
                 handle.handle_snapshot(context, *snapshot);

@@ -85,6 +85,7 @@ impl Fixture {
             if let Some((_, lease)) = self.executor.filter(|_| !self.is_executor_silent) {
                 let height = self.get_height();
                 self.send_from_executor(ExecutorResponse::Heartbeat {
+                    received_bytes: 0,
                     lease: Some(lease),
                     height,
                     is_suspended: false,

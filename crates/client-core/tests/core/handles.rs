@@ -58,7 +58,7 @@ fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
     for open in &opens {
         let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
         let opened = Opened {
-            keys: KeyList::new(["count"]).unwrap(),
+            keys: leasehold_protocol::KeyTable::new(KeyList::new(["count"]).unwrap()),
             snapshot: Snapshot {
                 sequence,
                 records: [Some([0; 8])].into_iter().collect(),

@@ -215,8 +215,8 @@ impl Authorization {
     /// Prefetches what `admit_transaction` reads.
     pub fn prefetch_restriction(&self) {
         if let Some(restriction) = &self.restriction {
-            leasehold_protocol::prefetch_memory(&**restriction);
-            leasehold_protocol::prefetch_memory(&self.verified.token.access);
+            leasehold_protocol::prefetch::prefetch_memory(&**restriction);
+            leasehold_protocol::prefetch::prefetch_memory(&self.verified.token.access);
         }
     }
 

@@ -1,48 +1,55 @@
-//! Client connections: their channels, their buffers and their heartbeats.
+//! One client connection: its channels and its buffers.
 
-use std::collections::VecDeque;
-use std::ops::{Index, IndexMut};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::HEARTBEAT_INTERVAL;
-use leasehold_protocol::wire::{ChannelId, ExecutorResponse, append_value};
-use leasehold_protocol::{Time, prefetch_address, prefetch_memory};
-use slab::Slab;
+use leasehold_machine::SlotPosition;
+use leasehold_protocol::Error;
+use leasehold_protocol::Time;
+use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
+use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorResponse, append_value};
 
 use super::authorization::{Authorization, VerifiedToken};
-use super::delegation::DelegationIndex;
+use super::channel_output::{BlockedChannels, Window};
+use super::delegations::DelegationIndex;
 
 /// Reused after `Engine::close_connection`.
 pub type ConnectionId = usize;
 
 /// Above this much unsent output, a connection's requests wait.
-pub(super) const PAUSE_OUTPUT_BYTES: usize = 256 * 1024;
-/// Notices cannot wait, so above this much the connection is closed.
-pub(super) const MAX_OUTPUT_BYTES: usize = 8 * 1024 * 1024;
+const PAUSE_OUTPUT_BYTES: usize = 256 * 1024;
+/// Above this much in the queues of a connection's blocked channels, the longest is closed.
+const MAX_BLOCKED_BYTES: usize = 8 * 1024 * 1024;
+/// Notices cannot wait, so above this much unsent output the connection is closed.
+const MAX_OUTPUT_BYTES: usize = 2 * MAX_BLOCKED_BYTES;
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
-/// From this age on, a heartbeat accompanies other output, where it costs no system call.
-const HEARTBEAT_MIN_AGE: Duration = Duration::from_millis(200);
-/// Heartbeats that are due within this time are sent together.
-const HEARTBEAT_SCAN_PERIOD: Duration = Duration::from_millis(100);
-/// Above this many connections, a write for each `Committed` would be a burst of milliseconds.
-const MAX_EAGER_CONNECTIONS: usize = 128;
-/// How long after a connection's last output a `Committed` may then wait for the next response.
-const WATERMARK_DELAY: Duration = Duration::from_millis(120);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ChannelAddress {
+    pub connection: ConnectionId,
+    pub channel: ChannelId,
+}
 
 pub(super) struct Channel {
     pub delegation: DelegationIndex,
-    /// An index into the delegation's `slots`. `None` for an observer.
-    pub slot_index: Option<u8>,
+    /// `None` for an observer.
+    pub slot: Option<SlotPosition>,
     pub authorization: Authorization,
+    pub window: Window,
+}
+
+/// What must be closed because the client does not read.
+pub(super) enum Overflow {
+    Channel(ChannelId),
+    Connection,
 }
 
 #[derive(Default)]
 pub(super) struct Connection {
-    pub channels: Vec<Option<Channel>>,
+    channels: Vec<Option<Channel>>,
     output: Vec<u8>,
+    blocked: BlockedChannels,
     /// Whole requests that were received but not handled yet.
     pub backlog: Bytes,
     /// Encoded `Open` requests for delegations that the feed has not reached.
@@ -50,29 +57,116 @@ pub(super) struct Connection {
     /// The last valid token, so that its signature is verified once.
     pub verified_token: Option<Arc<VerifiedToken>>,
     pub is_disconnecting: bool,
-    heartbeat_time: Option<Time>,
-    output_time: Time,
+    pub received_bytes: u64,
+    /// The last input. `None` before the first `Ping`, which shows that the client hears us.
+    pub contact_time: Option<Time>,
+    pub timing: OutputTiming,
+}
+
+/// Belongs to `Connections`, which decides when each connection is served.
+#[derive(Default)]
+pub(super) struct OutputTiming {
+    pub heartbeat_time: Option<Time>,
+    pub output_time: Time,
     /// The output has a `Committed` for which the connection is in no queue.
-    has_delayed_output: bool,
-    is_in_response_queue: bool,
-    is_in_notice_queue: bool,
-    is_in_backlog_queue: bool,
+    pub has_delayed_output: bool,
+    pub is_in_response_queue: bool,
+    pub is_in_notice_queue: bool,
+    pub is_in_backlog_queue: bool,
 }
 
 impl Connection {
+    #[inline]
+    pub fn record_input(&mut self, byte_count: usize, now: Time) {
+        self.received_bytes += byte_count as u64;
+        self.contact_time = self.contact_time.map(|_| now);
+    }
+
     #[inline]
     pub fn get_channel(&self, channel: ChannelId) -> Option<&Channel> {
         self.channels.get(channel as usize)?.as_ref()
     }
 
-    #[inline]
+    /// Returns the channel of a connection that has never had another, as a player's.
+    pub fn get_only_channel(&self) -> Option<&Channel> {
+        self.get_channel(0).filter(|_| self.channels.len() == 1)
+    }
+
+    pub fn iterate_channels(&self) -> impl Iterator<Item = (ChannelId, &Channel)> {
+        (0..).zip(&self.channels).filter_map(|(id, channel)| Some((id, channel.as_ref()?)))
+    }
+
+    pub fn insert_channel(&mut self, id: ChannelId, channel: Channel) {
+        self.channels.resize_with(self.channels.len().max(id as usize + 1), || None);
+        self.channels[id as usize] = Some(channel);
+    }
+
+    /// Removes the channel, and ends its messages with `Closed`.
+    pub fn close_channel(&mut self, channel: ChannelId, reason: CloseReason) -> Option<Channel> {
+        let removed = self.channels.get_mut(channel as usize)?.take()?;
+        let keeps_updates =
+            !matches!(reason, CloseReason::Requested | CloseReason::Error(Error::SlowConsumer));
+        self.blocked.flush_channel(channel, keeps_updates, &mut self.output);
+        self.append_message(&ExecutorResponse::Closed { channel, reason: Box::new(reason) });
+        Some(removed)
+    }
+
+    /// Removes all channels without a `Closed`, and all requests that wait.
+    pub fn take_channels(&mut self) -> impl Iterator<Item = (ChannelId, Channel)> + use<> {
+        let channels = std::mem::take(&mut self.channels);
+        for id in 0..channels.len() as ChannelId {
+            self.blocked.flush_channel(id, false, &mut self.output);
+        }
+        (self.backlog, self.deferred_opens) = (Bytes::new(), Vec::new());
+        (0..).zip(channels).filter_map(|(id, channel)| Some((id, channel?)))
+    }
+
+    /// For a message that belongs to no open channel.
     pub fn append_message(&mut self, message: &ExecutorResponse<'_>) {
         append_value(&mut self.output, message);
     }
 
+    /// Sends a message under the channel's flow control. Drops it if the channel is closed.
+    #[inline(always)]
+    pub fn append_on_channel(
+        &mut self,
+        id: ChannelId,
+        cost: u32,
+        append_encoding: impl FnOnce(&mut Vec<u8>),
+    ) {
+        if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
+            self.blocked.send_message((id, window), cost, append_encoding, &mut self.output);
+        }
+    }
+
+    pub fn release_window(&mut self, id: ChannelId, cost: u32) {
+        if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
+            self.blocked.release_window((id, window), cost, &mut self.output);
+        }
+    }
+
+    /// Whether the client must read before more of its requests are handled.
     #[inline]
-    pub fn get_output_bytes(&self) -> usize {
-        self.output.len()
+    pub fn is_output_full(&self) -> bool {
+        self.output.len() >= PAUSE_OUTPUT_BYTES
+    }
+
+    #[inline]
+    pub fn find_overflow(&self) -> Option<Overflow> {
+        if self.output.len() > MAX_OUTPUT_BYTES && !self.is_disconnecting {
+            Some(Overflow::Connection)
+        } else if self.blocked.count_bytes() > MAX_BLOCKED_BYTES {
+            self.blocked.find_longest().map(Overflow::Channel)
+        } else {
+            None
+        }
+    }
+
+    pub fn move_output(&mut self, output: &mut Vec<u8>) {
+        output.append(&mut self.output);
+        if self.output.capacity() > RETAINED_BUFFER_BYTES {
+            self.output = Vec::new();
+        }
     }
 
     /// Prefetches the first channel, and the position of the next output.
@@ -83,188 +177,9 @@ impl Connection {
 
     pub fn get_buffered_bytes(&self) -> usize {
         self.output.capacity()
+            + self.blocked.count_bytes()
             + self.backlog.len()
             + self.deferred_opens.capacity()
             + self.channels.capacity() * size_of::<Option<Channel>>()
-    }
-}
-
-/// The queues may hold stale IDs: only a connection's own flag makes an entry count.
-#[derive(Default)]
-pub(super) struct Connections {
-    table: Slab<Connection>,
-    response_queue: VecDeque<ConnectionId>,
-    notice_queue: VecDeque<ConnectionId>,
-    backlog_queue: VecDeque<ConnectionId>,
-    heartbeat_scan_at: Time,
-}
-
-impl Connections {
-    pub fn insert(&mut self, now: Time) -> ConnectionId {
-        let id = self.table.insert(Connection::default());
-        self.heartbeat_scan_at = self.heartbeat_scan_at.min(now + HEARTBEAT_SCAN_PERIOD);
-        self.queue_notice(id);
-        id
-    }
-
-    pub fn remove(&mut self, id: ConnectionId) {
-        self.table.remove(id);
-    }
-
-    pub fn len(&self) -> usize {
-        self.table.len()
-    }
-
-    pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
-        self.table.get_mut(id)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
-        self.table.iter()
-    }
-
-    #[inline]
-    pub fn send_response(&mut self, id: ConnectionId, message: &ExecutorResponse<'_>) {
-        self.table[id].append_message(message);
-        self.queue_response(id);
-    }
-
-    pub fn send_notice(&mut self, id: ConnectionId, message: &ExecutorResponse<'_>) {
-        self.table[id].append_message(message);
-        self.queue_notice(id);
-    }
-
-    /// Sends a `Committed`. With many connections, it preferably accompanies a response.
-    pub fn send_watermark(&mut self, id: ConnectionId, message: &ExecutorResponse<'_>) {
-        if self.table.len() <= MAX_EAGER_CONNECTIONS {
-            return self.send_notice(id, message);
-        }
-        let connection = &mut self.table[id];
-        connection.append_message(message);
-        connection.has_delayed_output = true;
-        self.heartbeat_scan_at =
-            self.heartbeat_scan_at.min(connection.output_time + WATERMARK_DELAY);
-    }
-
-    fn queue_notice(&mut self, id: ConnectionId) {
-        if !std::mem::replace(&mut self.table[id].is_in_notice_queue, true) {
-            self.notice_queue.push_back(id);
-        }
-    }
-
-    /// Makes the connection's backlog runnable, unless its output must drain first.
-    pub fn queue_backlog(&mut self, id: ConnectionId) {
-        let connection = &mut self.table[id];
-        if !connection.backlog.is_empty()
-            && connection.output.len() < PAUSE_OUTPUT_BYTES
-            && !std::mem::replace(&mut connection.is_in_backlog_queue, true)
-        {
-            self.backlog_queue.push_back(id);
-        }
-    }
-
-    /// Also serves to tell the driver that the connection accepts input again.
-    #[inline]
-    pub fn queue_response(&mut self, id: ConnectionId) {
-        if !std::mem::replace(&mut self.table[id].is_in_response_queue, true) {
-            self.response_queue.push_back(id);
-        }
-    }
-
-    pub fn poll_responses(&mut self) -> Option<ConnectionId> {
-        pop_flagged(&mut self.response_queue, &mut self.table, |c| &mut c.is_in_response_queue)
-    }
-
-    pub fn poll_notices(&mut self) -> Option<ConnectionId> {
-        pop_flagged(&mut self.notice_queue, &mut self.table, |c| &mut c.is_in_notice_queue)
-    }
-
-    pub fn poll_backlog(&mut self) -> Option<ConnectionId> {
-        pop_flagged(&mut self.backlog_queue, &mut self.table, |c| &mut c.is_in_backlog_queue)
-    }
-
-    pub fn has_notices(&self) -> bool {
-        !self.notice_queue.is_empty()
-    }
-
-    pub fn has_runnable_backlog(&self) -> bool {
-        !self.backlog_queue.is_empty()
-    }
-
-    pub fn take_output(&mut self, id: ConnectionId, now: Time, output: &mut Vec<u8>) {
-        let connection = &mut self.table[id];
-        output.append(&mut connection.output);
-        (connection.output_time, connection.has_delayed_output) = (now, false);
-        (connection.is_in_response_queue, connection.is_in_notice_queue) = (false, false);
-        if connection.output.capacity() > RETAINED_BUFFER_BYTES {
-            connection.output = Vec::new();
-        }
-        self.queue_backlog(id);
-    }
-
-    /// Returns whether the output that is being taken must include a heartbeat.
-    pub fn claim_heartbeat(&mut self, id: ConnectionId, now: Time) -> bool {
-        let connection = &mut self.table[id];
-        let is_due = connection.heartbeat_time.is_none_or(|time| now >= time + HEARTBEAT_MIN_AGE);
-        if is_due {
-            connection.heartbeat_time = Some(now);
-        }
-        is_due && !connection.is_disconnecting
-    }
-
-    /// Sends every connection a heartbeat at once, because its content has changed.
-    pub fn force_heartbeats(&mut self) {
-        self.table.iter_mut().for_each(|(_, connection)| connection.heartbeat_time = None);
-        self.heartbeat_scan_at = Time::ZERO;
-    }
-
-    /// Queues the connections whose heartbeat or delayed output is due.
-    pub fn schedule_heartbeats(&mut self, now: Time) {
-        if now < self.get_heartbeat_deadline() {
-            return;
-        }
-        let max_age = HEARTBEAT_INTERVAL - HEARTBEAT_SCAN_PERIOD;
-        let mut next_due = now + max_age;
-        for (id, connection) in &mut self.table {
-            let mut due = connection.heartbeat_time.map_or(Time::ZERO, |time| time + max_age);
-            if connection.has_delayed_output {
-                due = due.min(connection.output_time + WATERMARK_DELAY);
-            }
-            if due > now {
-                next_due = next_due.min(due);
-            } else if !std::mem::replace(&mut connection.is_in_notice_queue, true) {
-                self.notice_queue.push_back(id);
-            }
-        }
-        self.heartbeat_scan_at = next_due.max(now + HEARTBEAT_SCAN_PERIOD);
-    }
-
-    pub fn get_heartbeat_deadline(&self) -> Time {
-        if self.table.is_empty() { Time::MAX } else { self.heartbeat_scan_at }
-    }
-}
-
-fn pop_flagged(
-    queue: &mut VecDeque<ConnectionId>,
-    table: &mut Slab<Connection>,
-    get_flag: impl Fn(&mut Connection) -> &mut bool,
-) -> Option<ConnectionId> {
-    std::iter::from_fn(|| queue.pop_front())
-        .find(|&id| table.get_mut(id).is_some_and(|entry| std::mem::take(get_flag(entry))))
-}
-
-impl Index<ConnectionId> for Connections {
-    type Output = Connection;
-
-    #[inline]
-    fn index(&self, id: ConnectionId) -> &Connection {
-        &self.table[id]
-    }
-}
-
-impl IndexMut<ConnectionId> for Connections {
-    #[inline]
-    fn index_mut(&mut self, id: ConnectionId) -> &mut Connection {
-        &mut self.table[id]
     }
 }

@@ -3,17 +3,22 @@
 //! With thousands of delegations, none is in the cache when its next transaction arrives. Reaching
 //! a record takes three dependent misses: the channel, the delegation, then its buffers. The first
 //! two, and the TLB misses of the third, are taken for a batch of delegations at once, so that they
-//! overlap with each other. The buffers are loaded one delegation ahead, the values a line per
-//! update, so that they overlap with the work on that one.
+//! overlap with each other. The buffers are loaded one delegation ahead, so that they overlap
+//! with the work on that one.
 
+use leasehold_protocol::RecordSet;
+use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
-use leasehold_protocol::{PrefetchCursor, prefetch_memory};
 use smallvec::SmallVec;
 
 use super::connection::Connection;
-use super::delegation::{Delegation, DelegationIndex};
-use super::{ConnectionId, Engine};
+use super::delegation::Delegation;
+use super::delegations::{DelegationIndex, Delegations};
 
+/// A short patch takes about 16 bytes of a request and touches one cache line, so a buffer of up to
+/// this many bytes per request byte has about half of its lines touched.
+pub(super) const PREFETCH_RATIO: usize = 8;
+const MAX_PREFETCH_SLOTS: usize = 8;
 /// About as many misses as a core can have outstanding.
 const BATCH_LENGTH: usize = 16;
 
@@ -44,45 +49,43 @@ impl<'a> Lookahead<'a> {
     #[inline(always)]
     pub fn prefetch_ahead(
         &mut self,
-        engine: &Engine,
-        id: ConnectionId,
+        connection: &Connection,
+        delegations: &Delegations,
         remaining_bytes: usize,
-        cursor: &mut PrefetchCursor,
     ) {
         while remaining_bytes <= self.step_bytes {
-            cursor.prefetch_rest();
-            *cursor = self.take_step(engine, id);
+            self.take_step(connection, delegations);
         }
     }
 
-    /// Returns the cursor for the values of the next burst.
-    fn take_step(&mut self, engine: &Engine, id: ConnectionId) -> PrefetchCursor {
+    /// Prefetches each buffer of the next burst that it is likely to touch much of.
+    fn take_step(&mut self, connection: &Connection, delegations: &Delegations) {
         if self.batch.is_empty() {
-            self.scan_batch(engine, id);
+            self.scan_batch(connection, delegations);
         }
         let burst = self.batch.pop();
         self.step_bytes = burst.as_ref().map_or(0, |burst| burst.remaining_bytes);
-        let prefetch_buffers = |burst: Burst| {
-            Some(engine.delegations.get(burst.delegation?)?.prefetch_buffers(burst.request_bytes))
-        };
-        burst.and_then(prefetch_buffers).unwrap_or_default()
+        if let Some(Burst { delegation: Some(index), request_bytes, .. }) = burst
+            && let Some(Delegation { machine, .. }) = delegations.get(index)
+        {
+            prefetch_buffer(machine.get_version_buffer(), request_bytes * PREFETCH_RATIO);
+            prefetch_records(machine.get_records(), request_bytes * PREFETCH_RATIO);
+        }
     }
 
     /// Each loop is short and has independent loads, which lets the core overlap their misses.
-    fn scan_batch(&mut self, engine: &Engine, id: ConnectionId) {
+    fn scan_batch(&mut self, connection: &Connection, delegations: &Delegations) {
         while self.batch.len() < BATCH_LENGTH
             && let Some(burst) = self.scan_burst()
         {
             self.batch.push(burst);
         }
-        let connection = &engine.connections[id];
         for burst in &mut self.batch {
             burst.delegation = connection.get_channel(burst.channel).map(|open| open.delegation);
         }
-        let delegations =
-            self.batch.iter().filter_map(|burst| engine.delegations.get(burst.delegation?));
+        let delegations = self.batch.iter().filter_map(|burst| delegations.get(burst.delegation?));
         delegations.clone().for_each(prefetch_memory);
-        delegations.for_each(Delegation::prefetch_pages);
+        delegations.for_each(prefetch_written_pages);
         self.batch.reverse();
     }
 
@@ -101,22 +104,56 @@ impl<'a> Lookahead<'a> {
     }
 }
 
-impl Engine {
-    /// To be called before reading from each of `ids`. A player's connection brings one request
-    /// per read, so its misses can only overlap with those of other connections.
-    pub fn prefetch_connections(&self, ids: impl Iterator<Item = ConnectionId> + Clone) {
-        let connections = ids.map(|id| &self.connections[id]);
-        connections.clone().for_each(prefetch_memory);
-        connections.clone().for_each(Connection::prefetch_buffers);
-        let delegations = connections.filter_map(|connection| match &connection.channels[..] {
-            [Some(channel)] => {
-                channel.authorization.prefetch_restriction();
-                Some(&self.delegations[channel.delegation])
-            }
-            _ => None,
-        });
-        delegations.clone().for_each(prefetch_memory);
-        delegations.for_each(Delegation::prefetch_slots_and_pages);
+/// A player's connection brings one request per read, so its misses can only overlap with those
+/// of other connections.
+pub(super) fn prefetch_connections<'a>(
+    connections: impl Iterator<Item = &'a Connection> + Clone,
+    delegations: &Delegations,
+) {
+    connections.clone().for_each(prefetch_memory);
+    connections.clone().for_each(Connection::prefetch_buffers);
+    let delegations = connections.filter_map(Connection::get_only_channel).map(|channel| {
+        channel.authorization.prefetch_restriction();
+        &delegations[channel.delegation]
+    });
+    delegations.clone().for_each(prefetch_memory);
+    for delegation in delegations {
+        // The slots of several writers are in an allocation of their own.
+        let slots = delegation.machine.get_slots();
+        prefetch_memory(&slots[..slots.len().min(MAX_PREFETCH_SLOTS)]);
+        prefetch_written_pages(delegation);
+    }
+}
+
+/// Starts translating the addresses that a transaction writes.
+#[inline(always)]
+fn prefetch_written_pages(Delegation { machine, .. }: &Delegation) {
+    prefetch_address(machine.get_version_buffer().as_ptr().cast());
+    prefetch_record_pages(machine.get_records());
+}
+
+/// Starts translating the addresses of a small set. A TLB miss costs more than a cache miss in a
+/// virtual machine, and those of many sets overlap if they start together.
+#[inline(always)]
+pub(super) fn prefetch_record_pages(records: &RecordSet) {
+    let (spans, data) = records.get_buffers();
+    prefetch_address(spans.as_ptr().cast());
+    prefetch_address(data.as_ptr());
+    prefetch_address(data.as_ptr_range().end.wrapping_sub(1));
+}
+
+/// Starts loading the set's spans and values, each unless it exceeds `max_bytes`.
+#[inline(always)]
+pub(super) fn prefetch_records(records: &RecordSet, max_bytes: usize) {
+    let (spans, data) = records.get_buffers();
+    prefetch_buffer(spans, max_bytes);
+    prefetch_buffer(data, max_bytes);
+}
+
+#[inline(always)]
+fn prefetch_buffer<T>(buffer: &[T], max_bytes: usize) {
+    if size_of_val(buffer) <= max_bytes {
+        prefetch_memory(buffer);
     }
 }
 

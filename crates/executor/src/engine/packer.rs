@@ -3,7 +3,7 @@
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS};
 use leasehold_protocol::{Budget, Checkpoint, Footprint};
 
-use super::delegation::{DelegationIndex, PendingState};
+use super::commits::SentCheckpoint;
 
 /// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach.
 pub(super) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 140;
@@ -33,7 +33,7 @@ pub(super) fn count_minimum_writes(budget: &Budget, milliwrites: u32) -> u32 {
 pub(super) struct Packer {
     pub checkpoints: Vec<Checkpoint>,
     /// Parallel to `checkpoints`.
-    pub states: Vec<(DelegationIndex, PendingState)>,
+    pub states: Vec<SentCheckpoint>,
     checkpoint_bytes: u32,
 }
 
@@ -46,12 +46,7 @@ impl Packer {
         self.checkpoint_bytes as usize
     }
 
-    pub fn push_checkpoint(
-        &mut self,
-        checkpoint: Checkpoint,
-        bytes: u32,
-        state: (DelegationIndex, PendingState),
-    ) {
+    pub fn push_checkpoint(&mut self, checkpoint: Checkpoint, bytes: u32, state: SentCheckpoint) {
         self.checkpoints.push(checkpoint);
         self.states.push(state);
         self.checkpoint_bytes += bytes;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Demand, DemandBucket, Terms, Time};
 
-use super::delegation::DelegationIndex;
+use super::delegations::DelegationIndex;
 
 /// A delegation gets one explicit checkpoint per period, after a burst.
 const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);
@@ -103,6 +103,8 @@ impl Candidate {
 #[derive(Default)]
 pub(super) struct Schedule {
     entries: Vec<Entry>,
+    /// Work was added that the ledger should learn of before the next block.
+    is_demand_stale: bool,
 }
 
 impl Schedule {
@@ -123,14 +125,25 @@ impl Schedule {
         (entry.delay_ms, entry.weight) = (delay_ms, terms.weight);
     }
 
-    pub fn mark_changed(&mut self, index: DelegationIndex, now: Time) {
+    pub fn is_demand_stale(&self) -> bool {
+        self.is_demand_stale
+    }
+
+    pub fn request_demand_report(&mut self) {
+        self.is_demand_stale = true;
+    }
+
+    /// The next checkpoint is expected to cost at least `min_milliwrites`.
+    pub fn mark_changed(&mut self, index: DelegationIndex, min_milliwrites: u32, now: Time) {
         let entry = &mut self.entries[index];
+        entry.milliwrites = entry.milliwrites.max(min_milliwrites);
         entry.changed_at = entry.changed_at.min(now);
     }
 
     pub fn raise_urgency(&mut self, index: DelegationIndex, urgency: Urgency) {
         let entry = &mut self.entries[index];
         entry.urgency = entry.urgency.max(urgency);
+        self.is_demand_stale = true;
     }
 
     /// Whether the delegation's next checkpoint is its last.
@@ -138,11 +151,11 @@ impl Schedule {
         self.entries[index].urgency != Urgency::Periodic
     }
 
-    /// Returns whether the request adds to the demand.
-    pub fn request_explicit(&mut self, index: DelegationIndex, now: Time) -> bool {
+    pub fn request_explicit(&mut self, index: DelegationIndex, now: Time) {
         let entry = &mut self.entries[index];
         entry.explicit_refill_at = entry.explicit_refill_at.max(now);
-        entry.changed_at != Time::MAX && !std::mem::replace(&mut entry.is_explicit, true)
+        self.is_demand_stale |=
+            entry.changed_at != Time::MAX && !std::mem::replace(&mut entry.is_explicit, true);
     }
 
     pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
@@ -192,7 +205,8 @@ impl Schedule {
     }
 
     /// `count_writes` converts the cost of one checkpoint to that of a commit with only it.
-    pub fn compute_demand(&self, now: Time, count_writes: impl Fn(u32) -> u32) -> Demand {
+    pub fn compute_demand(&mut self, now: Time, count_writes: impl Fn(u32) -> u32) -> Demand {
+        self.is_demand_stale = false;
         // Weights make ages grow at different rates, so the order is that at the snapshots. In
         // the order at `now`, the credit for a large checkpoint would go to those that overtake it.
         let snapshot_time = now + DEMAND_HORIZON;
@@ -238,7 +252,7 @@ mod tests {
         let at = |milliseconds| Time::ZERO + Duration::from_millis(milliseconds);
         let large = Entry { changed_at: at(0), milliwrites: 129_000, ..Entry::UNUSED };
         let small = Entry { changed_at: at(2300), milliwrites: 200, weight: 4, ..Entry::UNUSED };
-        let schedule = Schedule { entries: vec![large, small] };
+        let mut schedule = Schedule { entries: vec![large, small], ..Schedule::default() };
         // The weighted ages are 3 s and 2.8 s now, and the small checkpoint is about to overtake.
         let demand = schedule.compute_demand(at(3000), |milliwrites| milliwrites.div_ceil(1000));
         let costs: Vec<_> = demand.periodic.iter().map(|bucket| bucket.milliwrites).collect();

@@ -127,6 +127,9 @@ impl Client {
         {
             self.refuse_client(context, error);
         }
+        if let Some(id) = self.get_connection().filter(|_| length > 0) {
+            context.engine.record_input(id, length, context.now);
+        }
         Ok(())
     }
 
@@ -157,7 +160,7 @@ impl Client {
         if self.phase != Phase::Handshake {
             if !self.codec.has_partial_payload() {
                 self.deadline = Time::MAX;
-            } else if has_progress || self.deadline == Time::MAX {
+            } else if length > 0 || self.deadline == Time::MAX {
                 self.deadline = *now + FRAME_TIMEOUT;
             }
         }
@@ -220,7 +223,7 @@ impl Client {
             // The rest of the frame may be waiting for the executor.
             self.deadline = context.now + FRAME_TIMEOUT;
         } else {
-            let reason = format!("a frame was not complete after {FRAME_TIMEOUT:?}");
+            let reason = format!("no more of a frame arrived for {FRAME_TIMEOUT:?}");
             self.refuse_client(context, Error::Malformed(reason));
         }
         false

@@ -61,6 +61,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
         capacity: config.capacity,
+        capacity_bytes: u64::MAX,
         chain_id: config.chain_id,
         key: config.load_key()?,
         voter_count: config.voters.len(),

@@ -182,31 +182,6 @@ fn answers_a_flood_of_reads_only_as_fast_as_the_client_reads() {
 }
 
 #[test]
-fn disconnects_a_slow_subscriber_with_a_reason_and_no_gap() {
-    let mut fixture = Fixture::new();
-    let assignment = fixture.delegate("m", 1);
-    let mut writer = fixture.open_writer(assignment);
-    let open = Open { writer: None, is_subscribed: true, ..create_open(assignment) };
-    let [fast, slow] = [(); 2].map(|()| fixture.open_channel(open.clone()).unwrap().0.connection);
-    let operations = encode_put(0, &[1; 60_000]);
-    for sequence in 1..=400 {
-        assert_eq!(fixture.apply(&mut writer, &operations), Ok(Sequence(sequence)));
-        let update = ExecutorResponse::Update {
-            channel: 0,
-            sequence: Sequence(sequence),
-            operations: &operations,
-        };
-        assert_eq!(fixture.receive_responses(fast), [update]);
-    }
-    assert!(fixture.engine.get_buffered_bytes(slow) <= 16 << 20);
-    let mut responses = fixture.receive_responses(slow);
-    assert_eq!(responses.pop(), Some(Response::Disconnect(Box::new(Error::SlowConsumer))));
-    for (expected, response) in (1..).zip(responses) {
-        assert!(matches!(response, Response::Update { sequence, .. } if sequence == expected));
-    }
-}
-
-#[test]
 fn disconnects_after_a_malformed_request_and_keeps_the_earlier_ones() {
     let mut fixture = Fixture::new();
     let assignment = fixture.delegate("m", 1);

@@ -32,10 +32,14 @@ pub fn create_open(assignment: Assignment) -> Open {
     Open { channel: 0, assignment, token, writer: Some(create_claim(1, 1)), is_subscribed: false }
 }
 
-pub fn encode_put(record: RecordIndex, value: &[u8]) -> Vec<u8> {
-    let mut operations = Vec::new();
-    Operation::Put { record, value }.encode(&mut operations);
-    operations
+pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
+    let mut encoding = Vec::new();
+    operations.iter().for_each(|operation| operation.encode(&mut encoding));
+    encoding
+}
+
+pub fn encode_put(record: RecordId, value: &[u8]) -> Vec<u8> {
+    encode_operations(&[Operation::Put { record, value }])
 }
 
 /// Returns the reason if `response` closes a channel.

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use leasehold_machine::{Constraints, Transition};
 use leasehold_protocol::{
-    AbandonCause, Constraints, Delegate, DelegationNumber, Effect, Error, KeyList, Operation,
-    Principal, PrincipalId, RecordIndex, RecordSet, Sequence, Terms, Transition, decode_operations,
+    AbandonCause, Delegate, DelegationNumber, Effect, Error, KeyList, KeyTable, Operation,
+    Principal, PrincipalId, RecordIndex, RecordSet, Sequence, Terms, check_limit,
+    decode_operations,
 };
 
 use super::PendingBlock;
@@ -207,14 +209,16 @@ fn run_operations(
 ) -> Result<RecordSet, Error> {
     let mut values = collect_values(views);
     let has_version = |index: RecordIndex, expected| {
-        let view = &views[usize::from(index)];
-        view.value.is_some() && unpack_version(&view.version) == expected
+        unpack_version(&views[usize::from(index)].version) == expected
     };
+    let check_size =
+        |size| check_limit("the total size of the records in bytes", size, max_value_bytes);
+    let keys = &KeyTable::new(keys.clone());
     let constraints = Constraints {
         keys,
         allows_overlapping_transfers: state.is_replaying_version_2(),
-        max_value_bytes,
         has_version,
+        check_size,
     };
     Transition::default().apply_operations(&mut values, operations, &constraints)?;
     Ok(values)

@@ -7,14 +7,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::varint::Reader;
 use crate::{
-    Assignment, End, Error, Height, HolderRank, KeyList, LeaseId, RecordSet, Sequence, SlotIndex,
-    Version,
+    Assignment, End, Error, Height, HolderRank, KeyTable, LeaseId, Origin, RecordSet, Sequence,
+    SlotIndex, Version,
 };
 
 /// Chosen by the client, and unique among the connection's open channels. The executor indexes a
 /// table with it, so it is below `MAX_CHANNELS`, and a client reuses it after `Closed`.
 pub type ChannelId = u32;
 pub const MAX_CHANNELS: u32 = 1 << 17;
+/// While updates of this cost are unconsumed, a channel's next update waits on the executor, with
+/// all later messages of that channel. It bounds how long one channel can delay the others.
+pub const UPDATE_WINDOW: u32 = 128 * 1024;
+
+/// Returns an update's share of [`UPDATE_WINDOW`]: its bytes, and a fixed part for handling it.
+#[inline]
+pub fn get_update_cost(writes: &[u8]) -> u32 {
+    128 + writes.len() as u32
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExecutorRequest<'a> {
@@ -47,6 +56,11 @@ pub enum ExecutorRequest<'a> {
     Release { channel: ChannelId },
     /// Like `Open`, but refused with `Unavailable` while another holder has a channel on the slot.
     OpenIfVacant(Box<Open>),
+    /// The client has consumed updates whose [`get_update_cost`] sums to `cost`. It sends this at
+    /// the latest when that sum reaches half of [`UPDATE_WINDOW`]. It has no answer.
+    Consumed { channel: ChannelId, cost: u32 },
+    /// Shows that the client hears the executor on this connection. It has no answer.
+    Ping,
 }
 
 impl<'a> ExecutorRequest<'a> {
@@ -118,8 +132,10 @@ pub enum ExecutorResponse<'a> {
     Update {
         channel: ChannelId,
         sequence: Sequence,
+        origin: Origin,
+        /// The input of [`crate::apply_write_set`].
         #[serde(with = "serde_bytes")]
-        operations: &'a [u8],
+        writes: &'a [u8],
     },
     Opened {
         channel: ChannelId,
@@ -139,6 +155,8 @@ pub enum ExecutorResponse<'a> {
         lease: Option<LeaseId>,
         height: Height,
         is_suspended: bool,
+        /// The bytes that the executor has read from this socket, incomplete frames included.
+        received_bytes: u64,
     },
     /// The executor closes the connection after this message.
     Disconnect(Box<Error>),
@@ -155,7 +173,7 @@ pub struct Watermark {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opened {
-    pub keys: KeyList,
+    pub keys: KeyTable,
     pub snapshot: Snapshot,
     pub watermark: Watermark,
     pub writer: Option<SlotGrant>,

@@ -134,6 +134,7 @@ impl Handle {
 
     pub fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
         let Opened { keys, snapshot, watermark, writer } = opened;
+        let keys = keys.get_keys().clone();
         let Some(channel) = &mut self.channel else { return };
         channel.is_open = true;
         context.ready.push(self.id);

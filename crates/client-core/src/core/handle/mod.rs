@@ -246,8 +246,8 @@ impl Handle {
 
     #[inline]
     pub fn prefetch_pipeline(&self) {
-        protocol::prefetch_memory(&self.pipeline);
-        protocol::prefetch_memory(&self.seen_sequence);
+        protocol::prefetch::prefetch_memory(&self.pipeline);
+        protocol::prefetch::prefetch_memory(&self.seen_sequence);
     }
 
     fn admit_transaction(&mut self, operations: &[u8], result: Option<&[u8]>) -> Result<()> {

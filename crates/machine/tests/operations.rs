@@ -1,5 +1,7 @@
-//! Compares `Transition` with a naive model of the operations.
+//! Compares `Transition` with a naive model of the operations, and a machine with its replica.
 
+use leasehold_machine::{Constraints, DelegationMachine, Submission, Transition};
+use leasehold_protocol::wire::{SlotClaim, decode_value, encode_value};
 use leasehold_protocol::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -10,24 +12,29 @@ const VERSION: Version = Version::Ledger { height: Height(3), index: 1 };
 
 type Values = Vec<Option<Vec<u8>>>;
 
-fn create_keys() -> KeyList {
-    KeyList::new((0..RECORD_COUNT).map(|index| format!("key/{index}"))).unwrap()
-}
-
 fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
     let mut encoding = Vec::new();
     operations.iter().for_each(|operation| operation.encode(&mut encoding));
     encoding
 }
 
+/// Also checks that the write set has the transaction's effect.
 fn apply_encoding(records: &mut RecordSet, encoding: &[u8]) -> Result<Vec<RecordIndex>, Error> {
+    let keys = KeyList::new((0..records.len()).map(|index| format!("key/{index}"))).unwrap();
     let constraints = Constraints {
-        keys: &create_keys(),
-        allows_overlapping_transfers: false,
-        max_value_bytes: MAX_VALUE_BYTES,
+        keys: &KeyTable::new(keys),
         has_version: |_, version| version == VERSION,
+        check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),
+        allows_overlapping_transfers: false,
     };
-    Transition::default().apply_operations(records, encoding, &constraints).map(<[_]>::to_vec)
+    let (mut replica, mut replica_indexes) = (records.clone(), Vec::new());
+    let mut transition = Transition::default();
+    let changes = transition.apply_operations(records, encoding, &constraints)?;
+    let report_write = |index| replica_indexes.push(index);
+    apply_write_set(&mut replica, constraints.keys, changes.write_set, report_write).unwrap();
+    assert_eq!(&replica, records);
+    assert_eq!(changes.iterate_indexes().collect::<Vec<_>>(), replica_indexes);
+    Ok(replica_indexes)
 }
 
 fn add_in_model(values: &mut Values, record: RecordIndex, offset: u32, delta: i128) -> Option<()> {
@@ -42,6 +49,7 @@ fn add_in_model(values: &mut Values, record: RecordIndex, offset: u32, delta: i1
 }
 
 fn apply_to_model(mut values: Values, operations: &[Operation<'_>]) -> Option<Values> {
+    let initial = values.clone();
     for operation in operations {
         let value = values.get_mut(usize::from(operation.get_header().1))?;
         match *operation {
@@ -63,7 +71,9 @@ fn apply_to_model(mut values: Values, operations: &[Operation<'_>]) -> Option<Va
             Operation::ExpectValue { value: expected, .. } => {
                 (value.as_deref() == Some(expected)).then_some(())?
             }
-            Operation::ExpectVersion { version, .. } => (version == VERSION).then_some(())?,
+            Operation::ExpectVersion { record, version } => {
+                (initial[usize::from(record)].is_some() && version == VERSION).then_some(())?
+            }
             Operation::ExpectAbsent { .. } => value.is_none().then_some(())?,
         }
     }
@@ -96,7 +106,44 @@ fn generate_operation() -> impl Strategy<Value = Operation<'static>> {
     ]
 }
 
+fn create_machine() -> DelegationMachine {
+    let (number, start_height) = (DelegationNumber(1), Height(1));
+    DelegationMachine::new(&Grant {
+        assignment: Assignment { number, origin: number, lease: LeaseId(1), start_height },
+        owner: PrincipalId(0),
+        sequence: Sequence(7),
+        slots: Vec::new(),
+        keys: KeyList::new(["a", "b", "c", "d"]).unwrap(),
+        records: RecordSet::from_iter([Some([1; 16]), None, Some([0; 16]), None]).into(),
+        versions: vec![VERSION; RECORD_COUNT.into()],
+    })
+}
+
 proptest! {
+    #[test]
+    fn keeps_a_replica_equal_by_the_log_alone(
+        steps in vec((0..3u8, 0..3u64, vec(generate_operation(), 0..4), 0..40u8), 1..60),
+    ) {
+        let (mut machine, mut transition) = (create_machine(), Transition::default());
+        let mut replica: DelegationMachine = decode_value(&encode_value(&machine)).unwrap();
+        let mut replay = |entry: LogEntry<'_>| replica.replay_entry(&decode_value(&encode_value(&entry))?);
+        for (attempt, (slot, holder_id, operations, action)) in (1..).zip(steps) {
+            let claim = SlotClaim { slot, holder_id, attempt, rank: None };
+            let Ok((entry, position, grant)) = machine.claim_slot(&claim) else { continue };
+            replay(entry).unwrap();
+            let (number, operations) = (grant.count + 1, &encode_operations(&operations));
+            let submission = Submission { number, operations, result: (action == 0).then_some(b"won") };
+            if let Ok(applied) = machine.apply_transaction(&mut transition, position, &submission, |_| Ok(())) {
+                replay(LogEntry::Transaction(applied.entry)).unwrap();
+                prop_assert!(replay(LogEntry::Transaction(applied.entry)).is_err());
+            }
+            if action % 4 == 1 {
+                replay(machine.release_slot(position)).unwrap();
+            }
+        }
+        prop_assert_eq!(replica, machine);
+    }
+
     #[test]
     fn applies_all_operations_or_none(transactions in vec(vec(generate_operation(), 0..5), 1..60)) {
         let mut model: Values = vec![None; RECORD_COUNT.into()];
@@ -128,7 +175,7 @@ proptest! {
             .map(|&(record, offset, extra, ref bytes)| Operation::Patch { record, offset, bytes: &bytes[..(length + extra).saturating_sub(1)] })
             .collect();
         let mut records: RecordSet = model.iter().cloned().collect();
-        let count = apply_overwrites(&mut records, &encode_operations(&operations), |_| {});
+        let count = apply_encoding(&mut records, &encode_operations(&operations)).ok().map(|changed| changed.len());
         let expected = apply_to_model(model.clone(), &operations);
         prop_assert_eq!(count, expected.as_ref().map(|_| operations.len()));
         prop_assert_eq!(records, expected.unwrap_or(model).into_iter().collect());
@@ -180,6 +227,6 @@ fn names_the_key_the_size_and_the_limit_in_errors() {
     );
     assert_eq!(
         get_message(Operation::Put { record: 0, value: &[0; MAX_VALUE_BYTES + 1] }),
-        "the total size of the records in bytes is 57, above the limit of 56"
+        "the total size is 57, above the limit of 56"
     );
 }

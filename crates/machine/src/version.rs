@@ -1,18 +1,16 @@
 //! A record's version in 8 bytes, because a delegation keeps one per record.
 
 use leasehold_protocol::{DelegationNumber, Height, Sequence, Version};
+use serde::{Deserialize, Serialize};
 
 const LEDGER_FLAG: u64 = 1 << 63;
 const INDEX_BITS: u32 = 24;
 
 /// A sequence of the record's own delegation, or `LEDGER_FLAG` with a height and an index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct CompactVersion(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CompactVersion(u64);
 
 impl CompactVersion {
-    /// No transaction has sequence 0.
-    pub const ABSENT: Self = Self(0);
-
     #[inline]
     pub fn from_sequence(sequence: Sequence) -> Self {
         Self(sequence.0)
@@ -45,7 +43,6 @@ mod tests {
     fn restores_ledger_versions_at_the_limits() {
         for (height, index) in [(0, 0), (1, 799), ((1 << 39) - 1, (1 << 24) - 1)] {
             let version = Version::Ledger { height: Height(height), index };
-            assert_ne!(CompactVersion::from_grant(version), CompactVersion::ABSENT);
             assert_eq!(
                 CompactVersion::from_grant(version).to_version(DelegationNumber(1)),
                 version

@@ -1,0 +1,219 @@
+//! The table of active delegations, with the schedule and the capacity that must agree with it.
+
+use std::collections::BTreeSet;
+use std::ops::{Index, IndexMut};
+
+use leasehold_machine::{Applied, SlotPosition, Submission, Transition};
+use leasehold_protocol::{
+    Budget, DelegationNumber, Ending, Error, Grant, Height, Terms, Time, check_limit,
+    count_grant_bytes,
+};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::capacity::{Capacity, Usage};
+use super::committed::PendingState;
+use super::delegation::Delegation;
+use super::packer::count_milliwrites;
+use super::schedule::{Schedule, Urgency};
+
+/// A delegation's position in the engine's tables. Reused after the delegation ends.
+pub(super) type DelegationIndex = usize;
+
+pub(super) struct Delegations {
+    table: Slab<Delegation>,
+    indexes: FxHashMap<DelegationNumber, DelegationIndex>,
+    /// The delegations that have not reached their `end_height`.
+    end_heights: BTreeSet<(Height, DelegationIndex)>,
+    pub schedule: Schedule,
+    pub capacity: Capacity,
+    /// Replaced by the chain's before the first registration.
+    budget: Budget,
+}
+
+impl Delegations {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            table: Slab::new(),
+            indexes: FxHashMap::default(),
+            end_heights: BTreeSet::new(),
+            schedule: Schedule::default(),
+            capacity: Capacity::new(capacity_bytes),
+            budget: Budget::default(),
+        }
+    }
+
+    #[inline]
+    pub fn get_budget(&self) -> Budget {
+        self.budget
+    }
+
+    pub fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    #[inline]
+    pub fn get(&self, index: DelegationIndex) -> Option<&Delegation> {
+        self.table.get(index)
+    }
+
+    pub fn find_index(&self, number: DelegationNumber) -> Option<DelegationIndex> {
+        self.indexes.get(&number).copied()
+    }
+
+    pub fn list_indexes(&self) -> Vec<DelegationIndex> {
+        self.table.iter().map(|(index, _)| index).collect()
+    }
+
+    /// A revert can end a delegation while its checkpoint is in flight, and free its index.
+    pub fn is_active(&self, number: DelegationNumber, index: DelegationIndex) -> bool {
+        self.get(index).is_some_and(|delegation| delegation.machine.get_number() == number)
+    }
+
+    pub fn insert_grant(&mut self, grant: Grant, terms: Terms) -> DelegationIndex {
+        let index = self.table.insert(Delegation::new(grant, terms));
+        let delegation = &self.table[index];
+        self.indexes.insert(delegation.assignment.number, index);
+        self.end_heights.insert((delegation.terms.end_height, index));
+        self.capacity.update_usage(delegation.owner, Usage::default(), delegation.get_usage());
+        // Until its first checkpoint, a delegation is expected to rewrite every byte.
+        let milliwrites = count_milliwrites(&self.budget, delegation.granted_bytes, 1);
+        self.schedule.insert(index, &delegation.terms, milliwrites);
+        index
+    }
+
+    /// The delegation's channels must be closed.
+    pub fn remove(&mut self, index: DelegationIndex) {
+        let delegation = self.table.remove(index);
+        self.indexes.remove(&delegation.assignment.number);
+        self.end_heights.remove(&(delegation.terms.end_height, index));
+        self.capacity.update_usage(delegation.owner, delegation.get_usage(), Usage::default());
+        self.schedule.remove(index);
+    }
+
+    pub fn set_terms(&mut self, index: DelegationIndex, terms: Terms) {
+        let previous = std::mem::replace(&mut self.table[index].terms, terms);
+        if self.end_heights.remove(&(previous.end_height, index)) {
+            self.end_heights.insert((terms.end_height, index));
+        }
+        self.schedule.set_terms(index, &terms);
+    }
+
+    /// Applies a transaction within the size limits, and schedules its checkpoint. No client
+    /// learns of it until the caller publishes the entry.
+    #[inline(always)]
+    pub fn apply_transaction<'a>(
+        &mut self,
+        transition: &'a mut Transition,
+        (index, slot): (DelegationIndex, SlotPosition),
+        submission: &Submission<'a>,
+        now: Time,
+    ) -> Result<Applied<'a>, Error> {
+        let delegation = &mut self.table[index];
+        let (owner, usage) = (delegation.owner, delegation.get_usage());
+        let check_size = |new_bytes| {
+            if new_bytes <= usage.applied_bytes {
+                return Ok(());
+            }
+            let max_bytes = self.budget.get_max_delegation_bytes();
+            check_limit("the total size of the records in bytes", new_bytes, max_bytes)?;
+            self.capacity.check_growth(owner, delegation.granted_bytes as usize, usage, new_bytes)
+        };
+        let applied =
+            delegation.machine.apply_transaction(transition, slot, submission, check_size)?;
+        self.capacity.update_usage(owner, usage, delegation.get_usage());
+        let (write_bytes, value_bytes) = (applied.entry.writes.len(), delegation.get_value_bytes());
+        if let Some(min_bytes) = delegation.changes.record_transaction(write_bytes, value_bytes) {
+            self.schedule.mark_changed(index, count_milliwrites(&self.budget, min_bytes, 1), now);
+        }
+        if applied.entry.result.is_some() {
+            self.schedule.raise_urgency(index, Urgency::Final);
+        }
+        Ok(applied)
+    }
+
+    /// Stops applying to a delegation, and schedules its final checkpoint.
+    pub fn end_delegation(&mut self, index: DelegationIndex, ending: Ending, urgency: Urgency) {
+        self.table[index].machine.stop_applying(ending);
+        self.schedule.raise_urgency(index, urgency);
+    }
+
+    pub fn end_overdue_delegations(&mut self, height: Height) {
+        while let Some(&(end_height, index)) = self.end_heights.first()
+            && end_height <= height
+        {
+            self.end_heights.pop_first();
+            self.end_delegation(index, Ending::TimedOut, Urgency::Final);
+        }
+    }
+
+    /// Starts moves until grants of `move_bytes` are on their way to other executors. A moving
+    /// delegation keeps applying until its snapshot.
+    pub fn request_moves(&mut self, move_bytes: u64) {
+        let count_bytes = |delegation: &Delegation| {
+            let keys = delegation.machine.get_keys().get_keys();
+            u64::from(count_grant_bytes(keys, delegation.get_value_bytes()))
+        };
+        let (ending, serving): (Vec<_>, Vec<_>) = (self.table.iter())
+            .map(|(index, delegation)| (index, count_bytes(delegation)))
+            .partition(|(index, _)| self.schedule.is_ending(*index));
+        let mut moving_bytes: u64 = ending.iter().map(|(_, byte_count)| byte_count).sum();
+        for (index, byte_count) in serving {
+            if moving_bytes < move_bytes {
+                moving_bytes += byte_count;
+                self.schedule.raise_urgency(index, Urgency::Moved);
+            }
+        }
+    }
+
+    /// Notes that a checkpoint of the delegation's present state, with `ending`, is being sent.
+    pub fn start_checkpoint(
+        &mut self,
+        index: DelegationIndex,
+        urgency: Urgency,
+        ending: Option<&Ending>,
+    ) {
+        let delegation = &mut self.table[index];
+        ending.inspect(|&ending| delegation.machine.stop_applying(ending.clone()));
+        delegation.changes.record_snapshot(delegation.get_value_bytes());
+        self.schedule.start_checkpoint(index, urgency);
+    }
+
+    pub fn prefetch_committed(&self, indexes: impl Iterator<Item = DelegationIndex>) {
+        let delegations = indexes.filter_map(|index| self.get(index));
+        delegations.for_each(|delegation| delegation.committed.prefetch_pages());
+    }
+
+    pub fn commit_checkpoint(
+        &mut self,
+        index: DelegationIndex,
+        state: PendingState,
+        height: Height,
+    ) {
+        let delegation = &mut self.table[index];
+        let usage = delegation.get_usage();
+        delegation.committed.commit_state(state, height);
+        self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
+        self.schedule.finish_checkpoint(index, true);
+    }
+}
+
+impl Index<DelegationIndex> for Delegations {
+    type Output = Delegation;
+
+    #[inline]
+    fn index(&self, index: DelegationIndex) -> &Delegation {
+        &self.table[index]
+    }
+}
+
+impl IndexMut<DelegationIndex> for Delegations {
+    #[inline]
+    fn index_mut(&mut self, index: DelegationIndex) -> &mut Delegation {
+        &mut self.table[index]
+    }
+}

@@ -1,0 +1,302 @@
+//! Routes the ledger's input to the engine's parts: responses, and the events of the lease's feed.
+
+use leasehold_protocol::wire::{CloseReason, LedgerResponse};
+use leasehold_protocol::{
+    Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
+    TransactionId,
+};
+
+use super::checkpointer::{Checkpointer, CommitContext};
+use super::delegations::DelegationIndex;
+use super::feed::{Feed, FeedItem};
+use super::loader::Loaded;
+use super::schedule::Urgency;
+use super::{Engine, LedgerAction};
+
+/// The work of one call to `process_feed`, in bytes of granted records.
+const SLICE_BYTES: usize = 192 * 1024;
+/// What an event and a committed checkpoint count toward a slice.
+const EVENT_BYTES: usize = 512;
+const CHECKPOINT_BYTES: usize = 2048;
+
+impl Engine {
+    pub fn poll_ledger_action(&mut self) -> Option<LedgerAction> {
+        self.voters.poll_action()
+    }
+
+    /// `nonce` is that of the voter's `Hello`.
+    pub fn handle_ledger_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
+        self.voters.handle_connected(node, nonce, now);
+    }
+
+    /// Also reports a `Connect` that failed.
+    pub fn handle_ledger_disconnected(&mut self, node: NodeIndex) {
+        self.voters.handle_disconnected(node);
+    }
+
+    pub fn handle_ledger_response(&mut self, node: NodeIndex, response: LedgerResponse, now: Time) {
+        match response {
+            LedgerResponse::Status { status, .. } => {
+                if self.voters.handle_status(node, &status, now) {
+                    self.lease.registration.retry_now();
+                    self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
+                    self.delegations.schedule.request_demand_report();
+                } else if status.role == NodeRole::Follower && !self.voters.has_leader() {
+                    self.lease.registration.request_receipt(&mut self.voters, node);
+                }
+            }
+            LedgerResponse::FeedBlock { id, block, leader } => {
+                if self.voters.accept_block(node, id, block.height, leader, now) {
+                    self.feed.push_block(block);
+                }
+            }
+            LedgerResponse::Received { id } => self.voters.handle_received(node, id, now),
+            LedgerResponse::GrantParts { id, parts } => {
+                self.voters.loader.handle_parts(id, parts, now);
+                self.voters.continue_transfers(now);
+            }
+            LedgerResponse::Credit(credit) => {
+                if let Some((checkpointer, mut context)) = self.borrow_checkpointer(now) {
+                    checkpointer.accept_credit(&mut context, credit);
+                }
+            }
+            LedgerResponse::Answer { id, height, answer: Answer::Parameters(parameters) } => {
+                if self.lease.registration.handle_parameters(id, height, now) {
+                    self.delegations.set_budget(parameters.budget);
+                }
+            }
+            LedgerResponse::Answer { id, answer: Answer::Leases(leases), .. } => {
+                if self.voters.is_lease_query(id) && leases.is_empty() {
+                    self.abandon_lease();
+                }
+            }
+            LedgerResponse::Receipt { id, receipt } => {
+                if let Some(lease) = self.lease.handle_receipt(id, &receipt, now) {
+                    // The block of the registration can already hold grants.
+                    self.feed = Feed::new(receipt.height - 1);
+                    self.voters.start_feed(lease, self.feed.get_height(), now);
+                    self.channels.connections.force_heartbeats();
+                }
+            }
+            LedgerResponse::Refused { id, error } => {
+                self.lease.registration.handle_refusal(id, &error, now);
+                self.checkpointer.commits.handle_refusal(id, &error);
+                self.voters.handle_refusal(node, id, &error, now);
+            }
+            LedgerResponse::Undecided { .. } => self.voters.forget_leader(node),
+            LedgerResponse::Disconnect(error) => {
+                tracing::warn!(node, %error, "a voter closed the connection");
+            }
+            LedgerResponse::Answer { .. }
+            | LedgerResponse::WatchBlock { .. }
+            | LedgerResponse::BackupChunk { .. }
+            | LedgerResponse::Operated { .. } => {}
+        }
+    }
+
+    /// Returns `None` without a lease.
+    fn borrow_checkpointer(&mut self, now: Time) -> Option<(&mut Checkpointer, CommitContext<'_>)> {
+        let context = CommitContext {
+            now,
+            lease: self.lease.get_id()?,
+            height: self.feed.get_height(),
+            is_draining: self.lease.is_draining(),
+            config: &self.config,
+            voters: &mut self.voters,
+            delegations: &mut self.delegations,
+            counters: &mut self.counters,
+        };
+        Some((&mut self.checkpointer, context))
+    }
+
+    pub(super) fn run_checkpointer(&mut self, now: Time) {
+        if let Some((checkpointer, mut context)) = self.borrow_checkpointer(now) {
+            checkpointer.run_due_work(&mut context);
+        }
+    }
+
+    pub(super) fn maintain_lease(&mut self, now: Time) {
+        self.lease.run_registration(&mut self.voters, now);
+        if let Some(is_suspended) = self.lease.poll_suspension_change(now) {
+            self.counters.suspensions += u64::from(is_suspended);
+            self.channels.connections.force_heartbeats();
+        }
+        let (height, has_plan) = (self.feed.get_height(), self.checkpointer.has_plan());
+        let pending_reference = self.checkpointer.commits.get_pending_reference(height);
+        if self.lease.poll_renewal(height, pending_reference, has_plan, &self.voters.loader, now)
+            && let Some((checkpointer, mut context)) = self.borrow_checkpointer(now)
+        {
+            checkpointer.send_renewal(&mut context);
+        }
+    }
+
+    pub(super) fn process_feed(&mut self, now: Time) {
+        let mut work_bytes = 0;
+        while work_bytes < SLICE_BYTES
+            && let Some(item) = self.feed.poll_item()
+        {
+            match item {
+                FeedItem::Event(height, event) => {
+                    work_bytes += EVENT_BYTES + self.apply_event(height, event);
+                }
+                FeedItem::EndOfBlock(height) => self.complete_block(height, now),
+            }
+        }
+    }
+
+    /// Returns the work in bytes.
+    fn apply_event(&mut self, height: Height, event: LeaseEvent) -> usize {
+        match event {
+            LeaseEvent::Granted(notice) => self.voters.loader.add_grant(height, notice),
+            LeaseEvent::Committed { id, expiry_height, failures } => {
+                return self.confirm_commit(id, height, expiry_height, &failures);
+            }
+            LeaseEvent::OwnerKeys { owner, keys } => {
+                let height = self.feed.get_height();
+                self.channels.set_owner_keys(&mut self.delegations, owner, keys, height);
+            }
+            LeaseEvent::TermsChanged { number, terms } => {
+                self.voters.loader.set_terms(number, terms);
+                if let Some(index) = self.delegations.find_index(number) {
+                    self.delegations.set_terms(index, terms);
+                    let height = self.feed.get_height();
+                    self.channels.recheck_tokens(&mut self.delegations, index, height);
+                }
+            }
+            LeaseEvent::Revoked(number) => {
+                self.voters.loader.mark_revoked(number);
+                if let Some(index) = self.delegations.find_index(number) {
+                    self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
+                }
+            }
+            LeaseEvent::Ended { number, end } => {
+                self.voters.loader.cancel_load(number);
+                if let Some(index) = self.delegations.find_index(number) {
+                    self.counters.reverted_delegations += u64::from(end.is_reverted);
+                    self.remove_delegation(index, &CloseReason::Ended(end));
+                }
+            }
+            LeaseEvent::Allowances(allowances) => {
+                for (owner, allowance) in allowances {
+                    self.delegations.capacity.set_allowance(owner, allowance);
+                }
+            }
+            LeaseEvent::LeaseExpired => self.abandon_lease(),
+        }
+        0
+    }
+
+    fn complete_block(&mut self, height: Height, now: Time) {
+        self.counters.expired_commits += self.checkpointer.commits.release_expired(
+            &mut self.voters,
+            &mut self.delegations,
+            height,
+            now,
+        );
+        self.delegations.end_overdue_delegations(height);
+        self.channels.complete_block(&mut self.delegations, height);
+        self.voters.loader.retry_failed_loads();
+        self.voters.continue_transfers(now);
+        if self.lease.is_draining() && !self.feed.has_pending_blocks() {
+            self.delegations.request_moves(self.feed.get_move_bytes());
+        }
+        // While the feed catches up, a renewal would name a height that is already old.
+        if !self.feed.has_pending_blocks()
+            && let Some((checkpointer, mut context)) = self.borrow_checkpointer(now)
+        {
+            checkpointer.commits.resend_commits(context.voters, false, now);
+            let has_demand = checkpointer.report_demand(&mut context);
+            let pending_reference = checkpointer.commits.get_pending_reference(height);
+            self.lease.schedule_renewal(
+                height,
+                pending_reference,
+                has_demand,
+                &self.voters.loader,
+                now,
+            );
+            self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
+            self.maintain_lease(now);
+        }
+    }
+
+    pub(super) fn add_loaded_delegations(&mut self, now: Time) {
+        if !self.voters.loader.has_completed_loads() {
+            return;
+        }
+        let mut work_bytes = 0;
+        while work_bytes < SLICE_BYTES
+            && let Some(loaded) = self.voters.loader.poll_loaded()
+        {
+            work_bytes += EVENT_BYTES + self.add_delegation(loaded);
+        }
+        self.voters.continue_transfers(now);
+        match self.voters.loader.count_loads() {
+            0 => self.channels.connections.retry_deferred_opens(),
+            _ => self.channels.connections.retry_opens_periodically(now),
+        }
+    }
+
+    /// Returns the work in bytes.
+    fn add_delegation(&mut self, Loaded { grant, terms, is_revoked }: Loaded) -> usize {
+        let value_bytes = grant.records.get_value_bytes();
+        let index = self.delegations.insert_grant(grant, terms);
+        if is_revoked {
+            self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
+        } else if terms.end_height <= self.feed.get_height() {
+            self.delegations.end_delegation(index, Ending::TimedOut, Urgency::Final);
+        }
+        value_bytes
+    }
+
+    fn remove_delegation(&mut self, index: DelegationIndex, reason: &CloseReason) {
+        self.channels.close_delegation(&mut self.delegations, index, reason);
+        self.delegations.remove(index);
+    }
+
+    /// Handles a commit's inclusion at `height`. Returns the work in bytes.
+    fn confirm_commit(
+        &mut self,
+        id: TransactionId,
+        height: Height,
+        expiry_height: Height,
+        failures: &[(DelegationNumber, Error)],
+    ) -> usize {
+        let Some(commit) = self.checkpointer.commits.take_included(id, height) else { return 0 };
+        self.lease.confirm_renewal(&commit.renewal, height, expiry_height);
+        self.voters.loader.confirm_intake_limit(commit.intake_limit);
+        let work_bytes = commit.checkpoints.len() * CHECKPOINT_BYTES;
+        self.delegations.prefetch_committed(commit.checkpoints.iter().map(|sent| sent.index));
+        for sent in commit.checkpoints {
+            if !self.delegations.is_active(sent.number, sent.index) {
+                continue;
+            }
+            if let Some((number, error)) = failures.iter().find(|entry| entry.0 == sent.number) {
+                tracing::error!(%number, %error, "the ledger refused a checkpoint");
+                self.counters.failed_checkpoints += 1;
+                self.delegations.schedule.finish_checkpoint(sent.index, false);
+            } else {
+                self.counters.committed_checkpoints += 1;
+                self.delegations.commit_checkpoint(sent.index, sent.state, height);
+                self.channels.announce_watermark(&mut self.delegations, sent.index);
+            }
+        }
+        work_bytes
+    }
+
+    /// Drops all state of a lease that has ended on the ledger, and registers another.
+    fn abandon_lease(&mut self) {
+        let Some(lease) = self.lease.abandon_lease() else { return };
+        let delegation_count = self.delegations.len();
+        tracing::warn!(%lease, delegation_count, "the lease has ended");
+        self.counters.lost_leases += 1;
+        self.counters.reverted_delegations += delegation_count as u64;
+        for index in self.delegations.list_indexes() {
+            self.remove_delegation(index, &CloseReason::Error(Error::LeaseEnded(lease)));
+        }
+        self.delegations.capacity.clear_owners();
+        self.channels.forget_lease();
+        self.checkpointer = Checkpointer::default();
+        self.feed = Feed::new(self.feed.get_height());
+        self.voters.stop_feed();
+    }
+}

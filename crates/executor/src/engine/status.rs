@@ -1,0 +1,39 @@
+//! What the engine reports to metrics and tests.
+
+use std::time::Duration;
+
+use leasehold_protocol::{Height, LeaseId};
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub applied_transactions: u64,
+    pub applied_updates: u64,
+    pub rejected_transactions: u64,
+    pub overloaded_transactions: u64,
+    pub committed_checkpoints: u64,
+    pub failed_checkpoints: u64,
+    pub commit_writes: u64,
+    pub commit_bytes: u64,
+    pub expired_commits: u64,
+    pub suspensions: u64,
+    pub lost_leases: u64,
+    pub reverted_delegations: u64,
+    pub slow_consumers: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EngineStatus {
+    pub lease: Option<LeaseId>,
+    pub height: Height,
+    /// The time until the self-fence. Zero while the executor is suspended or has no lease.
+    pub lease_margin: Duration,
+    pub is_draining: bool,
+    pub delegation_count: usize,
+    /// The sum of the lengths of all applied values.
+    pub value_bytes: u64,
+    pub connection_count: usize,
+    /// The age of the oldest applied transaction that is not committed.
+    pub commit_lag: Duration,
+    pub counters: Counters,
+}

@@ -1,0 +1,221 @@
+//! One delegation's applied state.
+
+use bytes::Bytes;
+use leasehold_protocol::limits::MAX_RESULT_BYTES;
+use leasehold_protocol::wire::{SlotClaim, SlotGrant, Snapshot};
+use leasehold_protocol::{
+    DelegationNumber, Ending, Error, Grant, KeyTable, LogEntry, Origin, RecordIndex, RecordSet,
+    Sequence, SlotIndex, TransactionEntry, apply_write_set, check_limit,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::slots::Slots;
+use crate::version::CompactVersion;
+use crate::{Constraints, Slot, SlotPosition, Transition};
+
+/// The records and writer slots of one delegation.
+///
+/// A method that changes them returns the [`LogEntry`] of that change, and releases nothing: the
+/// caller decides when clients and the ledger learn of it. An equal machine that replays the
+/// entries in order stays equal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelegationMachine {
+    number: DelegationNumber,
+    sequence: Sequence,
+    keys: KeyTable,
+    /// Both have one element per key. The version of an absent record has no meaning.
+    records: RecordSet,
+    versions: Box<[CompactVersion]>,
+    slots: Slots,
+    /// Once set, no transaction applies, and the next checkpoint is the last.
+    ending: Option<Box<Ending>>,
+}
+
+/// A writer's transaction.
+#[derive(Clone, Copy, Debug)]
+pub struct Submission<'a> {
+    /// Must be the slot's count plus 1.
+    pub number: u64,
+    pub operations: &'a [u8],
+    /// Makes this transaction the last.
+    pub result: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Applied<'a> {
+    pub entry: TransactionEntry<'a>,
+    pub write_count: usize,
+}
+
+impl DelegationMachine {
+    pub fn new(grant: &Grant) -> Self {
+        let versions = grant.versions.iter().copied().map(CompactVersion::from_grant);
+        Self {
+            number: grant.assignment.number,
+            sequence: grant.sequence,
+            keys: KeyTable::new(grant.keys.clone()),
+            records: grant.records.to_compact(),
+            versions: versions.collect(),
+            slots: Slots::new(&grant.slots, grant.sequence),
+            ending: None,
+        }
+    }
+
+    #[inline]
+    pub fn get_number(&self) -> DelegationNumber {
+        self.number
+    }
+
+    #[inline]
+    pub fn get_sequence(&self) -> Sequence {
+        self.sequence
+    }
+
+    #[inline]
+    pub fn get_keys(&self) -> &KeyTable {
+        &self.keys
+    }
+
+    #[inline]
+    pub fn get_records(&self) -> &RecordSet {
+        &self.records
+    }
+
+    /// Returns the memory that a transaction writes besides the values, for prefetching.
+    #[inline]
+    pub fn get_version_buffer(&self) -> &[impl Sized] {
+        &self.versions
+    }
+
+    /// Returns the slots in the order of their [`SlotPosition`].
+    #[inline]
+    pub fn get_slots(&self) -> &[Slot] {
+        self.slots.as_slice()
+    }
+
+    pub fn find_slot(&self, slot: SlotIndex) -> Option<SlotPosition> {
+        self.slots.find_position(slot)
+    }
+
+    pub fn get_ending(&self) -> Option<&Ending> {
+        self.ending.as_deref()
+    }
+
+    pub fn take_snapshot(&self) -> Snapshot {
+        let versions = self.versions.iter().map(|version| version.to_version(self.number));
+        let records = self.records.clone();
+        Snapshot { sequence: self.sequence, records, versions: versions.collect() }
+    }
+
+    /// Checks that the slot's transaction `number` may be the next, whatever it contains.
+    #[inline(always)]
+    pub fn check_order(&self, slot: SlotPosition, number: u64) -> Result<(), Error> {
+        let expected = self.get_slots()[usize::from(slot)].get_count() + 1;
+        if number != expected {
+            Err(Error::OutOfOrder { expected })
+        } else if self.ending.is_some() {
+            Err(Error::Ending(self.number))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Applies a transaction, or changes nothing. `check_size` receives the resulting sum of the
+    /// value lengths.
+    #[inline(always)]
+    pub fn apply_transaction<'a>(
+        &mut self,
+        transition: &'a mut Transition,
+        slot: SlotPosition,
+        &Submission { number, operations, result }: &Submission<'a>,
+        check_size: impl Fn(usize) -> Result<(), Error>,
+    ) -> Result<Applied<'a>, Error> {
+        self.check_order(slot, number)?;
+        if let Some(result) = result {
+            check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES)?;
+        }
+        let has_version = |index: RecordIndex, version| {
+            self.versions[usize::from(index)].to_version(self.number) == version
+        };
+        let constraints = Constraints {
+            keys: &self.keys,
+            has_version,
+            check_size,
+            allows_overlapping_transfers: false,
+        };
+        let changes = transition.apply_operations(&mut self.records, operations, &constraints)?;
+        let sequence = self.sequence + 1;
+        let (indexes, versions) = (changes.iterate_indexes(), &mut *self.versions);
+        let write_count = indexes.len();
+        for index in indexes {
+            versions[usize::from(index)] = CompactVersion::from_sequence(sequence);
+        }
+        let origin = self.complete_transaction(slot, result);
+        let entry = TransactionEntry { sequence, origin, writes: changes.write_set, result };
+        Ok(Applied { entry, write_count })
+    }
+
+    #[inline(always)]
+    fn complete_transaction(&mut self, slot: SlotPosition, result: Option<&[u8]>) -> Origin {
+        self.sequence += 1;
+        if let Some(result) = result {
+            self.stop_applying(Ending::Finished { result: Bytes::copy_from_slice(result) });
+        }
+        self.slots.count_transaction(slot, self.sequence)
+    }
+
+    /// Refuses all later transactions. It has no log entry, because the ledger's row also tells a
+    /// replica of a timeout or a revocation, and a move concerns only this executor.
+    pub fn stop_applying(&mut self, ending: Ending) {
+        // A client has been told of a finish, and a timeout is terminal. Only a move yields.
+        if matches!(self.get_ending(), None | Some(Ending::Moved)) {
+            self.ending = Some(Box::new(ending));
+        }
+    }
+
+    /// Keeps one token's holder from using the epochs that the owner and other slots need.
+    pub fn check_epoch_reserve(&self, claim: &SlotClaim) -> Result<(), Error> {
+        self.slots.check_epoch_reserve(claim)
+    }
+
+    /// Makes the claimant the slot's holder.
+    pub fn claim_slot(
+        &mut self,
+        claim: &SlotClaim,
+    ) -> Result<(LogEntry<'static>, SlotPosition, SlotGrant), Error> {
+        let (position, grant) = self.slots.claim_slot(claim, self.number, self.sequence)?;
+        Ok((LogEntry::SlotClaimed(*claim), position, grant))
+    }
+
+    /// Offers the slot's epoch to its next holder.
+    pub fn release_slot(&mut self, slot: SlotPosition) -> LogEntry<'static> {
+        self.slots.release_slot(slot, self.number);
+        LogEntry::SlotReleased(self.get_slots()[usize::from(slot)].get_index())
+    }
+
+    /// Makes the change that `entry` describes. After an error the machine must be discarded.
+    #[inline]
+    pub fn replay_entry(&mut self, entry: &LogEntry<'_>) -> Result<(), Error> {
+        let create_error = |machine: &Self| {
+            let Self { number, sequence, .. } = machine;
+            Error::Invalid(format!("the entry does not follow sequence {sequence} of {number}"))
+        };
+        match *entry {
+            LogEntry::Transaction(TransactionEntry { sequence, origin, writes, result }) => {
+                let Origin::Slot { slot, number } = origin;
+                let slot = self.find_slot(slot).filter(|_| sequence == self.sequence + 1);
+                let slot = slot.ok_or_else(|| create_error(self))?;
+                self.check_order(slot, number)?;
+                apply_write_set(&mut self.records, &self.keys, writes, |index| {
+                    self.versions[usize::from(index)] = CompactVersion::from_sequence(sequence);
+                })?;
+                self.complete_transaction(slot, result);
+            }
+            LogEntry::SlotClaimed(claim) => _ = self.claim_slot(&claim)?,
+            LogEntry::SlotReleased(slot) => {
+                self.release_slot(self.find_slot(slot).ok_or_else(|| create_error(self))?);
+            }
+        }
+        Ok(())
+    }
+}
