@@ -1,56 +1,84 @@
-//! A sparse latency histogram. A report holds one per metric and second, so its size matters.
+//! A latency histogram that also counts requests without an outcome.
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use hdrhistogram::serialization::{Deserializer, Serializer, V2DeflateSerializer};
 use leasehold_checker::Nanos;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// A quantile is at most 1 / 256 above the true value, and never below it.
-const PRECISION_BITS: u32 = 8;
-/// Values below a microsecond share one bucket.
-const MIN_SHIFT: u32 = 10;
+/// A quantile is at most 1 / 128 above the true value, and never below it. A report holds one
+/// histogram per metric and second, and a third digit would make each eight times as large.
+const SIGNIFICANT_DIGITS: u8 = 2;
+const UNIT: Nanos = 1000;
 
 /// `Nanos::MAX` stands for a request without an outcome.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Histogram {
-    counts: FxHashMap<u16, u64>,
+    /// In `UNIT`s.
+    #[serde(serialize_with = "encode_counts", deserialize_with = "decode_counts")]
+    finite: hdrhistogram::Histogram<u64>,
+    infinite_count: u64,
     pub maximum: Nanos,
+}
+
+impl Default for Histogram {
+    fn default() -> Self {
+        let finite =
+            hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS).expect("the digits are valid");
+        Self { finite, infinite_count: 0, maximum: 0 }
+    }
 }
 
 impl Histogram {
     #[inline]
     pub fn record(&mut self, value: Nanos) {
-        let shift = (value | 1).ilog2().saturating_sub(PRECISION_BITS).max(MIN_SHIFT);
-        let bucket = (shift << (PRECISION_BITS + 1)) as u16 | (value >> shift) as u16;
-        *self.counts.entry(bucket).or_default() += 1;
+        match value {
+            Nanos::MAX => self.infinite_count += 1,
+            _ => self.finite.record(value.div_ceil(UNIT)).expect("the histogram resizes"),
+        }
         self.maximum = self.maximum.max(value);
     }
 
     pub fn merge(&mut self, other: &Self) {
-        for (&bucket, count) in &other.counts {
-            *self.counts.entry(bucket).or_default() += count;
-        }
+        self.finite.add(&other.finite).expect("the histogram resizes");
+        self.infinite_count += other.infinite_count;
         self.maximum = self.maximum.max(other.maximum);
     }
 
     pub fn count(&self) -> u64 {
-        self.counts.values().sum()
+        self.finite.len() + self.infinite_count
     }
 
     /// Returns 0 if there is no sample.
     pub fn compute_quantile(&self, quantile: f64) -> Nanos {
-        let mut buckets: Vec<_> = self.counts.iter().collect();
-        buckets.sort_unstable();
-        let mut remaining = (self.count() as f64 * quantile).ceil() as u64;
-        for (&bucket, &count) in buckets {
-            if count >= remaining {
-                let shift = u32::from(bucket) >> (PRECISION_BITS + 1);
-                let mantissa = u64::from(bucket) & ((2 << PRECISION_BITS) - 1);
-                return (mantissa << shift | ((1 << shift) - 1)).min(self.maximum);
-            }
-            remaining -= count;
+        let rank = (self.count() as f64 * quantile).ceil();
+        let finite_count = self.finite.len() as f64;
+        if rank >= finite_count + 1.0 || rank == 0.0 {
+            return self.maximum;
         }
-        0
+        // The library rounds the rank up, so half a sample absorbs the error of the division.
+        let value = self.finite.value_at_quantile((rank - 0.5) / finite_count);
+        value.saturating_mul(UNIT).min(self.maximum)
     }
+}
+
+fn encode_counts<S: serde::Serializer>(
+    counts: &hdrhistogram::Histogram<u64>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let mut bytes = Vec::new();
+    V2DeflateSerializer::new().serialize(counts, &mut bytes).map_err(serde::ser::Error::custom)?;
+    serializer.serialize_str(&STANDARD.encode(bytes))
+}
+
+fn decode_counts<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<hdrhistogram::Histogram<u64>, D::Error> {
+    use serde::de::Error;
+    let bytes = STANDARD.decode(String::deserialize(deserializer)?).map_err(Error::custom)?;
+    let mut counts = Deserializer::new().deserialize(&mut &bytes[..]).map_err(Error::custom)?;
+    counts.auto(true);
+    Ok(counts)
 }
 
 #[cfg(test)]
@@ -63,7 +91,7 @@ mod tests {
         (1..=1000).for_each(|value| histogram.record(value * 4_321_987));
         for (quantile, exact) in [(0.5, 500 * 4_321_987), (0.99, 990 * 4_321_987)] {
             let estimate = histogram.compute_quantile(quantile);
-            assert!((exact..exact + exact / 256).contains(&estimate), "{estimate} for {exact}");
+            assert!((exact..exact + exact / 128).contains(&estimate), "{estimate} for {exact}");
         }
         (0..11).for_each(|_| histogram.record(Nanos::MAX));
         assert_eq!(histogram.compute_quantile(0.99), Nanos::MAX);
