@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use leasehold_checker::{Checker, Contents, Event, Nanos, RecordId, Violations};
 use serde::{Deserialize, Serialize};
 
-pub const HISTORY_VERSION: u32 = 1;
+/// Version 2 adds transfers and traces to the header, so version 1 reads as a case of it.
+pub const HISTORY_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct HistoryHeader {
@@ -73,7 +74,10 @@ pub fn check_history(path: &Path) -> Result<HistoryVerdict> {
 
 fn parse_header(line: &str) -> Result<Contents> {
     let HistoryHeader { history_version, contents, .. } = serde_json::from_str(line)?;
-    ensure!(history_version == HISTORY_VERSION, "history_version is not {HISTORY_VERSION}");
+    ensure!(
+        (1..=HISTORY_VERSION).contains(&history_version),
+        "history_version is {history_version}, and this program reads 1 to {HISTORY_VERSION}"
+    );
     let has_valid_sizes =
         contents.record_bytes.iter().all(|&[minimum, maximum]| (1..=maximum).contains(&minimum));
     ensure!(has_valid_sizes, "record_bytes has an empty range, or one that starts at 0");

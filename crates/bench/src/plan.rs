@@ -160,10 +160,13 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
         let started_count = if index == 0 { sum_counts(Action::StartMatches) } else { 0.0 };
         let ticks_per_s = (f64::from(group.count) + started_count) * group.ticks_per_s;
         let tick_us = TICK_US + f64::from(group.replay) * REPLAY_US;
-        let update_us = UPDATE_US + f64::from(group.update_bytes / 1024) * UPDATE_KIB_US;
+        let update_us = UPDATE_US + f64::from(group.update_bytes) / 1024.0 * UPDATE_KIB_US;
         // A tick that updates only some records draws them from all.
-        let candidate_count =
-            if group.update_fraction < 1.0 { group.get_mean_record_count() } else { 0.0 };
+        let candidate_count = if group.update_fraction < 1.0 && group.trace.is_none() {
+            group.get_mean_record_count()
+        } else {
+            0.0
+        };
         total_us += ticks_per_s
             * (tick_us + update_count * update_us + candidate_count * CANDIDATE_US + shape_us);
     }

@@ -423,14 +423,14 @@ impl Checker {
                     members.push((lineage, index, record_index));
                     continue;
                 }
-                Some(Source::Value(value)) => &value[..],
+                Some(Source::Value(value)) => value.as_deref(),
                 Some(&Source::Write { write_id }) => {
                     self.contents.fill_written_value(record, write_id, &mut self.value);
-                    &self.value
+                    Some(&self.value[..])
                 }
                 None => {
                     self.contents.fill_initial_value(record, &mut self.value);
-                    &self.value
+                    Some(&self.value[..])
                 }
             };
             if let Some(lock) = locks[index] {
@@ -438,7 +438,7 @@ impl Checker {
                     "free record {record} has lock {lock:?}"
                 )));
             }
-            if values.get(index) != Some(expected) {
+            if values.get(index) != expected {
                 check_undecided(
                     &self.contents,
                     &self.holdings,
@@ -463,7 +463,6 @@ impl Checker {
             for &(_, index, record_index) in group {
                 let (actual, expected) = (values.get(index), state.get(record_index.into()));
                 if actual != expected {
-                    let expected = expected.unwrap_or_default();
                     check_undecided(
                         &self.contents,
                         &self.holdings,
@@ -508,7 +507,7 @@ impl Checker {
         let state = lineage.compute_state(sequence, &mut self.tick, &mut uncached).ok()?;
         for (record_index, record) in (0..).zip(records) {
             let source = Source::Lineage { lineage: id, record_index };
-            let value = state.get(record_index.into()).unwrap_or_default();
+            let value = state.get(record_index.into());
             self.holdings.store_value(record, &source, value);
         }
         self.lineages.remove(&id).map(drop)
@@ -537,7 +536,7 @@ fn check_undecided(
     holdings: &Holdings,
     record: RecordId,
     actual: Option<&[u8]>,
-    expected: &[u8],
+    expected: Option<&[u8]>,
 ) -> Result<(), CheckFailure> {
     let mut value = Vec::new();
     for &write_id in holdings.get_undecided_writes(record) {
@@ -547,6 +546,6 @@ fn check_undecided(
         }
     }
     let abbreviate = |value: &[u8]| hex::encode(&value[..value.len().min(128)]);
-    let (actual, expected) = (actual.map(abbreviate), abbreviate(expected));
+    let (actual, expected) = (actual.map(abbreviate), expected.map(abbreviate));
     Err(CheckFailure::Mismatch(format!("record {record} is {actual:?}, expected {expected:?}")))
 }

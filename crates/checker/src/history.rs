@@ -174,6 +174,14 @@ impl Values {
             target.copy_from_slice(bytes);
         }
     }
+
+    /// Changes the integer at offset 0. Does nothing if the value is too short, like `patch`.
+    pub(crate) fn add_integer(&mut self, index: usize, delta: i64) {
+        if let Some(&bytes) = self.get(index).and_then(<[u8]>::first_chunk) {
+            let sum = u64::from_le_bytes(bytes).wrapping_add_signed(delta);
+            self.patch(index, 0, &sum.to_le_bytes());
+        }
+    }
 }
 
 impl Serialize for Values {

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::{LineageId, Nanos, RecordId};
 
-/// A place in the chain. Within a block, direct writes are ordered before a delegation's start.
+/// A position in the chain. Within a block, direct writes are ordered before a delegation's start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Position {
     pub height: u64,
@@ -32,7 +32,7 @@ pub(crate) enum Source {
         write_id: u64,
     },
     /// The final value of a lineage that has been forgotten.
-    Value(Box<[u8]>),
+    Value(Option<Box<[u8]>>),
 }
 
 #[derive(Clone, Debug)]
@@ -86,10 +86,10 @@ impl Holdings {
     }
 
     /// Replaces `source`, if the record still has it, with `value`.
-    pub fn store_value(&mut self, record: RecordId, source: &Source, value: &[u8]) {
+    pub fn store_value(&mut self, record: RecordId, source: &Source, value: Option<&[u8]>) {
         let mut holdings = self.by_record.get_mut(&record).into_iter().flatten();
         if let Some(holding) = holdings.find(|holding| holding.source == *source) {
-            holding.source = Source::Value(value.into());
+            holding.source = Source::Value(value.map(Into::into));
         }
     }
 }

@@ -11,6 +11,9 @@ mod heights;
 mod history;
 mod holdings;
 mod lineage;
+mod random;
+mod ticks;
+mod trace;
 mod transactions;
 mod violation;
 
@@ -18,6 +21,8 @@ pub use blocks::*;
 pub use checker::*;
 pub use contents::*;
 pub use history::*;
+pub use ticks::*;
+pub use trace::*;
 pub use violation::*;
 
 #[cfg(test)]

@@ -28,8 +28,14 @@ struct Fixture {
 impl Fixture {
     fn new(client: ClientShape) -> Self {
         let update_offset = UpdateOffset::Random;
-        let pattern =
-            TickPattern { update_fraction: 1.0, skew: 0.0, update_bytes: 4, update_offset, client };
+        let pattern = TickPattern {
+            update_fraction: 1.0,
+            skew: 0.0,
+            update_bytes: 4,
+            update_offset,
+            client,
+            ..TickPattern::default()
+        };
         let contents = Contents { seed: 3, record_bytes: vec![[16, 32]], patterns: vec![pattern] };
         let records: Vec<_> = (0..RECORD_COUNT).map(|index| RecordId { pool: 0, index }).collect();
         let mut state = vec![Vec::new(); records.len()];
@@ -80,7 +86,7 @@ impl Fixture {
     fn apply_tick(&mut self) -> Vec<Event> {
         let mut tick = Tick::default();
         self.source.generate_tick(self.next_tick, &mut tick);
-        let updates: Vec<_> = tick.iter().collect();
+        let updates: Vec<_> = self.source.iterate_updates(&tick).collect();
         let select =
             |player| updates.iter().copied().filter(|u| u.get_player() == player).collect();
         let transactions: Vec<(usize, Vec<Update>)> = match self.source.client {
@@ -91,7 +97,8 @@ impl Fixture {
         let (mut acks, mut transaction_counts) = (Vec::new(), [0; PLAYER_COUNT]);
         for (writer, updates) in transactions {
             let mut state = self.states[self.states.len() - 1].clone();
-            for Update { record_index, offset, bytes } in updates {
+            for Update { record_index, change, bytes } in updates {
+                let Change::Patch { offset } = change else { panic!("{change:?}") };
                 state[usize::from(record_index)][offset as usize..][..bytes.len()]
                     .copy_from_slice(bytes);
             }

@@ -248,7 +248,7 @@ impl TransactionLog {
                 tick.unacknowledged_count -= run.count;
                 if tick.unacknowledged_count == 0 {
                     tick.applied_at = at;
-                    let update_count = self.source.update_count;
+                    let update_count = self.source.count_updates(tick.number.unwrap_or(0));
                     tick.report_observation(
                         ObservationKind::Acknowledged { update_count },
                         observer,
@@ -303,7 +303,7 @@ impl TransactionLog {
     /// Applies the transactions in `(base, target]` to `state`. Returns false if the history does
     /// not name exactly that many. Writers update disjoint records, so their order is irrelevant.
     pub fn apply_range(&self, base: u64, target: u64, state: &mut Values, tick: &mut Tick) -> bool {
-        let mut applied_count = 0;
+        let (mut applied_count, mut editor) = (0, self.source.edit_state(state));
         for (player, writer) in self.writers.iter().enumerate() {
             for run in &writer.runs {
                 let Some(sequences) = run.get_sequences() else { continue };
@@ -316,22 +316,14 @@ impl TransactionLog {
                 self.source.generate_tick(number, tick);
                 let first = usize::from(run.first_position) + (start - sequences.start) as usize;
                 let positions = first..first + (end - start) as usize;
-                for (position, update) in tick.iter().enumerate() {
-                    let is_included = match self.source.client {
-                        ClientShape::MatchServer => true,
-                        ClientShape::PerPlayer => update.get_player() == player,
-                        ClientShape::SingleUpdate => positions.contains(&position),
-                    };
-                    if is_included {
-                        state.patch(
-                            update.record_index.into(),
-                            update.offset as usize,
-                            update.bytes,
-                        );
-                    }
-                }
+                editor.apply_tick(tick, |position, update_player| match self.source.client {
+                    ClientShape::MatchServer => true,
+                    ClientShape::PerPlayer => update_player == player,
+                    ClientShape::SingleUpdate => positions.contains(&position),
+                });
             }
         }
+        editor.finish();
         applied_count == target - base
     }
 

@@ -1,6 +1,6 @@
 //! `leasehold bench` on real clusters.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
@@ -102,6 +102,45 @@ fn resume_time_does_not_wait_for_the_next_tick() {
     "#;
     fs::write(&scenario, text).unwrap();
     assert!(run_command(directory, "bench", &scenario, "--report report.json --quiet"));
+}
+
+#[test]
+fn traces_and_guarded_transfers_are_checked_through_a_fault() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    let file = fs::File::create(directory.join("game.jsonl.gz")).unwrap();
+    let mut trace = flate2::write::GzEncoder::new(file, flate2::Compression::fast());
+    for tick in 0..40 {
+        let (spawned, removed) = (format!("unit/{}", tick % 7), format!("unit/{}", (tick + 3) % 7));
+        let put = serde_json::json!({ spawned: "AAAB".repeat(tick + 1) });
+        let line = serde_json::json!({ "match": 0, "tick": tick, "put": put, "delete": [removed] });
+        writeln!(trace, "{line}").unwrap();
+    }
+    trace.finish().unwrap();
+    let text = r#"
+        name = "contents"
+        seed = 1
+        warmup_s = 4
+        duration_s = 4
+        drain_s = 40
+        match_group = [
+            { count = 30, lifetime_s = [2, 20], trace = "game.jsonl.gz" },
+            { count = 10, lifetime_s = [2, 20], trace = "game.jsonl.gz", client = "per_player" },
+            { count = 30, lifetime_s = [2, 20], transfers_per_tick = 2, replay = true },
+            { count = 10, transfers_per_tick = 1, client = "per_player" },
+            { count = 10, transfers_per_tick = 1, client = "single_update" },
+        ]
+        readers = { reads_per_s = 300, whole_match_fraction = 0.8 }
+        event = [{ at_s = 1, action = "kill", target = "executor_busiest", duration_s = 1 }]
+        expect = { max_violations = 0, max_healthy_reverts = 0, min_updates_per_s = 1 }
+    "#;
+    fs::write(&scenario, text).unwrap();
+    let arguments = "--report report.json --history history.jsonl --quiet";
+    assert!(run_command(directory, "bench", &scenario, arguments));
+    let counters = &read_report(directory)["details"]["counters"];
+    assert!(get_number(&counters["verified_reads"]) > 500.0);
+    assert!(!counters.to_string().contains("operation_failed"), "{counters}");
+    assert!(run_command(directory, "check-history", &directory.join("history.jsonl"), ""));
 }
 
 #[test]

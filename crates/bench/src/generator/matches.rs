@@ -35,7 +35,6 @@ pub struct Match {
     pub is_initial: bool,
     pub record_count: u32,
     pub executor: Option<u32>,
-    pub next_tick: u32,
     pub attempt_count: u64,
     /// `None` until its delegation is requested.
     pub session: Option<Session>,
@@ -89,6 +88,10 @@ pub struct Writer {
 pub struct Session {
     pub lineage: LineageId,
     pub source: TickSource,
+    /// A missed tick has no number, so that a recorded game continues where it stopped.
+    pub next_tick: u32,
+    /// The value of the last record, if the ticks have guards.
+    pub guarded_value: Box<[u8]>,
     pub writers: SmallVec<[Writer; 1]>,
     /// The latest delegation, or 0.
     pub delegation: u64,

@@ -131,6 +131,9 @@ impl Generator<'_> {
         let mut random = SmallRng::from_rng(&mut self.population.random);
         let id = self.population.next_match_id;
         self.population.next_match_id += 1;
+        let drawn_count = random.random_range(settings.record_count[0]..=settings.record_count[1]);
+        let record_count = (self.run.plan.contents.get_recorded_count(group, id))
+            .map_or(drawn_count + settings.count_guarded_records(), u32::from);
         let game = Match {
             id,
             group,
@@ -138,9 +141,8 @@ impl Generator<'_> {
             end_at: at + to_nanos(lifetime_s),
             ended_at: None,
             is_initial,
-            record_count: random.random_range(settings.record_count[0]..=settings.record_count[1]),
+            record_count,
             executor: self.population.draw_executor(&mut random, scenario.cluster.executor_skew),
-            next_tick: 0,
             attempt_count: 0,
             session: None,
             waiting_since: None,

@@ -48,6 +48,8 @@ impl Generator<'_> {
             lineage,
             writers: (0..source.client.get_writer_count()).map(|_| Writer::default()).collect(),
             source,
+            next_tick: 0,
+            guarded_value: Box::default(),
             delegation: 0,
             is_active: false,
             is_established: false,
@@ -102,11 +104,18 @@ impl Generator<'_> {
         }
         let (writer_count, stream) = (group.client.get_writer_count(), self.stream.clone());
         // A scenario chooses the players' rate, so their tokens must not limit it.
+        let all = || KeySet::from_prefix("");
+        let rules = match (&group.trace, group.transfers_per_tick) {
+            (Some(_), _) => vec![Rule::put(all()), Rule::delete(all())],
+            (None, 0) => vec![Rule::patch(all())],
+            (None, _) => vec![Rule::patch(all()), Rule::transfer(all(), all())],
+        };
         let options = TokenOptions {
+            max_bytes: u32::MAX,
             validity: duration,
             transactions_per_s: u32::MAX,
             bytes_per_s: u32::MAX,
-            ..TokenOptions::from_rules([Rule::patch(KeySet::from_prefix(""))])
+            ..TokenOptions::from_rules(rules)
         };
         async move {
             let handle = builder.await?;
@@ -378,6 +387,9 @@ impl Generator<'_> {
             self.traffic.add_readable(id, session, &mut self.random);
         }
         let (records, values) = (session.records.to_vec(), Values::new(state.values.iter()));
+        if self.run.plan.scenario.match_groups[game.group as usize].transfers_per_tick > 0 {
+            session.guarded_value = values.get(records.len() - 1).unwrap_or_default().into();
+        }
         let grant =
             Grant { lineage, group: game.group, match_id: id, records, delegation, height, values };
         self.record_event(Event::Delegated(Box::new(grant)));

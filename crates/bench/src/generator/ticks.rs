@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use leasehold_checker::{ClientShape, Event, Nanos, PLAYER_COUNT, Tick};
+use leasehold_checker::{Change, ClientShape, Event, Nanos, PLAYER_COUNT, Tick, Update};
 use leasehold_client::{Error, TransactionBuffer};
+use leasehold_protocol::Operation;
 
 use super::matches::{MatchId, Session, Writer};
 use super::{Generator, PREFETCH_MATCH_COUNT};
@@ -65,17 +66,21 @@ impl TickSchedule {
     fn submit_tick(
         &mut self,
         session: &mut Session,
-        number: u32,
         counts: &mut [u16; PLAYER_COUNT],
     ) -> Result<(), Error> {
         let Self { tick, transaction, .. } = self;
-        session.source.generate_tick(number, tick);
+        session.source.generate_tick(session.next_tick, tick);
+        session.next_tick += 1;
+        let guard = Operation::ExpectValue {
+            record: session.records.len() as u16 - 1,
+            value: &session.guarded_value,
+        };
         let client = session.source.client;
         for (index, writer) in session.writers.iter_mut().enumerate() {
             transaction.clear();
-            for update in tick.iter() {
+            for update in session.source.iterate_updates(tick) {
                 if client != ClientShape::PerPlayer || update.get_player() == index {
-                    transaction.patch(update.record_index, update.offset, update.bytes);
+                    append_update(transaction, update, guard);
                 }
                 if client == ClientShape::SingleUpdate {
                     submit_transaction(writer, transaction, &mut counts[index])?;
@@ -85,8 +90,25 @@ impl TickSchedule {
                 submit_transaction(writer, transaction, &mut counts[index])?;
             }
         }
+        // A recorded tick in which nothing changed is still acknowledged.
+        if *counts == [0; PLAYER_COUNT] {
+            submit_transaction(&mut session.writers[0], transaction, &mut counts[0])?;
+        }
         Ok(())
     }
+}
+
+#[inline]
+fn append_update(transaction: &mut TransactionBuffer, update: Update, guard: Operation) {
+    let Update { record_index: record, change, bytes } = update;
+    match change {
+        Change::Patch { offset } => transaction.patch(record, offset, bytes),
+        Change::Put => transaction.put(record, bytes),
+        Change::Delete => transaction.push(Operation::Delete { record }),
+        Change::Transfer { target, amount } => {
+            transaction.push(guard).transfer(record, target, amount.into())
+        }
+    };
 }
 
 #[inline]
@@ -131,8 +153,6 @@ impl Generator<'_> {
 
     fn send_tick(&mut self, id: MatchId, scheduled_at: Nanos) {
         let Some(game) = self.matches.get_mut(&id) else { return };
-        let number = game.next_tick;
-        game.next_tick += 1;
         let waiting_since = *game.waiting_since.get_or_insert(scheduled_at);
         let Some(session) = game.session.as_mut().filter(|session| session.is_open()) else {
             return;
@@ -142,7 +162,8 @@ impl Generator<'_> {
             && game.has_been_acknowledged
             && session.has_unanswered_transactions();
         let (lineage, mut transaction_counts) = (session.lineage, [0; PLAYER_COUNT]);
-        let result = self.ticks.submit_tick(session, number, &mut transaction_counts);
+        let number = session.next_tick;
+        let result = self.ticks.submit_tick(session, &mut transaction_counts);
         if is_stalled {
             self.notice_interruption(id, true);
         }

@@ -1,13 +1,14 @@
 //! The scenario file. `docs/benchmarks.md` describes each key.
 
 mod random_faults;
+mod trace;
 mod validation;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use leasehold_checker::{ClientShape, TickPattern, UpdateOffset};
-use leasehold_config::{ConfigError, load_toml};
+use leasehold_checker::{ClientShape, RecordedMatch, TickPattern, Trace, UpdateOffset};
+use leasehold_config::{ConfigError, InvalidKey, load_toml};
 use leasehold_protocol::{Budget, Parameters};
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,11 @@ pub struct MatchGroup {
     pub client: ClientShape,
     pub overlap_fraction: f64,
     pub replay: bool,
+    pub transfers_per_tick: u16,
+    #[serde(rename = "trace")]
+    pub trace_path: Option<PathBuf>,
+    #[serde(skip)]
+    pub trace: Option<Trace>,
 }
 
 impl Default for MatchGroup {
@@ -113,6 +119,9 @@ impl Default for MatchGroup {
             client: ClientShape::MatchServer,
             overlap_fraction: 0.0,
             replay: false,
+            transfers_per_tick: 0,
+            trace_path: None,
+            trace: None,
         }
     }
 }
@@ -120,7 +129,38 @@ impl Default for MatchGroup {
 impl MatchGroup {
     pub fn to_tick_pattern(&self) -> TickPattern {
         let Self { update_fraction, skew, update_bytes, update_offset, client, .. } = *self;
-        TickPattern { update_fraction, skew, update_bytes, update_offset, client }
+        TickPattern {
+            update_fraction,
+            skew,
+            update_bytes,
+            update_offset,
+            client,
+            transfers_per_tick: self.transfers_per_tick,
+            trace: self.trace.clone(),
+        }
+    }
+
+    /// Loads the trace, and sets the keys that it replaces to its means, which size the run.
+    fn load_trace(&mut self, directory: &Path) -> anyhow::Result<()> {
+        let Some(path) = &self.trace_path else { return Ok(()) };
+        let trace = trace::load_trace(&directory.join(path))?;
+        let matches: Vec<_> = trace.iterate_matches().collect();
+        let compute_mean = |get_value: fn(&RecordedMatch) -> f64| {
+            matches.iter().map(|recorded| get_value(recorded)).sum::<f64>() / matches.len() as f64
+        };
+        let counts = matches.iter().map(|recorded| recorded.count_records() as u32);
+        self.record_count = [counts.clone().min(), counts.max()].map(Option::unwrap_or_default);
+        self.update_bytes = compute_mean(|m| m.compute_mean_value_bytes() as f64).max(1.0) as u32;
+        self.record_bytes = [self.update_bytes; 2];
+        self.update_fraction =
+            compute_mean(|m| m.compute_mean_update_count() / m.count_records() as f64);
+        self.trace = Some(trace);
+        Ok(())
+    }
+
+    /// Returns the records that a match has beside `record_count`: the one that guards read.
+    pub fn count_guarded_records(&self) -> u32 {
+        (self.transfers_per_tick > 0).into()
     }
 
     /// Returns the rate that sustains `count` live matches.
@@ -129,7 +169,12 @@ impl MatchGroup {
     }
 
     pub fn get_mean_record_count(&self) -> f64 {
-        f64::from(self.record_count[0] + self.record_count[1]) / 2.0
+        let Some(trace) = &self.trace else {
+            let sum = self.record_count[0] + self.record_count[1];
+            return f64::from(sum) / 2.0 + f64::from(self.count_guarded_records());
+        };
+        let counts = trace.iterate_matches().map(RecordedMatch::count_records);
+        counts.sum::<usize>() as f64 / trace.iterate_matches().count() as f64
     }
 }
 
@@ -211,7 +256,14 @@ impl Target {
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        load_toml(path, |scenario: &mut Self| validation::validate_scenario(scenario))
+        load_toml(path, |scenario: &mut Self| {
+            for (index, group) in scenario.match_groups.iter_mut().enumerate() {
+                group.load_trace(path.parent().unwrap_or(path)).map_err(|error| {
+                    InvalidKey::new(format!("match_group[{index}].trace"), format!("{error:#}"))
+                })?;
+            }
+            validation::validate_scenario(scenario)
+        })
     }
 
     pub fn list_events(&self, action: Action) -> impl Iterator<Item = &ScenarioEvent> {

@@ -107,6 +107,19 @@ fn validate_group(
     if group.replay && group.client == ClientShape::PerPlayer {
         return table.refuse("replay", "replay needs one writer, but client is \"per_player\"");
     }
+    if group.transfers_per_tick > 0 {
+        if group.trace.is_some() {
+            return table.refuse("transfers_per_tick", "a trace replaces all updates");
+        }
+        table.check_value("transfers_per_tick", group.transfers_per_tick, 0..=1000)?;
+        let least_count = 2 * group.client.get_writer_count() as u32;
+        table.check_range(
+            "record_count",
+            group.record_count,
+            least_count..=MAX_RECORDS as u32 - 1,
+        )?;
+        table.check_range("record_bytes", group.record_bytes, 8..=MAX_RECORD_BYTES as u32)?;
+    }
     let limit = scenario.cluster.to_parameters().budget.get_max_delegation_bytes();
     let least_bytes = group.record_count[0] as usize * group.record_bytes[0] as usize;
     if least_bytes > limit {
