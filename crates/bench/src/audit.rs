@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use leasehold_checker::{AuditedTransaction, BlockAuditor, BudgetLimits, ViolationKind};
 use leasehold_net::Connector;
 use leasehold_protocol::wire::encode_value;
-use leasehold_protocol::{Body, Expiry, SignedTransaction};
+use leasehold_protocol::{Body, Expiry, SignedTransaction, UnreachableReport, UnreachableRevoke};
 use leasehold_rpc::limit_duration;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -261,6 +261,11 @@ fn count_named_items(body: &Body) -> (u64, u64) {
         Body::Revoke(delegations) | Body::Close(delegations) | Body::Resume { delegations, .. } => {
             (0, count_distinct(delegations.iter()))
         }
+        Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
+        | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {
+            (0, count_distinct(numbers.iter()))
+        }
+        Body::ReportUnreachable(_) | Body::RevokeUnreachable(_) => (0, 1),
         Body::Commit(commit) => {
             (0, count_distinct(commit.checkpoints.iter().map(|c| c.delegation)))
         }

@@ -6,7 +6,8 @@ use leasehold_protocol::limits::{
 };
 use leasehold_protocol::{
     Body, Commit, Delegate, DelegationNumber, Error, Height, KeyList, Permission, Placement,
-    Principal, PrincipalId, PublicKey, SignedTransaction, Transaction, check_limit,
+    Principal, PrincipalId, PublicKey, SignedTransaction, Transaction, UnreachableReport,
+    UnreachableRevoke, check_limit,
 };
 
 use crate::State;
@@ -54,18 +55,24 @@ impl State {
             .find_principal(signer)
             .ok_or_else(|| Error::Unauthorized(format!("key {signer} belongs to no principal")))?;
         check_role(self.get_principal(id), body)?;
-        if let Body::Commit(commit) = body {
-            self.check_lease_key(commit, signer)?;
+        if let Body::Commit(Commit { lease, .. })
+        | Body::RevokeUnreachable(UnreachableRevoke { lease, .. }) = body
+        {
+            self.check_lease_key(*lease, signer)?;
         }
         self.check_body(body)?;
         Ok(id)
     }
 
-    fn check_lease_key(&self, commit: &Commit, signer: &PublicKey) -> Result<(), Error> {
-        if self.get_live_lease(commit.lease)?.key == *signer {
+    fn check_lease_key(
+        &self,
+        lease: leasehold_protocol::LeaseId,
+        signer: &PublicKey,
+    ) -> Result<(), Error> {
+        if self.get_live_lease(lease)?.key == *signer {
             return Ok(());
         }
-        Err(Error::Unauthorized(format!("key {signer} did not register lease {}", commit.lease)))
+        Err(Error::Unauthorized(format!("key {signer} did not register lease {lease}")))
     }
 
     pub(crate) fn get_live_lease(
@@ -93,7 +100,12 @@ impl State {
                 )?;
                 check_batch(extensions.iter().map(|&(number, _)| number))
             }
-            Body::Revoke(numbers) | Body::Close(numbers) => check_batch(numbers.iter().copied()),
+            Body::ReportUnreachable(UnreachableReport::Lease(_))
+            | Body::RevokeUnreachable(UnreachableRevoke { numbers: None, .. }) => Ok(()),
+            Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
+            | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. })
+            | Body::Revoke(numbers)
+            | Body::Close(numbers) => check_batch(numbers.iter().copied()),
             Body::Resume { delegations, placement } => {
                 self.check_placement(placement)?;
                 check_batch(delegations.iter().copied())
@@ -143,7 +155,7 @@ impl State {
 fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
     let permissions = &principal.permissions;
     let (is_allowed, permission) = match body {
-        Body::Register { .. } | Body::Commit(_) => {
+        Body::Register { .. } | Body::Commit(_) | Body::RevokeUnreachable(_) => {
             (permissions.contains(&Permission::Execute), "execute")
         }
         Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {
@@ -156,6 +168,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         Body::Revoke(_) | Body::RevokeLease(_) | Body::Close(_) | Body::CloseSlots { .. } => {
             return Ok(());
         }
+        Body::ReportUnreachable(_) => return Ok(()),
         Body::Expire(_) => {
             return Err(Error::Unauthorized("only the block builder creates expiries".to_owned()));
         }

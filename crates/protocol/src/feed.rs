@@ -46,6 +46,8 @@ pub enum LeaseEvent {
     },
     /// The lease and all its delegations ended. This is the feed's last event.
     LeaseExpired,
+    /// The owner cannot reach the executor: see [`UnreachableReport`](crate::UnreachableReport).
+    ReportedUnreachable(DelegationNumber),
     /// The bytes by which each owner's delegations may together exceed their committed values.
     /// It is the last event of a block that has others, and lists every owner on the lease.
     Allowances(Vec<(PrincipalId, u64)>),

@@ -27,6 +27,7 @@ mod signing;
 mod time;
 mod token;
 mod transaction;
+mod unreachable;
 pub mod varint;
 pub mod wire;
 
@@ -51,3 +52,4 @@ pub use signing::*;
 pub use time::*;
 pub use token::*;
 pub use transaction::*;
+pub use unreachable::*;

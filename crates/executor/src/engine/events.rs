@@ -182,6 +182,7 @@ impl Engine {
                 }
             }
             LeaseEvent::LeaseExpired => self.abandon_lease(),
+            LeaseEvent::ReportedUnreachable(_) => {}
         }
         0
     }

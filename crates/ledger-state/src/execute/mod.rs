@@ -14,6 +14,7 @@ mod owner;
 mod placement;
 mod principal;
 mod quota;
+mod unreachable;
 mod write;
 
 use std::collections::BTreeSet;
@@ -245,6 +246,8 @@ impl PendingBlock {
             Body::Extend(extensions) => Ok(self.apply_extend(signer, extensions)),
             Body::Revoke(numbers) => Ok(self.apply_revoke(signer, numbers)),
             Body::RevokeLease(lease) => self.apply_revoke_lease(signer, *lease),
+            Body::ReportUnreachable(report) => self.apply_unreachable_report(signer, report),
+            Body::RevokeUnreachable(revoke) => self.apply_unreachable_revoke(revoke),
             Body::Resume { delegations, placement } => {
                 self.apply_resume(signer, delegations, placement)
             }

@@ -201,7 +201,7 @@ impl PendingBlock {
         Ok(end)
     }
 
-    fn find_active_row(
+    pub(super) fn find_active_row(
         &self,
         signer: PrincipalId,
         number: DelegationNumber,

@@ -14,3 +14,4 @@ mod random_history;
 mod sharing;
 mod snapshots;
 mod stale_commits;
+mod unreachable;

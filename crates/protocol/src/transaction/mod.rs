@@ -13,7 +13,8 @@ use crate::wire::{decode_value, encode_value};
 use crate::{
     Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, Height,
     KeyList, LeaseId, Placement, PrincipalChange, PrincipalId, PublicKey, QuotaChange,
-    SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId, check_limit,
+    SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId, UnreachableReport,
+    UnreachableRevoke, check_limit,
 };
 
 pub const TRANSACTION_VERSION: u8 = 2;
@@ -44,6 +45,8 @@ pub enum Body {
     Revoke(Vec<DelegationNumber>),
     /// Revokes all of the signer's delegations on one lease.
     RevokeLease(LeaseId),
+    ReportUnreachable(UnreachableReport),
+    RevokeUnreachable(UnreachableRevoke),
     Resume {
         delegations: Vec<DelegationNumber>,
         placement: Placement,
@@ -117,7 +120,8 @@ impl Body {
             Self::Write { .. } => "write",
             Self::Delegate(_) => "delegate",
             Self::Extend(_) => "extend",
-            Self::Revoke(_) | Self::RevokeLease(_) => "revoke",
+            Self::Revoke(_) | Self::RevokeLease(_) | Self::RevokeUnreachable(_) => "revoke",
+            Self::ReportUnreachable(_) => "report_unreachable",
             Self::Resume { .. } => "resume",
             Self::Close(_) => "close",
             Self::CloseSlots { .. } => "close_slots",
@@ -138,10 +142,14 @@ impl Body {
             }
             Self::Extend(extensions) => extensions.len(),
             Self::Revoke(delegations)
+            | Self::ReportUnreachable(UnreachableReport::Delegations(delegations))
+            | Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(delegations), .. })
             | Self::Resume { delegations, .. }
             | Self::Close(delegations) => delegations.len(),
             Self::Commit(commit) => commit.checkpoints.len(),
             Self::RevokeLease(_)
+            | Self::ReportUnreachable(UnreachableReport::Lease(_))
+            | Self::RevokeUnreachable(UnreachableRevoke { numbers: None, .. })
             | Self::CloseSlots { .. }
             | Self::Expire(Expiry::Revoked { .. }) => 1,
             Self::Register { .. }

@@ -1,0 +1,43 @@
+//! Reports of an unreachable executor, and the executor's revokes.
+
+use leasehold_protocol::{UnreachableReport, UnreachableRevoke};
+
+use crate::fixture::*;
+
+#[test]
+fn report_reaches_the_feed_and_never_ends_a_delegation() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    let by_number = UnreachableReport::Delegations(vec![first.number]);
+    for report in [by_number, UnreachableReport::Lease(first.lease)] {
+        let body = Body::ReportUnreachable(report);
+        assert_matches!(ledger.submit(OTHER_OWNER, body.clone()), Err(Error::NotFound(_)));
+        ledger.submit_batch(OWNER, body).unwrap();
+        assert_eq!(ledger.get_events(first.lease), [LeaseEvent::ReportedUnreachable(first.number)]);
+    }
+    for value in 0..2 * TTL {
+        ledger.commit_value(first, &value.to_string(), None);
+    }
+    assert!(ledger.state.is_active(first.number) && !ledger.state.is_revoked(first.number));
+}
+
+#[test]
+fn executor_revokes_only_delegations_that_it_has_seen_on_its_own_lease() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    let (lease, height) = (first.lease, ledger.get_height());
+    let later = ledger.delegate_keys("later", &["c"]);
+    let revoke = |lease, numbers| {
+        Body::RevokeUnreachable(UnreachableRevoke { lease, owner: OWNER_ID, height, numbers })
+    };
+    for signer in [OWNER, SECOND_EXECUTOR] {
+        assert_matches!(ledger.submit(signer, revoke(lease, None)), Err(Error::Unauthorized(_)));
+    }
+    let other_lease = ledger.register_lease("second");
+    let foreign = revoke(other_lease, Some(vec![first.number]));
+    assert_matches!(ledger.submit(EXECUTOR, foreign), Err(Error::NotFound(_)));
+
+    ledger.submit_batch(EXECUTOR, revoke(lease, None)).unwrap();
+    assert_eq!(ledger.get_events(lease), [LeaseEvent::Revoked(first.number)]);
+    assert!(!ledger.state.is_revoked(later.number));
+    assert_matches!(ledger.submit(EXECUTOR, revoke(lease, None)), Err(Error::NotFound(_)));
+    assert_eq!(ledger.get_effects().get_write_count(), 0);
+}

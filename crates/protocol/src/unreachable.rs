@@ -1,0 +1,40 @@
+//! How the records of an executor that keeps its lease, but that no writer can reach, come back.
+//!
+//! 1. An owner that the executor does not serve submits an [`UnreachableReport`]. It changes no
+//!    state, and only reaches the lease's feed.
+//! 2. The executor alone knows whether other writers still reach it. Once none has for
+//!    [`WRITER_SILENCE_TIMEOUT`], it submits an [`UnreachableRevoke`].
+//! 3. As after any revoke, it sends the final checkpoints, and the ledger reverts what is not back
+//!    after one lease TTL.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DelegationNumber, Height, LeaseId, PrincipalId};
+
+/// A client repeats its report at this interval while the executor stays unreachable.
+pub const UNREACHABLE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
+/// An executor acts on a report for this long after its feed delivered it.
+pub const UNREACHABLE_REPORT_LIFETIME: Duration = Duration::from_secs(12);
+/// An idle writer pings within 1.5 s, so this allows for a delay of 2.5 s.
+pub const WRITER_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Names delegations of the signer. Those that have ended or are revoked are ignored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnreachableReport {
+    Delegations(Vec<DelegationNumber>),
+    /// All on this lease, for one write.
+    Lease(LeaseId),
+}
+
+/// Revokes delegations of `owner` on `lease`. It is signed with the key that registered the lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreachableRevoke {
+    pub lease: LeaseId,
+    pub owner: PrincipalId,
+    /// The last block that the executor has processed. Later delegations are not revoked.
+    pub height: Height,
+    /// `None` names all, for one write.
+    pub numbers: Option<Vec<DelegationNumber>>,
+}
