@@ -7,8 +7,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use leasehold_config::{Profile, write_file};
+use leasehold_config::{LedgerConfig, Profile, write_file};
 use leasehold_net::Connector;
+use leasehold_protocol::limits::VOTER_COUNT;
 use rustix::process::Signal;
 use serde::Serialize;
 
@@ -40,6 +41,7 @@ impl Cluster {
     /// `nodes.json` and the profiles are written.
     pub fn start(options: ClusterOptions) -> Result<Self> {
         let cluster = Self::prepare(options)?;
+        cluster.check_data_directories()?;
         let deadline = Instant::now() + cluster.options.ready_timeout;
         cluster.list_ledgers().try_for_each(|node| cluster.restart_node(node))?;
         let earlier_leases = cluster.wait_for_ledger(deadline)?;
@@ -79,6 +81,21 @@ impl Cluster {
             _ports: ports,
             _directory_lock: directory_lock,
         })
+    }
+
+    /// Fails at once where the voters would wait for an operator.
+    fn check_data_directories(&self) -> Result<()> {
+        let chain_id = self.profile.chain_id;
+        let marker = LedgerConfig::load(&self.nodes[0].config)?.get_start_marker_path(chain_id);
+        let data_directories = self.nodes[..VOTER_COUNT].iter().flat_map(|node| &node.data_dir);
+        let missing_count = data_directories.filter(|path| !path.exists()).count();
+        ensure!(
+            missing_count <= VOTER_COUNT / 2 || !marker.exists(),
+            "chain {chain_id} cannot continue, because the data of {missing_count} voters is \
+             missing; delete {} to create a new chain",
+            self.get_directory().display()
+        );
+        Ok(())
     }
 
     /// Drains the executors, then stops the ledger. Kills what takes longer than `timeout` in

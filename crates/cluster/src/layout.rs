@@ -242,6 +242,7 @@ fn create_genesis(options: &ClusterOptions) -> Result<GenesisFile> {
         chain_id: ChainId(rand::random()),
         parameters: options.parameters,
         backup: None,
+        generation: 0,
         import: options.import.as_deref().map(HashedFile::compute).transpose()?,
         principals: principals.collect::<Result<_>>()?,
     })

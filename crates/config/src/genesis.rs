@@ -22,6 +22,10 @@ pub struct GenesisFile {
     pub import: Option<HashedFile>,
     /// The state that a restored chain starts with, which has its own parameters.
     pub backup: Option<HashedFile>,
+    /// Selects the range of a restored chain's heights, cursors and delegation numbers. With 0
+    /// they follow those of the backup, as on the chain from which it was taken.
+    #[serde(default)]
+    pub generation: u32,
     /// With a backup, these replace its keys and permissions, unless the list is empty.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub principals: Vec<Principal>,

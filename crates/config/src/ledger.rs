@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use leasehold_net::{Connector, Listener, ListenerLimits, TlsFiles};
-use leasehold_protocol::NodeIndex;
 use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{ChainId, NodeIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{
@@ -72,6 +72,12 @@ impl LedgerConfig {
 
     pub fn load_genesis(&self) -> Result<GenesisFile, ConfigError> {
         GenesisFile::load(&self.genesis)
+    }
+
+    /// Returns the empty file that says that the chain has started. It has a directory of its own,
+    /// so that a node needs no write access to its configuration.
+    pub fn get_start_marker_path(&self, chain_id: ChainId) -> PathBuf {
+        self.genesis.with_file_name("started").join(chain_id.to_string())
     }
 
     /// The `bind` functions must be called inside a tokio runtime.

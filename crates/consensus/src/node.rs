@@ -91,7 +91,7 @@ impl Consensus {
             next_tick: now,
             commit_deadline: Time::MAX,
             peers: BTreeMap::new(),
-            recovery: Recovery::new(stored.is_corrupt),
+            recovery: Recovery::new(stored),
             writes: Writes::new(stored.hard_state),
             delivery: Delivery::new(first.index),
             read_client: ReadClient::default(),

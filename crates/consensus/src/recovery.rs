@@ -8,7 +8,7 @@ use leasehold_protocol::{NodeIndex, limits::VOTER_COUNT};
 
 use crate::message::to_raft_id;
 use crate::node::{QUORUM, is_voter, list_voters};
-use crate::{Body, Consensus, LogIndex, LogPosition, ProcessId, Term};
+use crate::{Body, Consensus, LogIndex, LogPosition, ProcessId, StoredState, Term};
 
 const POLL_TICKS: u64 = 2;
 /// With a lowered `required_poll_answers`, a round still waits this long for all peers.
@@ -24,8 +24,10 @@ pub(crate) struct Answer {
 
 #[derive(Default)]
 pub(crate) struct Recovery {
-    /// This node discarded corrupt data, and its log has not reached `minimum` since.
+    /// This node discarded corrupt data or found its data missing, and its log has not reached `minimum` since.
     is_corrupt: bool,
+    /// This node started with an entry or a snapshot.
+    has_entry: bool,
     minimum: Option<LogPosition>,
     /// The last index of the log when it reached `minimum`.
     pub(crate) completion_index: Option<LogIndex>,
@@ -39,15 +41,20 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub(crate) fn new(is_corrupt: bool) -> Self {
-        Self { is_corrupt, ..Self::default() }
+    pub(crate) fn new(stored: &StoredState) -> Self {
+        let has_entry = stored.restart_point.position.index > 0 || !stored.entries.is_empty();
+        Self { is_corrupt: stored.is_corrupt, has_entry, ..Self::default() }
     }
 
     /// Three intact voters include a member of every quorum. With fewer, a committed entry may
     /// exist only in the corrupt files, and to continue without it is an operator's decision.
+    /// If one voter knows that it has lost data and no log has an entry, the others lost theirs too.
     fn has_intact_quorum(&self) -> bool {
-        let intact_count = self.answers.values().filter(|answer| !answer.is_corrupt).count();
-        intact_count + usize::from(!self.is_corrupt) >= QUORUM
+        let answers = || self.answers.values();
+        let intact_count =
+            answers().filter(|answer| !answer.is_corrupt).count() + usize::from(!self.is_corrupt);
+        let has_entry = answers().any(|answer| answer.last_position.index > 0) || self.has_entry;
+        intact_count >= QUORUM && (has_entry || intact_count == self.answers.len() + 1)
     }
 
     pub(crate) fn has_minimum(&self) -> bool {

@@ -91,7 +91,7 @@ pub struct StoredState {
     pub restart_point: SnapshotMetadata,
     /// The consecutive entries that follow `restart_point`.
     pub entries: Vec<EntryMetadata>,
-    /// The node discarded corrupt data, and no write with `is_recovered` has followed.
+    /// The node discarded corrupt data or found its data missing, and no write with `is_recovered` has followed.
     pub is_corrupt: bool,
 }
 

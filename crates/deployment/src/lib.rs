@@ -91,15 +91,25 @@ pub fn list_current_principals(hosts: &HostList, directory: &Path) -> Result<Vec
     Ok(principals)
 }
 
+/// Returns that of the deployment's latest chain. A restored chain needs a greater one.
+pub fn read_generation(directory: &Path) -> Result<u32> {
+    Ok(GenesisFile::load(&directory.join(GENESIS_FILE))?.generation)
+}
+
 /// Gives an existing deployment a new chain that starts from `backup` with `principals`. The old
 /// genesis file stays under its chain's ID. The deployment must then be generated and installed.
-pub fn restore_genesis(directory: &Path, backup: &Path, principals: Vec<Principal>) -> Result<()> {
+pub fn restore_genesis(
+    directory: &Path,
+    backup: &Path,
+    principals: Vec<Principal>,
+    generation: u32,
+) -> Result<()> {
     let genesis_path = directory.join(GENESIS_FILE);
     let old_genesis = GenesisFile::load(&genesis_path)?;
     let backup = Some(store_file(backup, directory, "backup")?);
     fs::copy(&genesis_path, directory.join(format!("genesis-{}.toml", old_genesis.chain_id)))?;
     let genesis = create_genesis(old_genesis.parameters, principals);
-    Ok(GenesisFile { backup, ..genesis }.save(&genesis_path)?)
+    Ok(GenesisFile { backup, generation, ..genesis }.save(&genesis_path)?)
 }
 
 fn create_deployment(hosts: &HostList, directory: &Path) -> Result<()> {
@@ -137,6 +147,7 @@ fn create_genesis(parameters: Parameters, principals: Vec<Principal>) -> Genesis
         parameters,
         import: None,
         backup: None,
+        generation: 0,
         principals,
     }
 }

@@ -119,6 +119,7 @@ impl State {
                 check_positive("capacity", (*capacity).into())
             }
             Body::Administer { principal, .. } => check_name("principal name", principal),
+            Body::RetireNames { prefix } => check_name("name prefix", prefix),
             Body::Cordon { executor, .. } => check_name("executor name", executor),
             Body::SetQuota(_) => Ok(()),
             Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
@@ -161,7 +162,11 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {
             (permissions.contains(&Permission::Administer), "administer")
         }
-        Body::Write { .. } | Body::Delegate(_) | Body::Extend(_) | Body::Resume { .. } => {
+        Body::Write { .. }
+        | Body::Delegate(_)
+        | Body::Extend(_)
+        | Body::Resume { .. }
+        | Body::RetireNames { .. } => {
             (permissions.iter().any(|held| matches!(held, Permission::Write(_))), "write")
         }
         // An owner whose permission was withdrawn can still hand its records back.

@@ -8,6 +8,7 @@ mod contents;
 mod delegation;
 mod effects;
 mod execute;
+mod generation;
 mod genesis;
 mod intake;
 mod parallel;

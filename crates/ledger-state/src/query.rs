@@ -2,12 +2,13 @@
 
 use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
 use leasehold_protocol::{
-    Answer, CommittedState, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey,
-    Query, check_limit,
+    Answer, CommittedState, Counter, DelegationNumber, Error, KeyList, LeaseId, PrincipalId,
+    PublicKey, Query, check_limit,
 };
 
 use crate::State;
 use crate::records::{RecordReader, collect_records};
+use crate::state::encode_owner;
 use crate::store::{ByteMap, encode_tuple};
 
 /// The delegations or outcomes of one page.
@@ -119,29 +120,40 @@ impl State {
     fn list_outcomes(
         &self,
         owner: Option<PrincipalId>,
-        after_cursor: u64,
+        after_cursor: Option<u64>,
         limit: usize,
     ) -> Result<Answer, Error> {
         let (outcomes, last) = (&self.maps.outcomes, self.header.last_outcome_cursor);
-        let oldest = outcomes.iterate_tuples(&[]).next().map_or(last + 1, |[cursor]| cursor);
-        if after_cursor > last {
-            // A node that is behind the reader has nothing to add.
-            return Ok(Answer::Outcomes { entries: Vec::new(), next_cursor: after_cursor });
-        }
-        if after_cursor != 0 && after_cursor + 1 < oldest {
+        let oldest = self.get_oldest_outcome_cursor();
+        let after_cursor = after_cursor.unwrap_or(oldest - 1);
+        self.check_position(Counter::OutcomeCursor, after_cursor)?;
+        if after_cursor < self.get_last_dropped_cursor(owner) {
             return Err(Error::Gap { oldest });
         }
         let cursors: Vec<u64> = match owner {
             Some(owner) => {
                 iterate_owned(&self.maps.owner_outcomes, owner, after_cursor).take(limit).collect()
             }
-            None => (oldest.max(after_cursor + 1)..=last).take(limit).collect(),
+            None => outcomes.iterate_tuples(&[after_cursor + 1]).take(limit).map(|[c]| c).collect(),
         };
         let entries = cursors.iter().map(|&cursor| {
-            outcomes.get_decoded(&encode_tuple(&[cursor])).expect("retained cursors have no gaps")
+            outcomes.get_decoded(&encode_tuple(&[cursor])).expect("a listed outcome exists")
         });
         let next_cursor = cursors.get(limit - 1).copied().unwrap_or(last);
         Ok(Answer::Outcomes { entries: entries.collect(), next_cursor })
+    }
+
+    /// Returns the cursor of the next outcome if none is retained.
+    pub(crate) fn get_oldest_outcome_cursor(&self) -> u64 {
+        let first = self.maps.outcomes.iterate_tuples(&[]).next();
+        first.map_or(self.header.last_outcome_cursor + 1, |[cursor]| cursor)
+    }
+
+    /// A reader of `owner`, or of all owners, has missed an outcome if its cursor is below this.
+    fn get_last_dropped_cursor(&self, owner: Option<PrincipalId>) -> u64 {
+        let Some(owner) = owner else { return self.header.last_dropped_cursor };
+        let cursor = self.maps.dropped_outcomes.get_decoded(&encode_owner(owner));
+        cursor.unwrap_or(self.header.last_unattributed_cursor)
     }
 
     fn list_leases(&self, ids: Option<&[LeaseId]>) -> Result<Answer, Error> {

@@ -48,6 +48,10 @@ pub(crate) struct Header {
     /// These begin as the parameters of the same names.
     pub max_state_bytes: u64,
     pub default_quota_bytes: u64,
+    /// That of the latest outcome that is no longer retained.
+    pub last_dropped_cursor: u64,
+    /// Blocks of version 2 dropped the outcomes up to here without recording their owners.
+    pub last_unattributed_cursor: u64,
 }
 
 impl Header {
@@ -62,6 +66,8 @@ impl Header {
             usage: Usage::default(),
             max_state_bytes: parameters.max_state_bytes,
             default_quota_bytes: parameters.default_quota_bytes,
+            last_dropped_cursor: 0,
+            last_unattributed_cursor: 0,
         }
     }
 }
@@ -127,6 +133,14 @@ define_maps! {
     reclaimed,
     /// `(owner)` to the least delegation number that is yet to be checked after a withdrawal.
     withdrawals,
+    /// `encode_owner` to the cursor of the owner's latest outcome that is no longer retained.
+    dropped_outcomes,
+    /// The set of `encode_name` of forgotten names that must not repeat: see `execute::names`.
+    used_names,
+    /// The set of `encode_name` of retired name prefixes.
+    retired_names,
+    /// `(generation)` to the height and the outcome cursor of its backup: see `generation`.
+    restores,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,6 +148,12 @@ pub(crate) struct NameEntry {
     pub origin: DelegationNumber,
     /// Recognizes a repeated request after the key list has been dropped.
     pub lineage_digest: Digest,
+    /// The request wrote records. It is assumed of every request in a block of version 2.
+    pub has_writes: bool,
+}
+
+pub(crate) fn encode_owner(owner: PrincipalId) -> [u8; 4] {
+    owner.0.to_be_bytes()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,7 +164,7 @@ pub(crate) struct StoredReceipt {
 }
 
 pub(crate) fn encode_name(owner: PrincipalId, name: &str) -> Vec<u8> {
-    [&owner.0.to_be_bytes(), name.as_bytes()].concat()
+    [&encode_owner(owner), name.as_bytes()].concat()
 }
 
 /// A live lease.

@@ -19,6 +19,8 @@ use crate::store::{ByteMap, SharedRow, encode_tuple};
 /// What a retained entry costs beyond its key and value: its cleanup task, its index entry, and
 /// their share of partly filled pages.
 const RETAINED_ENTRY_BYTES: u64 = 96;
+/// The same for an entry that has no task and no index.
+const SET_ENTRY_BYTES: u64 = 16;
 /// Uncommitted growth is not charged yet, so the allowances of one quota are what can exceed it.
 /// Their sum is limited to this fraction of it, or to `MIN_ALLOWANCE_POOL_BYTES`.
 const ALLOWANCE_POOL_DIVISOR: u64 = 8;
@@ -49,6 +51,16 @@ impl ChargedMap {
         Self { kind: UsageKind::Records, select: |maps| &mut maps.records, measure: measure_entry };
     pub const NAMES: Self =
         Self { kind: UsageKind::Names, select: |maps| &mut maps.names, measure: measure_owned };
+    pub const USED_NAMES: Self = Self {
+        kind: UsageKind::Names,
+        select: |maps| &mut maps.used_names,
+        measure: |key, value| (measure_owned(key, value).0, key.len() as u64 + SET_ENTRY_BYTES),
+    };
+    pub const RETIRED_NAMES: Self = Self {
+        kind: UsageKind::Names,
+        select: |maps| &mut maps.retired_names,
+        measure: measure_owned,
+    };
     pub const ARCHIVE: Self = Self {
         kind: UsageKind::Names,
         select: |maps| &mut maps.archive,
@@ -73,8 +85,15 @@ impl ChargedMap {
             (stored.payer, count_retained_bytes(key, value))
         },
     };
-    const ALL: &[Self] =
-        &[Self::RECORDS, Self::NAMES, Self::ARCHIVE, Self::OUTCOMES, Self::RECEIPTS];
+    const ALL: &[Self] = &[
+        Self::RECORDS,
+        Self::NAMES,
+        Self::USED_NAMES,
+        Self::RETIRED_NAMES,
+        Self::ARCHIVE,
+        Self::OUTCOMES,
+        Self::RECEIPTS,
+    ];
 }
 
 fn count_retained_bytes(key: &[u8], value: &[u8]) -> u64 {

@@ -10,7 +10,7 @@ use leasehold_ledger_core::{BlockRecord, Command, ConnectionId, View};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
-    Answer, ChainId, Consistency, Error, Height, NodeStatus, Parameters, Query, Receipt,
+    Answer, ChainId, Consistency, Error, Height, NodeIndex, NodeStatus, Parameters, Query, Receipt,
     WatchBlock, WatchFilter,
 };
 use leasehold_replication::Replication;
@@ -78,6 +78,27 @@ impl NodeHandle {
 
     pub fn get_consensus_status(&self) -> leasehold_consensus::Status {
         self.0.replication.get_status()
+    }
+
+    /// Returns the reason for which this node cannot finish its recovery, if it knows one.
+    pub fn find_recovery_error(&self) -> Option<Error> {
+        let status = self.get_consensus_status();
+        let list_addresses = |voters: &[NodeIndex]| -> Vec<_> {
+            voters.iter().map(|&node| &self.0.config.peers[usize::from(node)]).collect()
+        };
+        let message = if !status.silent_voters.is_empty() {
+            format!("recovery waits for the voters at {:?}", list_addresses(&status.silent_voters))
+        } else if !status.corrupt_voters.is_empty() {
+            format!(
+                "chain {} cannot continue, because the data is corrupt or missing at {:?}; \
+                 restore a backup with `leasehold restore`, or create a new chain",
+                self.get_chain_id(),
+                list_addresses(&status.corrupt_voters)
+            )
+        } else {
+            return None;
+        };
+        Some(Error::Unavailable(message))
     }
 
     /// Returns `None` while the node is recovering.

@@ -13,6 +13,7 @@ mod node;
 mod operations;
 mod sequencer_thread;
 mod session_driver;
+mod start_marker;
 mod transport;
 
 use handle::{NodeHandle, SubmitError};

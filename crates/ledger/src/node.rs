@@ -26,6 +26,7 @@ use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
 use crate::sequencer_thread::{InputSender, SequencerThread};
+use crate::start_marker::create_marker;
 
 /// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
 const DESCRIPTORS_PER_CONNECTION: usize = 3;
@@ -48,6 +49,9 @@ pub fn run_ledger(
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let (position, state, first_state_hash) =
         load_checked_state(&config, &genesis, &mut storage, snapshot)?;
+    if config.get_start_marker_path(genesis.chain_id).try_exists()? {
+        storage.expect_entries();
+    }
     let sequencer = Sequencer::new(&config.name, config.index, position, state);
 
     let core_count = thread::available_parallelism()?.get();
@@ -86,6 +90,7 @@ pub fn run_ledger(
         .name("sequencer".to_owned())
         .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;
     client_runtime.spawn(accept_clients(node.clone(), listener, lease_runtime.handle().clone()));
+    client_runtime.spawn(create_marker(node.clone()));
     let _http_runtime = start_http_server(node.clone())?;
 
     let result = client_runtime.block_on(wait_for_shutdown(&node, failure));
@@ -155,6 +160,9 @@ fn load_state(
             tracing::info!(%height, %state_hash, "loaded the backup");
             if !genesis.principals.is_empty() {
                 state.replace_principals(&genesis.principals)?;
+            }
+            if genesis.generation > 0 {
+                state.start_generation(genesis.generation)?;
             }
             state.restore_as_chain(genesis.chain_id)
         }

@@ -59,7 +59,14 @@ impl SessionDriver {
             self.session.handle_response(response);
         }
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
-        let response = self.session.poll_response(now, view)?;
+        let mut response = self.session.poll_response(now, view)?;
+        if !view.is_recovered
+            && let LedgerResponse::Refused { error: error @ Error::Unavailable(_), .. } =
+                &mut response
+            && let Some(cause) = self.node.find_recovery_error()
+        {
+            *error = cause;
+        }
         let metrics = &self.node.0.metrics;
         match &response {
             LedgerResponse::Answer { .. } => drop(metrics.answers.inc()),

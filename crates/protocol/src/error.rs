@@ -55,6 +55,21 @@ pub enum Error {
     SlowConsumer,
     #[error("{subject} would take {size} bytes, above its quota of {limit}")]
     QuotaExceeded { subject: String, size: u64, limit: u64 },
+    #[error("chain mismatch: {0}")]
+    ChainMismatch(String),
+    #[error("{counter} {position} is beyond the chain's last {counter}, {end}")]
+    BeyondEnd { counter: Counter, position: u64, end: u64 },
+    #[error("the name {name:?} cannot be used again, because {reason}; choose another name")]
+    NameUsed { name: String, reason: String },
+}
+
+/// A kind of position from which a client continues to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Counter {
+    #[error("height")]
+    Height,
+    #[error("outcome cursor")]
+    OutcomeCursor,
 }
 
 /// Why an operation or a guard refused its transaction.
@@ -103,6 +118,9 @@ impl Error {
             Self::OutOfOrder { .. } => "out_of_order",
             Self::SlowConsumer => "slow_consumer",
             Self::QuotaExceeded { .. } => "quota_exceeded",
+            Self::ChainMismatch(_) => "chain_mismatch",
+            Self::BeyondEnd { .. } => "height_not_reached",
+            Self::NameUsed { .. } => "name_used",
         }
     }
 }

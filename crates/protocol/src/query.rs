@@ -15,7 +15,8 @@ pub enum Consistency {
     /// Reflects every block that had committed when the request began.
     #[default]
     Linearizable,
-    /// Served from the node's own state once it has this height. A future height is a long poll.
+    /// Served from the node's own state once it has this height. A height in the next minute is
+    /// a long poll, and a later one is `Error::BeyondEnd`.
     MinHeight(Height),
 }
 
@@ -34,8 +35,9 @@ pub enum Query {
     ListDelegations { owner: PrincipalId, after: Option<DelegationNumber>, limit: u32 },
     /// `Checkpoint`: the last committed values of an active or recently ended delegation.
     Checkpoint(DelegationNumber),
-    /// `Outcomes` after a cursor, or `Error::Gap`. Cursor 0 starts at the oldest that is retained.
-    Outcomes { owner: Option<PrincipalId>, after_cursor: u64, limit: u32 },
+    /// `Outcomes` after a cursor, or `Error::Gap` if one of them is no longer retained. Cursor 0
+    /// precedes the chain's first outcome, and `None` the oldest that is retained.
+    Outcomes { owner: Option<PrincipalId>, after_cursor: Option<u64>, limit: u32 },
     /// `Leases`: those of the named leases that are live, or all live leases.
     Leases(Option<Vec<LeaseId>>),
     /// `Receipt`. At or after `valid_until_height`, and while a receipt would be retained, `None`

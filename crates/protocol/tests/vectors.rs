@@ -206,7 +206,7 @@ fn encode_ledger_requests() -> Vec<u8> {
         Query::DelegationByOrigin(NUMBER),
         Query::ListDelegations { owner, after: Some(NUMBER), limit: 10 },
         Query::Checkpoint(NUMBER),
-        Query::Outcomes { owner: Some(owner), after_cursor: 2, limit: 10 },
+        Query::Outcomes { owner: Some(owner), after_cursor: Some(2), limit: 10 },
         Query::Leases(Some(vec![LeaseId(3)])),
         Query::Receipt(TransactionId([2; 32])),
         Query::Principals(None),

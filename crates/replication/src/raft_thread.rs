@@ -137,7 +137,11 @@ impl RaftThread {
         let voters = new.corrupt_voters.clone();
         let old = std::mem::replace(&mut *lock(&self.status), new);
         if !voters.is_empty() && voters != old.corrupt_voters {
-            tracing::error!(?voters, "too many voters have corrupt data for a safe recovery");
+            tracing::error!(
+                ?voters,
+                "the chain cannot continue, because the data of too many voters is corrupt or \
+                 missing; restore a backup with `leasehold restore`, or create a new chain"
+            );
         }
         if (old.role, old.leader) != (role, leader) {
             tracing::info!(?role, term, ?leader, "the role or the leader changed");

@@ -72,6 +72,8 @@ pub struct Storage {
     hard_state: HardState,
     restart_point: SnapshotMetadata,
     quarantine: Quarantine,
+    /// The directory is empty although the chain has started.
+    is_lost: bool,
     sync_mark: SyncMark,
     pub(crate) reader: LogReader,
     pub(crate) snapshots: SnapshotStore,
@@ -113,6 +115,12 @@ impl Storage {
             && !self.quarantine.is_active()
     }
 
+    /// States that the chain has committed entries. An empty directory then counts as a corrupt
+    /// one, so that voters that have lost their disks do not begin the chain again.
+    pub fn expect_entries(&mut self) {
+        self.is_lost = self.is_empty();
+    }
+
     pub(crate) fn get_stored_state(&self) -> StoredState {
         let locations = lock(&self.reader.0);
         let entries = locations.range(self.restart_point.position.index + 1..);
@@ -120,7 +128,7 @@ impl Storage {
             hard_state: self.hard_state,
             restart_point: self.restart_point,
             entries: entries.map(|(_, location)| location.metadata).collect(),
-            is_corrupt: self.quarantine.is_active(),
+            is_corrupt: self.quarantine.is_active() || self.is_lost,
         }
     }
 

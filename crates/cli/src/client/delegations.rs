@@ -211,3 +211,16 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
     ];
     format_rows(fields.into_iter().flatten().map(|(name, value)| [name.to_owned(), value]))
 }
+
+#[derive(Args)]
+pub struct RetireArguments {
+    /// Such as `match/season-1/`. Its existing delegations continue.
+    prefix: String,
+}
+
+pub(super) async fn retire_names(context: &Context, arguments: RetireArguments) -> Result {
+    let prefix = &arguments.prefix;
+    context.client.retire_names(prefix).await?;
+    let response = serde_json::json!({ "retired_prefix": prefix });
+    context.output.print_value(&response, |_| format!("retired the names with prefix {prefix:?}"))
+}

@@ -19,9 +19,9 @@ pub struct OutcomesArguments {
     /// Show only this principal's outcomes.
     #[arg(long, value_name = "NAME")]
     owner: Option<String>,
-    /// Start after this cursor. 0 starts at the oldest outcome that is retained.
-    #[arg(long, value_name = "CURSOR", default_value_t = 0)]
-    after: u64,
+    /// Start after this cursor [default: start at the oldest outcome that is retained]
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<u64>,
     /// Show at most this many outcomes.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -56,9 +56,9 @@ pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArgument
             context.output.print_value(&entry, |entry| format_rows([to_row(entry)]))?;
         }
     }
-    let mut page = OutcomePage { height: 0, outcomes: Vec::new(), next_cursor: arguments.after };
+    let mut page = OutcomePage { height: 0, outcomes: Vec::new(), next_cursor: 0 };
+    let mut after_cursor = arguments.after;
     while let limit @ 1.. = (arguments.limit - page.outcomes.len() as u32).min(PAGE_LENGTH) {
-        let after_cursor = page.next_cursor;
         let query = Query::Outcomes { owner, after_cursor, limit };
         let (height, answer) = context.client.query(query, ReadOptions::default()).await?;
         let Answer::Outcomes { entries, next_cursor } = answer else {
@@ -66,7 +66,7 @@ pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArgument
         };
         page.outcomes.extend(entries.iter().map(OutcomeEntry::from));
         (page.height, page.next_cursor) = (height.0, next_cursor);
-        if next_cursor <= after_cursor {
+        if after_cursor.replace(next_cursor) == Some(next_cursor) {
             break;
         }
     }

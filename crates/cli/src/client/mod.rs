@@ -51,6 +51,8 @@ pub enum ClientCommand {
     Extend(Invocation<delegations::ExtendArguments>),
     /// Abandon a resumable delegation.
     Close(Invocation<delegations::NumberArgument>),
+    /// Refuse all new delegations with a name prefix for good, and free the names' space.
+    RetireNames(Invocation<delegations::RetireArguments>),
     /// Show how delegations ended.
     Outcomes(Invocation<feeds::OutcomesArguments>),
     /// Print the changes to a key prefix or a delegation, until interrupted.
@@ -102,6 +104,7 @@ impl ClientCommand {
             Self::Resume(invocation) => invocation.run(delegations::resume_delegation),
             Self::Extend(invocation) => invocation.run(delegations::extend_delegation),
             Self::Close(invocation) => invocation.run(delegations::close_delegation),
+            Self::RetireNames(invocation) => invocation.run(delegations::retire_names),
             Self::Outcomes(invocation) => invocation.run(feeds::show_outcomes),
             Self::Watch(invocation) => invocation.run(feeds::watch_changes),
             Self::Status(invocation) => invocation.run(status::show_status),

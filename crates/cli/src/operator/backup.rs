@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use leasehold_config::Profile;
 use leasehold_deployment::{
-    HostList, diff_principals, generate_deployment, list_current_principals, restore_genesis,
+    HostList, diff_principals, generate_deployment, list_current_principals, read_generation,
+    restore_genesis,
 };
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
@@ -100,15 +101,17 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     (state.replace_principals(&principals)).with_context(|| {
         format!("cannot restore with the principals of {}", directory.display())
     })?;
+    let generation = read_generation(directory)?.max(state.get_generation()).saturating_add(1);
+    state.start_generation(generation)?;
     let edits = diff_principals(&principals, &backup_principals);
-    restore_genesis(directory, &arguments.file, principals)?;
+    restore_genesis(directory, &arguments.file, principals, generation)?;
     let chain_id = generate_deployment(&hosts, directory)?.chain_id;
     print_line!("restored height {height} with state hash {hash} as chain {chain_id}");
     let heading = "the chain has the deployment's keys and permissions; these commands would \
                    give it the backup's:";
     print_principal_commands(heading, &edits);
     print_line!(
-        "outcome cursors after {cursor} will be issued again: move every reader back to it"
+        "outcome cursors after {cursor} are of the lost history: move their readers back to it"
     );
     print_line!("install all nodes and profiles");
     Ok(())

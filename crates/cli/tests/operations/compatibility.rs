@@ -147,6 +147,9 @@ fn open_deployment(release: &str, active_count: usize) -> Result<()> {
     let identity =
         format!("height {} with state hash {}", state.get_height(), state.get_recorded_hash());
     assert!(fs::read_to_string(path.join("backup.txt"))?.contains(&identity), "{identity}");
-    assert!(run_leasehold(path, "restore chain.backup").unwrap().contains(&identity));
+    for expected in [1, 2] {
+        assert!(run_leasehold(path, "restore chain.backup").unwrap().contains(&identity));
+        assert_eq!(leasehold_deployment::read_generation(&path.join("deployment"))?, expected);
+    }
     Ok(())
 }

@@ -9,6 +9,7 @@ mod command_line;
 mod disks;
 mod elections;
 mod executor_faults;
+mod history;
 mod http_api;
 mod key_encoding;
 mod overload;

@@ -93,6 +93,12 @@ impl Client {
         }
     }
 
+    /// Makes the ledger refuse, for good, every new delegation of this client's principal whose
+    /// name has `prefix`. That frees the space in which it remembers those names one by one.
+    pub async fn retire_names(&self, prefix: impl Into<String>) -> Result<()> {
+        self.submit(Body::RetireNames { prefix: prefix.into() }).await.map(drop)
+    }
+
     /// Makes the delegation end `duration` from now. Returns its new `end_height`.
     pub async fn extend(&self, number: DelegationNumber, duration: Duration) -> Result<Height> {
         let end_height = self.get_height().await?.saturating_add(count_blocks(duration));

@@ -23,12 +23,16 @@ impl Client {
     }
 
     /// Follows the terminal outcomes of `owner`, or of all owners, after `after_cursor`. Cursor 0
-    /// starts at the oldest that is retained.
-    pub fn follow_outcomes(&self, owner: Option<PrincipalId>, after_cursor: u64) -> OutcomeFeed {
+    /// precedes the chain's first outcome, and `None` the oldest that is retained.
+    pub fn follow_outcomes(
+        &self,
+        owner: Option<PrincipalId>,
+        after_cursor: impl Into<Option<u64>>,
+    ) -> OutcomeFeed {
         OutcomeFeed {
             client: self.clone(),
             owner,
-            after_cursor,
+            after_cursor: after_cursor.into(),
             entries: VecDeque::new(),
             options: ReadOptions::default(),
         }
@@ -45,7 +49,8 @@ pub struct Watch {
 
 impl Watch {
     /// Returns the next block, also if nothing in it matches the filter. Fails with `Gap` if the
-    /// caller fell behind the nodes' retention. Cancel safe.
+    /// caller fell behind the nodes' retention, and with `ChainMismatch` or `BeyondEnd` if the
+    /// starting height is not of this chain. Cancel safe.
     pub async fn next_block(&mut self) -> Result<WatchBlock> {
         loop {
             match self.receiver.recv().await {
@@ -68,13 +73,15 @@ impl Watch {
 pub struct OutcomeFeed {
     client: Client,
     owner: Option<PrincipalId>,
-    after_cursor: u64,
+    after_cursor: Option<u64>,
     entries: VecDeque<OutcomeEntry>,
     options: ReadOptions,
 }
 
 impl OutcomeFeed {
-    /// Waits for the next outcome. The feed stays usable after an error. Cancel safe.
+    /// Waits for the next outcome. Fails with `Gap` if it is no longer retained, and with
+    /// `ChainMismatch` or `BeyondEnd` if the cursor is not of this chain. The feed stays usable after
+    /// an error. Cancel safe.
     pub async fn next_outcome(&mut self) -> Result<OutcomeEntry> {
         loop {
             if let Some(entry) = self.entries.pop_front() {
@@ -87,9 +94,9 @@ impl OutcomeFeed {
             else {
                 return Err(Error::unexpected_response());
             };
-            let is_at_end = next_cursor <= after_cursor;
+            let is_at_end = Some(next_cursor) == after_cursor;
             self.options.consistency = Consistency::MinHeight(height + u64::from(is_at_end));
-            self.after_cursor = after_cursor.max(next_cursor);
+            self.after_cursor = Some(next_cursor);
             self.entries = entries.into();
         }
     }

@@ -116,6 +116,20 @@ fn three_corrupt_voters_keep_the_others_from_continuing_without_their_entry() {
 }
 
 #[test]
+fn one_voter_that_knows_of_lost_data_keeps_empty_voters_from_starting_again() {
+    let mut cluster = Cluster::start();
+    let [leader, ..] = cluster.sort_voters();
+    cluster.propose(leader, "entry");
+    ALL.into_iter().for_each(|node| cluster.wipe_node(node));
+    cluster.corrupt_node(leader);
+    cluster.run_for_seconds(10);
+    assert_eq!(cluster.find_leader(&ALL), None);
+    for node in ALL {
+        assert_eq!(cluster.get_consensus(node).get_status().corrupt_voters, [leader]);
+    }
+}
+
+#[test]
 fn commit_waits_once_for_a_follower_that_does_not_execute() {
     let mut cluster = Cluster::start();
     let [leader, follower, ..] = cluster.sort_voters();

@@ -16,6 +16,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::oneshot;
 
+use super::mismatches::Mismatches;
 use super::{Event, EventSender};
 use crate::engine::EngineStatus;
 
@@ -23,14 +24,18 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 16 * 1024;
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-type Failure = (StatusCode, &'static str);
+type Failure = (StatusCode, String);
 
 /// Serves one request per connection, so that one timeout bounds everything that a client can do.
-pub(super) async fn serve_http(mut listener: Listener, sender: EventSender) {
+pub(super) async fn serve_http(
+    mut listener: Listener,
+    sender: EventSender,
+    mismatches: Mismatches,
+) {
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(check_health))
-        .route("/readyz", get(check_readiness))
+        .route("/readyz", get(move |sender| check_readiness(sender, mismatches)))
         .with_state(sender);
     loop {
         let (stream, _) = listener.accept().await;
@@ -50,21 +55,29 @@ async fn request_status(sender: &EventSender) -> Result<EngineStatus, Failure> {
         receiver.await.ok()
     };
     let status = tokio::time::timeout(STATUS_TIMEOUT, request).await.ok().flatten();
-    status.ok_or((StatusCode::SERVICE_UNAVAILABLE, "the event loop does not respond\n"))
+    status.ok_or_else(|| {
+        (StatusCode::SERVICE_UNAVAILABLE, "the event loop does not respond\n".to_owned())
+    })
 }
 
 async fn check_health(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
     request_status(&sender).await.map(|_| "ok\n")
 }
 
-async fn check_readiness(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
+async fn check_readiness(
+    State(sender): State<EventSender>,
+    mismatches: Mismatches,
+) -> Result<&'static str, Failure> {
+    if let Some(error) = mismatches.find_quorum_error() {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, format!("cannot use the voters: {error}\n")));
+    }
     let problem = match request_status(&sender).await? {
         EngineStatus { is_draining: true, .. } => "the executor is draining\n",
         EngineStatus { lease: None, .. } => "the executor has no lease\n",
         EngineStatus { lease_margin: Duration::ZERO, .. } => "the executor is suspended\n",
         _ => return Ok("ok\n"),
     };
-    Err((StatusCode::SERVICE_UNAVAILABLE, problem))
+    Err((StatusCode::SERVICE_UNAVAILABLE, problem.to_owned()))
 }
 
 async fn get_metrics(State(sender): State<EventSender>) -> Result<impl IntoResponse, Failure> {

@@ -3,13 +3,14 @@
 use std::io;
 
 use leasehold_config::ExecutorConfig;
-use leasehold_net::{ClientConnection, Connector, NodeIdentity, write_frame};
+use leasehold_net::{ClientConnection, Connector, NodeIdentity, find_protocol_error, write_frame};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
 use leasehold_protocol::{ChainId, Error, NodeIndex};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use super::mismatches::Mismatches;
 use super::{Event, EventSender};
 
 /// Far above the requests of the blocks in which a commit is valid.
@@ -40,6 +41,7 @@ pub(super) struct Links {
     connector: Connector,
     runtime: Handle,
     sender: EventSender,
+    mismatches: Mismatches,
     last_generation: u64,
 }
 
@@ -49,6 +51,7 @@ impl Links {
         connector: Connector,
         runtime: Handle,
         sender: EventSender,
+        mismatches: Mismatches,
     ) -> Self {
         Self {
             addresses: config.voters.clone(),
@@ -57,6 +60,7 @@ impl Links {
             connector,
             runtime,
             sender,
+            mismatches,
             last_generation: 0,
         }
     }
@@ -66,7 +70,11 @@ impl Links {
         self.links[usize::from(node)].as_ref().is_some_and(|link| link.generation == generation)
     }
 
+    /// The engine treats an attempt that is skipped as one that timed out.
     pub fn connect_voter(&mut self, node: NodeIndex) {
+        if self.mismatches.is_backing_off(node) {
+            return;
+        }
         self.last_generation += 1;
         let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let task = LinkTask {
@@ -76,6 +84,7 @@ impl Links {
             chain_id: self.chain_id,
             connector: self.connector.clone(),
             sender: self.sender.clone(),
+            mismatches: self.mismatches.clone(),
         };
         let task = self.runtime.spawn(task.run_link(receiver)).abort_handle();
         self.links[usize::from(node)] =
@@ -98,6 +107,7 @@ struct LinkTask {
     chain_id: ChainId,
     connector: Connector,
     sender: EventSender,
+    mismatches: Mismatches,
 }
 
 impl LinkTask {
@@ -121,8 +131,13 @@ impl LinkTask {
         let to_io_error = |error: Error| io::Error::new(io::ErrorKind::InvalidData, error);
         let identity = NodeIdentity::Ledger(self.node);
         let stream = self.connector.connect_to_node(&self.address, identity).await?;
-        let ClientConnection { mut reader, mut writer, nonce } =
-            ClientConnection::open(stream, self.chain_id).await?;
+        let connection = ClientConnection::open(stream, self.chain_id).await;
+        if let Some(error) = connection.as_ref().err().and_then(find_protocol_error) {
+            self.mismatches.record_handshake(self.node, Some(error));
+            return Ok(());
+        }
+        let ClientConnection { mut reader, mut writer, nonce } = connection?;
+        self.mismatches.record_handshake(self.node, None);
         self.send_event(LinkEvent::Connected { nonce }).await?;
 
         let write_requests = async {

@@ -10,6 +10,7 @@ mod congestion;
 mod event_loop;
 mod http;
 mod links;
+mod mismatches;
 mod process;
 
 use std::io;
@@ -24,6 +25,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::event_loop::{EventLoop, WAKER_TOKEN};
 use self::links::{LinkEvent, Links};
+use self::mismatches::Mismatches;
 use crate::engine::{Engine, EngineConfig, EngineStatus};
 
 const EVENT_QUEUE_LENGTH: usize = 64;
@@ -76,10 +78,11 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let (queue, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
     let sender = EventSender { queue, waker: Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?) };
     let tls = config.load_server_tls()?;
+    let mismatches = Mismatches::default();
     {
         let _context = runtime.enter();
         let listener = Listener::bind(config.http_listen, tls.clone(), HTTP_LIMITS)?;
-        runtime.spawn(http::serve_http(listener, sender.clone()));
+        runtime.spawn(http::serve_http(listener, sender.clone(), mismatches.clone()));
         for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
             let (mut signals, sender) = (signal(kind)?, sender.clone());
             runtime.spawn(async move {
@@ -90,7 +93,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         }
     }
     let connector = Connector::new(config.load_client_tls()?);
-    let links = Links::new(&config, connector, runtime.handle().clone(), sender);
+    let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
     let result =
         EventLoop::new(&config, engine, poll, tls, links, events, huge_pages)?.run_until_drained();
     runtime.shutdown_background();

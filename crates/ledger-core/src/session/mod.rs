@@ -15,7 +15,7 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{Body, Error, SignedTransaction, Time};
 pub use reads::ReadBatchId;
-use reads::Reads;
+use reads::{ReadResult, Reads};
 use streams::Streams;
 pub use transfers::Transfers;
 
@@ -119,8 +119,10 @@ impl Session {
             }
             LedgerRequest::Watch { id, filter, after_height } => {
                 let after_height = after_height.unwrap_or(view.get_height());
-                let add = |()| self.streams.add_watch(id, filter, after_height);
-                (id, view.check_recovered().and_then(add))
+                let result = (view.check_recovered())
+                    .and_then(|()| self.reads.check_watch(now, view, id, after_height))
+                    .and_then(|()| self.streams.add_watch(id, filter, after_height));
+                (id, result)
             }
             LedgerRequest::FollowLease { id, lease, after_height, proof } => {
                 let commands = &mut self.commands;
@@ -165,8 +167,21 @@ impl Session {
     pub fn poll_response(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
         (self.responses.pop_front())
             .or_else(|| self.streams.poll_feed(view))
-            .or_else(|| self.reads.poll_response(now, view))
+            .or_else(|| self.poll_reads(now, view))
             .or_else(|| self.streams.poll_watches(view))
+    }
+
+    fn poll_reads(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
+        Some(match self.reads.poll_result(now, view)? {
+            ReadResult::Query(id, Ok(answer)) => {
+                LedgerResponse::Answer { id, height: view.get_height(), answer }
+            }
+            ReadResult::Query(id, Err(error)) => LedgerResponse::Refused { id, error },
+            ReadResult::WatchFailure(id, error) => {
+                self.streams.cancel(id, &mut self.commands);
+                LedgerResponse::Refused { id, error }
+            }
+        })
     }
 
     fn submit(&mut self, view: &View, id: RequestId, encoding: Bytes) -> Result<(), Error> {

@@ -1,12 +1,15 @@
 //! The queries of one connection that wait for a read index or for a height.
+//!
+//! A position that is ahead of this node's state may be one that another node has served, or one
+//! that the chain never had. Only a read index tells the two apart.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use leasehold_consensus::LogIndex;
-use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
-use leasehold_protocol::wire::{LedgerResponse, RequestId};
-use leasehold_protocol::{Consistency, Error, Height, Query, Time};
+use leasehold_protocol::limits::{MAX_REQUEST_FRAME_BYTES, MAX_VALIDITY_BLOCKS};
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{Answer, Consistency, Counter, Error, Height, Query, Time};
 
 use super::refuse_overload;
 use crate::View;
@@ -15,15 +18,24 @@ use crate::View;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each read is charged its encoding and `size_of::<Read>()`.
 const MAX_PENDING_BYTES: usize = 2 * MAX_REQUEST_FRAME_BYTES;
+/// How far ahead of the chain a long poll may be: enough to await a transaction's last block.
+const MAX_POLL_BLOCKS: u64 = MAX_VALIDITY_BLOCKS + 1;
 
 /// Increases with each batch of one session.
 pub type ReadBatchId = u64;
 
 struct Read {
     id: RequestId,
-    query: Query,
+    /// `None` only checks that the chain has reached `min_height`, after which a watch starts.
+    query: Option<Query>,
+    min_height: Height,
     byte_count: usize,
     deadline: Time,
+}
+
+pub(super) enum ReadResult {
+    Query(RequestId, Result<Answer, Error>),
+    WatchFailure(RequestId, Error),
 }
 
 #[derive(Default)]
@@ -51,22 +63,55 @@ impl Reads {
         query: Query,
         byte_count: usize,
     ) -> Result<(), Error> {
+        let (min_height, is_local) = match consistency {
+            Consistency::Linearizable => (Height::ZERO, false),
+            Consistency::MinHeight(height) => (height, !is_ahead(view, height, &query)),
+        };
+        let read = self.admit_read(now, id, Some(query), min_height, byte_count)?;
+        match is_local {
+            true => self.add_poll(view, read),
+            false => self.unconfirmed.push_back((self.open_batch, read)),
+        }
+        Ok(())
+    }
+
+    /// Makes `poll_result` fail the watch `id` later, unless the chain has `after_height`.
+    pub fn check_watch(
+        &mut self,
+        now: Time,
+        view: &View,
+        id: RequestId,
+        after_height: Height,
+    ) -> Result<(), Error> {
+        if after_height <= view.get_height() {
+            return view.state.check_position(Counter::Height, after_height.0);
+        }
+        let read = self.admit_read(now, id, None, after_height, 0)?;
+        self.unconfirmed.push_back((self.open_batch, read));
+        Ok(())
+    }
+
+    fn admit_read(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        query: Option<Query>,
+        min_height: Height,
+        byte_count: usize,
+    ) -> Result<Read, Error> {
         let byte_count = byte_count + size_of::<Read>();
         if self.pending_bytes + byte_count > MAX_PENDING_BYTES {
             return Err(refuse_overload("bytes of queries", MAX_PENDING_BYTES));
         }
         self.pending_bytes += byte_count;
-        let read = Read { id, query, byte_count, deadline: now + READ_TIMEOUT };
-        match consistency {
-            Consistency::Linearizable => self.unconfirmed.push_back((self.open_batch, read)),
-            Consistency::MinHeight(height) => {
-                let height = height.max(view.get_height());
-                self.poll_count += 1;
-                self.polls.insert((height, self.poll_count), read);
-                self.poll_heights.insert(self.poll_count, height);
-            }
-        }
-        Ok(())
+        Ok(Read { id, query, min_height, byte_count, deadline: now + READ_TIMEOUT })
+    }
+
+    fn add_poll(&mut self, view: &View, read: Read) {
+        let height = read.min_height.max(view.get_height());
+        self.poll_count += 1;
+        self.polls.insert((height, self.poll_count), read);
+        self.poll_heights.insert(self.poll_count, height);
     }
 
     pub fn take_batch(&mut self) -> Option<ReadBatchId> {
@@ -90,17 +135,34 @@ impl Reads {
         poll.into_iter().chain(linearizable).map(|read| read.deadline).min()
     }
 
-    pub fn poll_response(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
-        let (read, readiness) =
-            self.pop_linearizable(now, view).or_else(|| self.pop_poll(now, view))?;
-        self.pending_bytes -= read.byte_count;
-        let id = read.id;
-        // A restore can have released the state since the read arrived.
-        let readiness = readiness.and_then(|()| view.check_recovered());
-        Some(match readiness.and_then(|()| view.state.answer_query(&read.query)) {
-            Ok(answer) => LedgerResponse::Answer { id, height: view.get_height(), answer },
-            Err(error) => LedgerResponse::Refused { id, error },
-        })
+    /// Returns the answer to a query, or the failure of a query or of a watch.
+    pub fn poll_result(&mut self, now: Time, view: &View) -> Option<ReadResult> {
+        loop {
+            let (read, readiness) =
+                self.pop_linearizable(now, view).or_else(|| self.pop_poll(now, view))?;
+            let block_count = read.min_height.count_since(view.get_height());
+            if readiness.is_ok()
+                && read.query.is_some()
+                && (1..=MAX_POLL_BLOCKS).contains(&block_count)
+            {
+                self.add_poll(view, Read { deadline: now + READ_TIMEOUT, ..read });
+                continue;
+            }
+            self.pending_bytes -= read.byte_count;
+            // A restore can have released the state since the read arrived.
+            let readiness = (readiness.and_then(|()| view.check_recovered()))
+                .and_then(|()| view.state.check_position(Counter::Height, read.min_height.0));
+            match (read.query, readiness) {
+                (Some(query), readiness) => {
+                    let result = readiness.and_then(|()| view.state.answer_query(&query));
+                    return Some(ReadResult::Query(read.id, result));
+                }
+                (None, Err(error)) if block_count > 0 => {
+                    return Some(ReadResult::WatchFailure(read.id, error));
+                }
+                (None, _) => {}
+            }
+        }
     }
 
     fn pop_linearizable(&mut self, now: Time, view: &View) -> Option<(Read, Result<(), Error>)> {
@@ -137,4 +199,11 @@ impl Reads {
     fn find_oldest_poll(&self) -> Option<(Height, u64)> {
         self.poll_heights.first_key_value().map(|(serial, height)| (*height, *serial))
     }
+}
+
+/// Whether `view` alone cannot show that the chain has the positions of a local read.
+fn is_ahead(view: &View, min_height: Height, query: &Query) -> bool {
+    let last_cursor = Some(view.state.get_last_outcome_cursor());
+    min_height.count_since(view.get_height()) > MAX_POLL_BLOCKS
+        || matches!(query, Query::Outcomes { after_cursor, .. } if *after_cursor > last_cursor)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
-use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Consistency, Height, Query, WatchFilter};
 
 use crate::fixture::*;
@@ -40,7 +40,7 @@ fn a_read_waits_until_a_read_index_requested_after_it_is_published() {
 #[test]
 fn a_long_poll_ends_at_its_height_or_at_its_deadline() {
     let mut node = Node::start_leading();
-    send_query(&mut node, Consistency::MinHeight(Height(1000)));
+    send_query(&mut node, Consistency::MinHeight(Height(100)));
     send_query(&mut node, Consistency::MinHeight(Height(1)));
     assert_eq!(node.take_responses(ALICE), []);
     node.run_block();
@@ -48,6 +48,30 @@ fn a_long_poll_ends_at_its_height_or_at_its_deadline() {
     node.now += Duration::from_secs(5);
     assert_eq!(node.take_kinds(ALICE), ["unavailable"]);
     assert_eq!(node.sessions[ALICE].get_deadline(), None);
+}
+
+#[test]
+fn a_position_ahead_of_the_node_fails_only_if_a_read_index_shows_that_the_chain_lacks_it() {
+    let mut node = Node::start_leading();
+    node.seal_block();
+    for (id, height) in [(1, 1), (2, 2)] {
+        let (filter, after_height) = (WatchFilter::Prefix(String::new()), Some(Height(height)));
+        node.send_request(ALICE, LedgerRequest::Watch { id, filter, after_height });
+    }
+    send_query(&mut node, Consistency::MinHeight(Height(1000)));
+    let query = Query::Outcomes { owner: None, after_cursor: Some(1), limit: 1 };
+    let consistency = Consistency::MinHeight(Height(0));
+    node.send_request(ALICE, LedgerRequest::Query { id: 3, consistency, query });
+    let batch = node.sessions[ALICE].take_read_batch().unwrap();
+    node.sessions[ALICE].handle_read_index(batch, Some(1));
+    assert_eq!(node.take_responses(ALICE), []);
+    node.commit_log();
+    assert_eq!(node.take_kinds(ALICE), ["height_not_reached"; 3]);
+    for _ in 0..2 {
+        node.run_block();
+        let responses = node.take_responses(ALICE);
+        assert!(matches!(responses[..], [LedgerResponse::WatchBlock { id: 1, .. }]));
+    }
 }
 
 #[test]

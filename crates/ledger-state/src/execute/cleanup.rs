@@ -12,10 +12,11 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
+use crate::State;
 use crate::delegation::Delegation;
 use crate::records::{RecordWrite, decode_lock};
-use crate::state::encode_name;
-use crate::store::encode_tuple;
+use crate::state::encode_owner;
+use crate::store::{ByteMap, encode_tuple};
 use crate::usage::{ChargedMap, RowCharge};
 
 /// About 2 ms of work, and the keys of 200 matches a second.
@@ -34,15 +35,18 @@ pub(super) enum Task {
     ForgetReceipt,
     ForgetOutcome,
     ForgetDelegation,
+    /// Removes the used names that a retired prefix covers.
+    ForgetUsedNames,
 }
 
 impl Task {
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 6] = [
         Self::Abandon,
         Self::Archive,
         Self::ForgetReceipt,
         Self::ForgetOutcome,
         Self::ForgetDelegation,
+        Self::ForgetUsedNames,
     ];
 }
 
@@ -54,6 +58,19 @@ pub(super) fn count_transaction_work(signed: &SignedTransaction) -> usize {
 /// Returns the work of copying the delegation's values back, rounded up.
 pub(super) fn count_release_work(row: &Delegation) -> usize {
     row.lineage.keys.len() + (row.get_value_bytes() as usize).div_ceil(UNIT_BYTES)
+}
+
+impl State {
+    pub(crate) fn postpone_tasks(&mut self, block_count: u64) {
+        let mut tasks = ByteMap::default();
+        for (key, _) in self.maps.tasks.iterate_from(&[]) {
+            let mut key = key.to_vec();
+            let [_, due_height, ..] = key.as_chunks_mut().0 else { unreachable!("a task is due") };
+            *due_height = (u64::from_be_bytes(*due_height) + block_count).to_be_bytes();
+            tasks.insert(&key, &[]);
+        }
+        self.maps.tasks = tasks;
+    }
 }
 
 impl PendingBlock {
@@ -94,6 +111,7 @@ impl PendingBlock {
             Task::ForgetReceipt => self.state.remove_charged(&ChargedMap::RECEIPTS, subject),
             Task::ForgetOutcome => self.forget_outcome(subject),
             Task::ForgetDelegation => self.forget_delegation(subject),
+            Task::ForgetUsedNames => return self.forget_used_names(subject),
         }
         0
     }
@@ -131,9 +149,16 @@ impl PendingBlock {
         let entry: OutcomeEntry = maps.outcomes.get_decoded(key).expect("the outcome is retained");
         maps.owner_outcomes.remove_tuple(&[entry.owner.0.into(), entry.cursor]);
         self.state.remove_charged(&ChargedMap::OUTCOMES, key);
+        self.state.header.last_dropped_cursor = entry.cursor;
+        if self.state.is_replaying_version_2() {
+            self.state.header.last_unattributed_cursor = entry.cursor;
+        } else {
+            let key = encode_owner(entry.owner);
+            self.state.maps.dropped_outcomes.insert_encoded(&key, &entry.cursor);
+        }
     }
 
-    /// A name is free again only after its outcome has left the feed, since that task is due no
+    /// A name is forgotten only after its outcome has left the feed, since that task is due no
     /// later and has priority.
     fn forget_delegation(&mut self, key: &[u8]) {
         let state = &mut self.state;
@@ -141,8 +166,8 @@ impl PendingBlock {
             state.maps.archive.get_decoded(key).expect("the row is archived");
         state.remove_charged(&ChargedMap::ARCHIVE, key);
         if is_terminal(info.end.as_ref()) {
-            state.remove_charged(&ChargedMap::NAMES, &encode_name(info.owner, &info.name));
             state.maps.latest_numbers.remove_tuple(&[info.assignment.origin.0]);
+            self.forget_name(info.owner, &info.name);
         }
     }
 }

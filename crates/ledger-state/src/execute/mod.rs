@@ -10,6 +10,7 @@ mod commit;
 mod executor_names;
 mod lease;
 mod life_cycle;
+mod names;
 mod owner;
 mod placement;
 mod principal;
@@ -262,6 +263,7 @@ impl PendingBlock {
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),
             Body::Administer { principal, changes } => self.apply_administer(principal, changes),
             Body::Cordon { executor, is_cordoned } => Ok(self.apply_cordon(executor, *is_cordoned)),
+            Body::RetireNames { prefix } => Ok(self.apply_retire_names(signer, prefix)),
             Body::SetQuota(change) => self.apply_quota_change(change),
             Body::Expire(_) => unreachable!("an expiry has no signer"),
         }

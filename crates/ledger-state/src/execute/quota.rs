@@ -30,6 +30,8 @@ impl PendingBlock {
             // Executors keep a commit's growth within their allowances.
             Body::Commit(_) => return Ok(()),
             Body::Resume { .. } | Body::Revoke(_) | Body::RevokeLease(_) | Body::Close(_) => true,
+            // It adds one entry, and the cleanup then frees many.
+            Body::RetireNames { .. } => true,
             _ => false,
         };
         let before = [self.state.get_quota(signer), self.state.get_chain_quota()];

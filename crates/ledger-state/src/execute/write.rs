@@ -67,13 +67,16 @@ impl PendingBlock {
         if let Some(entry) = self.state.find_name(owner, &request.name) {
             return self.repeat_delegate(&lineage, &entry);
         }
+        self.state.check_unused_name(owner, &request.name)?;
         let views = self.state.read_views(keys.iter());
         let conflicts = check_locks(keys, &views, 0..keys.len() as RecordIndex)?;
         let max_bytes = self.state.get_parameters().budget.get_max_delegation_bytes();
         let values =
             run_operations(&self.state, keys, &views, &request.operations, max_bytes)?.to_compact();
         let mut versions: Vec<_> = views.iter().map(|view| view.version).collect();
-        for index in list_written_records(&request.operations, keys.len())? {
+        let written = list_written_records(&request.operations, keys.len())?;
+        let has_writes = !written.is_empty() || self.state.is_replaying_version_2();
+        for index in written {
             versions[usize::from(index)] = self.get_version();
         }
         let size = Size::new(keys, values.get_value_bytes());
@@ -95,7 +98,8 @@ impl PendingBlock {
         }
         let (assignment, executor) = self.assign_lease(lease, None);
         self.state.store_locks(keys, assignment.origin);
-        let entry = NameEntry { origin: assignment.origin, lineage_digest: lineage.digest };
+        let entry =
+            NameEntry { origin: assignment.origin, lineage_digest: lineage.digest, has_writes };
         self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, &request.name), &entry);
         let row = Delegation {
             lineage: Arc::new(lineage),

@@ -325,7 +325,7 @@ impl Ledger {
     }
 
     pub fn list_outcomes(&self) -> Vec<OutcomeEntry> {
-        let query = Query::Outcomes { owner: None, after_cursor: 0, limit: u32::MAX };
+        let query = Query::Outcomes { owner: None, after_cursor: None, limit: u32::MAX };
         let Answer::Outcomes { entries, .. } = self.answer_query(query) else { panic!() };
         entries
     }

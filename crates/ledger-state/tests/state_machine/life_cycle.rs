@@ -269,7 +269,8 @@ fn delegation_is_abandoned_after_ten_minutes_and_forgotten_after_a_day() {
     assert_matches!(&ledger.list_outcomes()[..], [OutcomeEntry { cursor: 2, .. }]);
     assert_eq!(ledger.delegate_keys("match", &["d"]).number, DelegationNumber(3));
     ledger.skip_blocks(OUTCOME_RETENTION_BLOCKS);
-    let query = |after_cursor| Query::Outcomes { owner: None, after_cursor, limit: 1 };
+    let query =
+        |after_cursor| Query::Outcomes { owner: None, after_cursor: Some(after_cursor), limit: 1 };
     assert_eq!(ledger.state.answer_query(&query(1)), Err(Error::Gap { oldest: 3 }));
     assert_eq!(ledger.answer_query(query(2)), Answer::Outcomes { entries: vec![], next_cursor: 2 });
 }

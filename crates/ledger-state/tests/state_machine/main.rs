@@ -3,6 +3,7 @@
 mod administrator;
 mod blocks;
 mod fixture;
+mod history;
 mod life_cycle;
 mod migration;
 mod model;

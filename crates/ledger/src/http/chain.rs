@@ -109,17 +109,7 @@ pub(super) async fn check_health() -> &'static str {
 #[utoipa::path(get, path = "/readyz", tag = "node",
     responses((status = OK, description = "It is ready", body = String)))]
 pub(super) async fn check_readiness(State(server): Shared) -> ApiResult<&'static str> {
-    let status = server.node.get_consensus_status();
-    for (voters, cause) in [
-        (status.silent_voters, "recovery waits for the voters"),
-        (status.corrupt_voters, "recovery needs an operator, because the data is corrupt"),
-    ] {
-        let peers = &server.node.get_config().peers;
-        let addresses: Vec<_> = voters.iter().map(|&node| &peers[usize::from(node)]).collect();
-        if !addresses.is_empty() {
-            return Err(Error::Unavailable(format!("{cause} at {addresses:?}")).into());
-        }
-    }
+    server.node.find_recovery_error().map_or(Ok(()), Err)?;
     server.get_recovered_height()?;
     if server.node.get_status().leader.is_none() {
         return Err(Error::Unavailable("this node knows no leader".to_owned()).into());

@@ -40,7 +40,7 @@ pub(super) struct NameParameters {
 pub(super) struct OutcomeParameters {
     /// The ID of a principal. The default is all owners.
     owner: Option<u32>,
-    /// Starts after this cursor. The default, 0, starts at the oldest outcome that is retained.
+    /// Starts after this cursor. The default is to start at the oldest outcome that is retained.
     after: Option<u64>,
     #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<u32>,
@@ -130,15 +130,15 @@ pub(super) async fn list_outcomes(
     State(server): Shared,
     Query(OutcomeParameters { owner, after, limit, min_height }): Query<OutcomeParameters>,
 ) -> ApiResult {
-    let (after_cursor, limit) = (after.unwrap_or(0), check_page_length(limit)?);
-    server.respond_with(&read_outcomes(&server, min_height, owner, after_cursor, limit).await?)
+    let limit = check_page_length(limit)?;
+    server.respond_with(&read_outcomes(&server, min_height, owner, after, limit).await?)
 }
 
 pub(super) async fn read_outcomes(
     server: &Server,
     min_height: Option<u64>,
     owner: Option<u32>,
-    after_cursor: u64,
+    after_cursor: Option<u64>,
     limit: u32,
 ) -> ApiResult<OutcomePage> {
     let query = protocol::Query::Outcomes { owner: owner.map(PrincipalId), after_cursor, limit };

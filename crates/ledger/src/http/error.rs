@@ -1,6 +1,5 @@
 //! Failures as JSON responses, and extractors that report theirs in that form.
 
-use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequest, FromRequestParts, rejection::JsonRejection};
@@ -8,6 +7,7 @@ use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::{Extension, Json};
 use leasehold_api::{ErrorDetail, ErrorResponse};
 use leasehold_protocol::Error;
 use percent_encoding::percent_decode_str;
@@ -46,8 +46,8 @@ impl From<Error> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let retry_after = self.detail.retry_after_ms.map(|ms| (RETRY_AFTER, ms.div_ceil(1000)));
-        (self.status, AppendHeaders(retry_after), Json(ErrorResponse { error: self.detail }))
-            .into_response()
+        let body = Json(ErrorResponse { error: self.detail.clone() });
+        (self.status, AppendHeaders(retry_after), Extension(self.detail), body).into_response()
     }
 }
 

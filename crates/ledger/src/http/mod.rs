@@ -2,6 +2,7 @@
 
 mod activity;
 mod chain;
+mod chain_guard;
 mod connection;
 mod dashboard;
 mod delegations;
@@ -21,7 +22,7 @@ use axum::Router;
 use axum::extract::OriginalUri;
 use axum::http::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{Method, StatusCode};
-use axum::middleware::{from_fn, map_response, map_response_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
@@ -70,17 +71,19 @@ pub(crate) fn start_http_server(node: NodeHandle) -> io::Result<Runtime> {
 
 fn create_router(server: Arc<Server>) -> Router {
     let (api, specification) = OpenApiRouter::with_openapi(specification::create_specification())
+        .routes(routes!(streams::watch_records))
+        .routes(routes!(streams::watch_delegation))
+        .routes(routes!(streams::watch_outcomes))
+        // A layer applies to the routes before it.
+        .layer(from_fn(streams::keep_reconnecting))
         .routes(routes!(records::get_records))
         .routes(routes!(records::read_records))
         .routes(routes!(records::list_records))
-        .routes(routes!(streams::watch_records))
         .routes(routes!(delegations::list_delegations))
         .routes(routes!(delegations::find_delegation))
         .routes(routes!(delegations::get_delegation))
         .routes(routes!(delegations::get_checkpoint))
-        .routes(routes!(streams::watch_delegation))
         .routes(routes!(delegations::list_outcomes))
-        .routes(routes!(streams::watch_outcomes))
         .routes(routes!(transactions::submit_transaction))
         .routes(routes!(transactions::get_receipt))
         .routes(routes!(chain::list_blocks))
@@ -105,6 +108,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
+        .layer(from_fn_with_state(server.clone(), chain_guard::check_chain_id))
         .layer(from_fn(connection::receive_body))
         .layer(cors)
         .layer(map_response(forbid_sniffing))

@@ -104,7 +104,7 @@ impl Server {
     }
 
     /// Refuses at once a height that would only time out.
-    pub fn check_reachable(&self, height: Height) -> ApiResult<()> {
+    fn check_reachable(&self, height: Height) -> ApiResult<()> {
         let own_height = self.get_recovered_height()?;
         if height.count_since(own_height) <= MAX_WAIT_BLOCKS {
             return Ok(());
@@ -116,7 +116,8 @@ impl Server {
     pub fn get_recovered_height(&self) -> Result<Height, Error> {
         let status = self.node.get_status();
         match status.role {
-            NodeRole::Recovering => Err(Error::Unavailable("this node is recovering".to_owned())),
+            NodeRole::Recovering => Err((self.node.find_recovery_error())
+                .unwrap_or_else(|| Error::Unavailable("this node is recovering".to_owned()))),
             _ => Ok(status.height),
         }
     }

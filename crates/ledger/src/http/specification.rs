@@ -5,9 +5,11 @@ use serde_json::Value;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 
+use super::chain_guard;
+
 const DESCRIPTION: &str = "Reads are public. A write is a signed transaction. Bytes are in base64.\n\n\
-    `/v1/socket` is a WebSocket, which OpenAPI cannot describe. Each of its binary messages is the \
-    payload of one frame of the binary protocol, beginning with the handshake.";
+    `/v1/socket` is a WebSocket, which OpenAPI cannot describe. It carries the binary protocol of \
+    the SDKs.";
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Leasehold ledger API", description = DESCRIPTION), components(schemas(ErrorResponse, WatchEvent)))]
@@ -31,6 +33,7 @@ pub(super) fn create_specification() -> openapi::OpenApi {
 pub(super) fn encode_specification(mut specification: openapi::OpenApi) -> String {
     let paths = specification.paths.paths.values_mut();
     for operation in paths.flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
+        operation.parameters.get_or_insert_default().push(chain_guard::describe_parameter().into());
         for (status, description) in ERROR_STATUSES {
             let content = Content::new(Some(Ref::from_schema_name("ErrorResponse")));
             let response = ResponseBuilder::new()

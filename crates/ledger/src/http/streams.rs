@@ -4,19 +4,21 @@
 //! no queue. One that falls behind the retained history gets a `gap` error.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::HeaderMap;
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use axum::response::IntoResponse;
+use axum::extract::{Request, State};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderName, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, Stream};
 use futures_util::{FutureExt, StreamExt};
-use leasehold_api::{ErrorResponse, WatchEvent};
+use leasehold_api::{ErrorDetail, ErrorResponse, WatchEvent};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{
-    self as protocol, DelegationNumber, Error, Height, WatchFilter, check_limit,
+    self as protocol, Counter, DelegationNumber, Error, Height, WatchFilter, check_limit,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -27,6 +29,11 @@ use super::error::{ApiError, ApiResult, Path, Query};
 use super::server::{Server, Shared};
 
 const OUTCOMES_PER_READ: u32 = 256;
+const EVENT_STREAM_TYPE: &str = "text/event-stream";
+const STREAM_HEADERS: [(HeaderName, &str); 2] =
+    [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-store")];
+/// Random, so that the clients of a restarted node do not all return at once.
+const RECONNECT_MS: Range<u32> = 500..1500;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -52,7 +59,7 @@ pub(super) struct HeightParameters {
 pub(super) struct FeedParameters {
     /// The ID of a principal. The default is all owners.
     owner: Option<u32>,
-    /// Starts after this cursor. The default, 0, starts at the oldest outcome that is retained.
+    /// Starts after this cursor. The default is to start at the oldest outcome that is retained.
     after: Option<u64>,
 }
 
@@ -82,7 +89,7 @@ pub(super) async fn watch_records(
 ) -> ApiResult {
     let prefix = prefix.unwrap_or_default();
     check_limit("the prefix's size in bytes", prefix.len(), MAX_KEY_BYTES)?;
-    serve_watch(server, WatchFilter::Prefix(prefix), parse_last_event_id(&headers)?.or(after))
+    serve_watch(server, WatchFilter::Prefix(prefix), parse_last_event_id(&headers)?.or(after)).await
 }
 
 /// Watches a delegation, its records and its successors
@@ -101,12 +108,17 @@ pub(super) async fn watch_delegation(
     let after = parse_last_event_id(&headers)?.or(after);
     let query = protocol::Query::Delegations { numbers: vec![number], with_keys: false };
     read_delegation(&server, None, query, format!("delegation {number}")).await?;
-    serve_watch(server, WatchFilter::Delegation(number), after)
+    serve_watch(server, WatchFilter::Delegation(number), after).await
 }
 
-fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64>) -> ApiResult {
-    let after = after.unwrap_or(server.get_recovered_height()?.0);
-    server.check_reachable(Height(after))?;
+async fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64>) -> ApiResult {
+    let own_height = server.get_recovered_height()?.0;
+    let after = after.unwrap_or(own_height);
+    if after > own_height {
+        // The watch would find this out by itself, but too late for the response's status.
+        server.run_query(None, protocol::Query::Parameters).await?;
+        server.node.get_view().state.check_position(Counter::Height, after)?;
+    }
     let events =
         stream::unfold(server.node.watch(filter, Some(Height(after))), async |mut watch| {
             let event = watch.next_block().await.map_err(ApiError::from).map(|block| {
@@ -131,13 +143,15 @@ pub(super) async fn watch_outcomes(
     headers: HeaderMap,
     Query(FeedParameters { owner, after }): Query<FeedParameters>,
 ) -> ApiResult {
-    let after = parse_last_event_id(&headers)?.or(after).unwrap_or(0);
+    let after = parse_last_event_id(&headers)?.or(after);
     // This linearizable read brings the node up to a cursor that came from another node.
-    read_outcomes(&server, None, owner, after, 1).await?;
+    let page = read_outcomes(&server, None, owner, after, 1).await?;
+    let first_cursor = page.outcomes.first().map(|entry| entry.cursor);
+    let after = after.unwrap_or(first_cursor.map_or(page.next_cursor, |cursor| cursor - 1));
     let events = stream::try_unfold((server.clone(), after, 0), move |state| async move {
         let (server, cursor, min_height) = state;
         server.node.wait_for_height(Height(min_height)).await;
-        let page = read_outcomes(&server, Some(0), owner, cursor, OUTCOMES_PER_READ).await?;
+        let page = read_outcomes(&server, Some(0), owner, Some(cursor), OUTCOMES_PER_READ).await?;
         let mut events = Vec::new();
         for entry in &page.outcomes {
             append_event(&mut events, "outcome", Some(entry.cursor), entry);
@@ -188,6 +202,26 @@ fn respond_with_events(
         })
     });
     let chunks = stream::iter(start.into_iter().flatten()).chain(rest).map(Ok::<_, Infallible>);
-    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    Ok((STREAM_HEADERS, Body::from_stream(chunks)).into_response())
+}
+
+/// An `EventSource` reconnects after a stream has ended, but never after a status other than 200.
+/// So it gets a temporary refusal as a stream with one `error` event.
+pub(super) async fn keep_reconnecting(request: Request, next: Next) -> Response {
+    let headers = request.headers();
+    let is_event_source = headers.contains_key(LAST_EVENT_ID)
+        || headers.get(ACCEPT).is_some_and(|value| value == EVENT_STREAM_TYPE);
+    let mut response = next.run(request).await;
+    let is_temporary = matches!(
+        response.status(),
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS
+    );
+    match response.extensions_mut().remove::<ErrorDetail>() {
+        Some(error) if is_event_source && is_temporary => {
+            let mut event = format!("retry: {}\n", rand::random_range(RECONNECT_MS)).into_bytes();
+            append_event(&mut event, "error", None, &ErrorResponse { error });
+            (STREAM_HEADERS, event).into_response()
+        }
+        _ => response,
+    }
 }

@@ -78,6 +78,10 @@ pub enum Body {
         is_cordoned: bool,
     },
     SetQuota(QuotaChange),
+    /// Refuses, for good, every new delegation of the signer whose name has this prefix.
+    RetireNames {
+        prefix: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +135,7 @@ impl Body {
             Self::Administer { .. } => "administer",
             Self::Cordon { .. } => "cordon",
             Self::SetQuota(_) => "set_quota",
+            Self::RetireNames { .. } => "retire_names",
         }
     }
 
@@ -156,6 +161,7 @@ impl Body {
             | Self::Expire(Expiry::Lease(_))
             | Self::Administer { .. }
             | Self::SetQuota(_)
+            | Self::RetireNames { .. }
             | Self::Cordon { .. } => 0,
         };
         (delegation_count, delegation_count)

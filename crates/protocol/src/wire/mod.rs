@@ -1,7 +1,9 @@
 //! Framing and the handshake of the binary protocol.
 //!
-//! A frame is a little-endian `u32` length and a payload. Over WebSocket, a binary message is one
-//! payload. Each side's first payload is a [`Hello`], sent without waiting for the other's. Every
+//! A frame is a little-endian `u32` length and a payload. Over WebSocket, each message of the client
+//! is one payload, and those of the server carry its frames in pieces.
+//!
+//! Each side's first payload is a [`Hello`], sent without waiting for the other's. Every
 //! later payload is one or more concatenated postcard messages.
 
 mod executor;
@@ -48,7 +50,7 @@ impl Hello {
         }
         let hello: Self = decode_value(fields)?;
         if hello.chain_id != chain_id {
-            return Err(Error::Unauthorized(format!(
+            return Err(Error::ChainMismatch(format!(
                 "the peer is on chain {}, not {chain_id}",
                 hello.chain_id
             )));

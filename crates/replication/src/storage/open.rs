@@ -42,6 +42,7 @@ impl Storage {
             hard_state: HardState::default(),
             restart_point: SnapshotMetadata::default(),
             quarantine: Quarantine::open(directory)?,
+            is_lost: false,
             sync_mark: SyncMark::open(directory, chain_id)?,
             reader: LogReader::default(),
             snapshots: SnapshotStore::open(directory, chain_id)?,

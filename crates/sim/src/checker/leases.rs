@@ -187,7 +187,7 @@ impl Checker {
             _ => None,
         };
         let mut expected: Vec<_> = numbers.filter_map(get_outcome).collect();
-        let query = Query::Outcomes { owner: None, after_cursor: 0, limit: 1000 };
+        let query = Query::Outcomes { owner: None, after_cursor: None, limit: 1000 };
         let Ok(Answer::Outcomes { entries, .. }) = self.get_state().answer_query(&query) else {
             panic!("the query for the outcomes has no answer");
         };

@@ -216,7 +216,7 @@ pub struct NameEntry {
 
 impl From<NameEntry> for state::NameEntry {
     fn from(NameEntry { origin, lineage_digest }: NameEntry) -> Self {
-        Self { origin, lineage_digest }
+        Self { origin, lineage_digest, has_writes: true }
     }
 }
 

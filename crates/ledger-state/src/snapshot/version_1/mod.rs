@@ -94,6 +94,8 @@ pub(super) fn read_state(input: &mut impl Read) -> io::Result<State> {
     convert_values::<layouts::OutcomeEntry, protocol::OutcomeEntry>(&mut state.maps.outcomes)?;
     convert_values::<protocol::Receipt, StoredReceipt>(&mut state.maps.receipts)?;
     count_lease_bytes(&mut state)?;
+    state.header.last_dropped_cursor = state.get_oldest_outcome_cursor().saturating_sub(1);
+    state.header.last_unattributed_cursor = state.header.last_dropped_cursor;
     state.version_1_hash = Some(hash);
     Ok(state.recount_usage())
 }

@@ -1,0 +1,75 @@
+//! The names that can never start a delegation again.
+//!
+//! A name identifies a `Delegate` request across retries, and is forgotten a day after its outcome.
+//! If the request wrote records, as an entry fee does, a later retry would write them again. Such a
+//! name stays in `Maps::used_names` until its owner retires a prefix of it, which refuses all names
+//! with that prefix in one entry.
+
+use leasehold_protocol::{Effect, Error, PrincipalId};
+
+use super::PendingBlock;
+use super::cleanup::Task;
+use crate::State;
+use crate::state::{NameEntry, encode_name};
+use crate::usage::ChargedMap;
+
+/// The used names that one task removes.
+const NAMES_PER_TASK: usize = 64;
+
+impl State {
+    /// Checks a name that has no delegation.
+    pub(super) fn check_unused_name(&self, owner: PrincipalId, name: &str) -> Result<(), Error> {
+        let reason = if self.maps.used_names.get_value(&encode_name(owner, name)).is_some() {
+            "its delegation wrote records at the start, and has ended".to_owned()
+        } else if let Some(prefix) = self.find_retired_prefix(owner, name) {
+            format!("its owner has retired the prefix {prefix:?}")
+        } else {
+            return Ok(());
+        };
+        Err(Error::NameUsed { name: name.to_owned(), reason })
+    }
+
+    fn find_retired_prefix<'a>(&self, owner: PrincipalId, name: &'a str) -> Option<&'a str> {
+        let (key, mut cursor) = (encode_name(owner, name), self.maps.retired_names.create_cursor());
+        let name_offset = key.len() - name.len();
+        let length = (1..=name.len())
+            .find(|length| cursor.get_value(&key[..name_offset + length]).is_some())?;
+        Some(&name[..length])
+    }
+}
+
+impl PendingBlock {
+    pub(super) fn apply_retire_names(&mut self, owner: PrincipalId, prefix: &str) -> Effect {
+        if self.state.find_retired_prefix(owner, prefix).is_none() {
+            let key = encode_name(owner, prefix);
+            self.state.insert_charged(&ChargedMap::RETIRED_NAMES, &key, &());
+            self.schedule_task(Task::ForgetUsedNames, self.get_height(), &key);
+        }
+        Effect::Done
+    }
+
+    /// Follows the removal of the last delegation with `name`.
+    pub(super) fn forget_name(&mut self, owner: PrincipalId, name: &str) {
+        let key = encode_name(owner, name);
+        let entry: Option<NameEntry> = self.state.maps.names.get_decoded(&key);
+        self.state.remove_charged(&ChargedMap::NAMES, &key);
+        if entry.is_some_and(|entry| entry.has_writes)
+            && !self.state.is_replaying_version_2()
+            && self.state.find_retired_prefix(owner, name).is_none()
+        {
+            self.state.insert_charged(&ChargedMap::USED_NAMES, &key, &());
+        }
+    }
+
+    /// Removes some of the used names whose key has `key_prefix`, and returns their number.
+    pub(super) fn forget_used_names(&mut self, key_prefix: &[u8]) -> usize {
+        let entries = self.state.maps.used_names.iterate_from(key_prefix);
+        let keys = entries.map_while(|(key, _)| key.starts_with(key_prefix).then(|| key.to_vec()));
+        let keys: Vec<_> = keys.take(NAMES_PER_TASK).collect();
+        keys.iter().for_each(|key| self.state.remove_charged(&ChargedMap::USED_NAMES, key));
+        if keys.len() == NAMES_PER_TASK {
+            self.schedule_task(Task::ForgetUsedNames, self.get_height(), key_prefix);
+        }
+        keys.len()
+    }
+}

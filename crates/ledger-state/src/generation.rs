@@ -1,0 +1,80 @@
+//! Generations, which keep the positions of a restored chain apart from those of its original.
+//!
+//! The chain from which a backup was taken went on to issue heights, outcome cursors and delegation
+//! numbers. A restored chain therefore continues each counter at the start of a range of its own,
+//! and records where the backup ended. A position up to there is history that both chains share,
+//! and one in the skipped range can only come from another chain. Record versions consist of
+//! heights and delegation numbers, so no guard from the lost history matches either.
+
+use leasehold_protocol::{Counter, Error, Height};
+
+use crate::State;
+use crate::store::{ByteMap, encode_tuple};
+
+/// 12 years of blocks. A counter that outgrows its range only makes the next restore skip one.
+const GENERATION_HEIGHTS: u64 = 1_000_000_000;
+/// Applies to outcome cursors and delegation numbers.
+const GENERATION_NUMBERS: u64 = 1000 * GENERATION_HEIGHTS;
+/// Keeps heights within the 39 bits of an executor's versions, and all counters below 2^53.
+const MAX_GENERATION: u32 = 500;
+
+impl State {
+    /// Returns the greatest generation whose range any counter has reached.
+    pub fn get_generation(&self) -> u32 {
+        let header = &self.header;
+        let last_number = header.last_outcome_cursor.max(header.last_delegation_number);
+        (header.height.0 / GENERATION_HEIGHTS).max(last_number / GENERATION_NUMBERS) as u32
+    }
+
+    /// Moves the counters of this state, a backup, to the range of `generation`. Every deadline
+    /// keeps its remaining number of blocks.
+    pub fn start_generation(&mut self, generation: u32) -> Result<(), Error> {
+        let valid_range = self.get_generation() + 1..=MAX_GENERATION;
+        if !valid_range.contains(&generation) {
+            let message = format!("generation is {generation}, outside {valid_range:?}");
+            return Err(Error::Invalid(message));
+        }
+        let header = &mut self.header;
+        let backup_end = (header.height.0, header.last_outcome_cursor);
+        self.maps.restores.insert_encoded(&encode_tuple(&[generation.into()]), &backup_end);
+        let height = Height(u64::from(generation) * GENERATION_HEIGHTS);
+        let block_count = height - std::mem::replace(&mut header.height, height);
+        header.last_outcome_cursor = u64::from(generation) * GENERATION_NUMBERS;
+        header.last_delegation_number = header.last_outcome_cursor;
+        (self.chain.start_height, self.version_1_hash) = (height, None);
+        self.postpone_tasks(block_count);
+        let numbers: Vec<_> = self.delegations.iterate_rows().map(|row| row.get_number()).collect();
+        for number in numbers {
+            self.delegations.update_row(number.0, |row| {
+                row.terms.end_height = row.terms.end_height.saturating_add(block_count);
+            });
+        }
+        Ok(())
+    }
+
+    /// Fails with `ChainMismatch` if a restore skipped `position`, and with `BeyondEnd` if this
+    /// state has not reached it. The latter proves something only for a state that is current.
+    pub fn check_position(&self, counter: Counter, position: u64) -> Result<(), Error> {
+        let (range_length, end) = match counter {
+            Counter::Height => (GENERATION_HEIGHTS, self.header.height.0),
+            Counter::OutcomeCursor => (GENERATION_NUMBERS, self.header.last_outcome_cursor),
+        };
+        if position > end {
+            return Err(Error::BeyondEnd { counter, position, end });
+        }
+        let next_generation = encode_tuple(&[position / range_length + 1]);
+        let Some((_, value)) = self.maps.restores.iterate_from(&next_generation).next() else {
+            return Ok(());
+        };
+        let (height, cursor): (u64, u64) = ByteMap::decode_stored(value);
+        let backup_end = if counter == Counter::Height { height } else { cursor };
+        if position <= backup_end {
+            return Ok(());
+        }
+        Err(Error::ChainMismatch(format!(
+            "{counter} {position} is of another chain: chain {} continues a backup that ends at \
+             {counter} {backup_end}",
+            self.get_chain_id()
+        )))
+    }
+}
