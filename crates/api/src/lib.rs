@@ -8,6 +8,7 @@ mod base64_bytes;
 mod chain;
 mod delegation;
 mod error;
+mod quota;
 mod record;
 mod transaction;
 
@@ -16,5 +17,6 @@ pub use base64_bytes::*;
 pub use chain::*;
 pub use delegation::*;
 pub use error::*;
+pub use quota::*;
 pub use record::*;
 pub use transaction::*;

@@ -37,6 +37,24 @@ groups:
         annotations:
           summary: Work other than periodic checkpoints uses more than 60% of the write budget.
 
+      - alert: LeaseholdStateNearlyFull
+        expr: >-
+          max by (job) (
+            sum without (kind) (leasehold_ledger_state_bytes) / leasehold_ledger_state_limit_bytes
+          ) > 0.8
+        labels: { severity: critical }
+        annotations:
+          summary: The state is above 80% of its limit, at which every principal's growth is refused.
+
+      - alert: LeaseholdQuotaNearlyFull
+        expr: >-
+          max by (job, principal) (
+            leasehold_ledger_principal_state_bytes / leasehold_ledger_principal_quota_bytes
+          ) > 0.8
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.principal }} uses over 80% of its quota, at which its growth is refused."
+
       - alert: LeaseholdDelegationsReverted
         expr: max by (job, reason) (increase(leasehold_ledger_reverts_total[5m])) > 0
         labels: { severity: warning }

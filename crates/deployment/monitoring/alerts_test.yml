@@ -31,6 +31,16 @@ tests:
       - { series: 'leasehold_ledger_reverts_total{job="faulty", instance="a", reason="revoked"}', values: 0x100 50x20 }
       - { series: 'leasehold_executor_commit_lag_seconds{job="healthy", instance="c"}', values: 22x120 }
       - { series: 'leasehold_executor_commit_lag_seconds{job="faulty", instance="c"}', values: 40x120 }
+      - { series: 'leasehold_ledger_state_bytes{job="healthy", instance="a", kind="records"}', values: 30x120 }
+      - { series: 'leasehold_ledger_state_bytes{job="healthy", instance="a", kind="names"}', values: 30x120 }
+      - { series: 'leasehold_ledger_state_limit_bytes{job="healthy", instance="a"}', values: 100x120 }
+      - { series: 'leasehold_ledger_principal_state_bytes{job="healthy", instance="a", principal="shop"}', values: 30x120 }
+      - { series: 'leasehold_ledger_principal_quota_bytes{job="healthy", instance="a", principal="shop"}', values: 50x120 }
+      - { series: 'leasehold_ledger_state_bytes{job="faulty", instance="a", kind="records"}', values: 45x120 }
+      - { series: 'leasehold_ledger_state_bytes{job="faulty", instance="a", kind="names"}', values: 45x120 }
+      - { series: 'leasehold_ledger_state_limit_bytes{job="faulty", instance="a"}', values: 100x120 }
+      - { series: 'leasehold_ledger_principal_state_bytes{job="faulty", instance="a", principal="shop"}', values: 45x120 }
+      - { series: 'leasehold_ledger_principal_quota_bytes{job="faulty", instance="a", principal="shop"}', values: 50x120 }
     promql_expr_test:
       - expr: count by (alertname, job, node) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -38,6 +48,8 @@ tests:
           - { labels: '{alertname="LeaseholdCommitLagHigh", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdLeaseMarginLow", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdBudgetUseHigh", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdStateNearlyFull", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdQuotaNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdDelegationsReverted", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdVoterMissing", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdLedgerStalled", job="faulty"}', value: 1 }

@@ -111,6 +111,8 @@ fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> Replic
         ReplicationConfig::new(config.index, genesis.chain_id, config.peer_listen, voters, tls);
     if let Some(byte_count) = config.snapshot_interval_bytes {
         replication.consensus.min_snapshot_interval_bytes = byte_count;
+        // The ratio of the defaults, so that this one setting bounds the log.
+        replication.consensus.retained_log_bytes = byte_count.saturating_mul(4);
     }
     replication
 }

@@ -4,6 +4,7 @@ mod delegations;
 mod feeds;
 mod listing;
 mod output;
+mod quotas;
 mod records;
 mod status;
 mod tokens;
@@ -59,6 +60,8 @@ pub enum ClientCommand {
     Watch(Invocation<feeds::WatchArguments>),
     /// Show the ledger nodes and the executors, and which are safe to restart.
     Status(Invocation<status::StatusArguments>),
+    /// Show the size of the state and its limits. An administrator can change a limit.
+    Quota(Invocation<quotas::QuotaArguments>),
 }
 
 #[derive(Args)]
@@ -108,6 +111,7 @@ impl ClientCommand {
             Self::Outcomes(invocation) => invocation.run(feeds::show_outcomes),
             Self::Watch(invocation) => invocation.run(feeds::watch_changes),
             Self::Status(invocation) => invocation.run(status::show_status),
+            Self::Quota(invocation) => invocation.run(quotas::manage_quotas),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use futures_util::future::join_all;
-use leasehold_api::{Lease, Status};
+use leasehold_api::{Lease, QuotasResponse, Status};
 use leasehold_client::{NodeChoice, ReadOptions};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Answer, Consistency, Height, NodeIndex, NodeRole, Query};
@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::Context;
 use super::output::{Failure, Result, format_optional, format_table, format_variant};
+use super::quotas::summarize_quotas;
 
 /// A node that takes longer is shown as unreachable.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +34,8 @@ struct ClusterStatus {
     leader: Option<String>,
     nodes: Vec<LedgerNode>,
     executors: Vec<Executor>,
+    /// `None` if no node has recovered.
+    quotas: Option<QuotasResponse>,
 }
 
 #[derive(Serialize)]
@@ -89,10 +92,13 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
     // The leases' own height, because an unreachable node delays them until after `statuses`.
     let (mut height, mut leases) = (0, Vec::new());
+    let mut quotas = None;
     if let Some(latest) = latest {
         // A local read also works without a quorum, when this command matters most.
         let (consistency, node) =
             (Consistency::MinHeight(Height(0)), NodeChoice::Only(latest.index));
+        let (report_height, report) = client.read_quotas(ReadOptions { consistency, node }).await?;
+        quotas = Some(QuotasResponse::new(report_height, report));
         let answer = client.query(Query::Leases(None), ReadOptions { consistency, node }).await?;
         if let (answer_height, Answer::Leases(infos)) = answer {
             (height, leases) = (answer_height.0, infos.iter().map(Lease::from).collect());
@@ -117,6 +123,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         leader: leader.map(|status| status.name.clone()),
         nodes: nodes.collect(),
         executors: executors.collect(),
+        quotas,
     })
 }
 
@@ -199,10 +206,11 @@ fn format_status(cluster: &ClusterStatus) -> String {
     let executor_headings =
         ["EXECUTOR", "ADDRESS", "STATE", "DELEGATIONS", "LEASE MARGIN", "SAFE TO RESTART"];
     format!(
-        "chain {} at height {}, led by {}\n\n{}\n\n{}",
+        "chain {} at height {}, led by {}\n{}\n\n{}\n\n{}",
         cluster.chain_id,
         cluster.height,
         cluster.leader.as_deref().unwrap_or("no node"),
+        cluster.quotas.as_ref().map(summarize_quotas).unwrap_or_default(),
         format_table(["LEDGER NODE", "ADDRESS", "ROLE", "HEIGHT", "SAFE TO RESTART"], nodes),
         format_table(executor_headings, executors),
     )

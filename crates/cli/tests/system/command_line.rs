@@ -16,10 +16,10 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-struct Cli(PathBuf);
+pub struct Cli(pub PathBuf);
 
 impl Cli {
-    fn new(system: &System) -> Self {
+    pub fn new(system: &System) -> Self {
         Self(system.get_profile_path("client"))
     }
 
@@ -30,19 +30,19 @@ impl Cli {
         command
     }
 
-    fn run_text(&self, line: &str) -> String {
+    pub fn run_text(&self, line: &str) -> String {
         let output = self.create_command(line).output().unwrap();
         assert!(output.status.success(), "{line}: {output:?}");
         String::from_utf8(output.stdout).unwrap()
     }
 
     #[track_caller]
-    fn run_json(&self, line: &str) -> Value {
+    pub fn run_json(&self, line: &str) -> Value {
         serde_json::from_str(&self.run_text(&format!("{line} --json"))).unwrap()
     }
 
     #[track_caller]
-    fn assert_fails(&self, line: &str, code: &str, cause: &str) {
+    pub fn assert_fails(&self, line: &str, code: &str, cause: &str) {
         assert_failure(self.create_command(line).arg("--json").output().unwrap(), code, cause);
     }
 

@@ -13,6 +13,7 @@ mod history;
 mod http_api;
 mod key_encoding;
 mod overload;
+mod quotas;
 mod slow_links;
 mod stale_messages;
 mod subscribers;

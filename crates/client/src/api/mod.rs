@@ -4,6 +4,7 @@ mod builder;
 mod client;
 mod delegation;
 mod feed;
+mod quota;
 mod read;
 mod stream;
 

@@ -16,6 +16,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+use super::quotas::QuotaGauges;
 use super::server::Shared;
 use crate::NodeHandle;
 
@@ -85,6 +86,9 @@ pub(super) async fn count_response(State(server): Shared, response: Response) ->
 pub(super) async fn get_metrics(State(server): Shared) -> Response {
     let mut gauges = Registry::with_prefix(PREFIX);
     gauges.register_collector(Box::new(Gauges::measure(&server.node)));
+    if let Some(state) = server.node.get_state() {
+        gauges.register_collector(Box::new(QuotaGauges(state.get_quota_report())));
+    }
     let mut body = String::new();
     let registry = server.node.get_registry().lock().expect("no holder of the lock panics");
     (text::encode_registry(&mut body, &registry).and_then(|()| text::encode(&mut body, &gauges)))

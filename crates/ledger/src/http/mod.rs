@@ -8,6 +8,7 @@ mod dashboard;
 mod delegations;
 mod error;
 mod metrics;
+mod quotas;
 mod records;
 mod server;
 mod socket;
@@ -90,6 +91,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(chain::get_block))
         .routes(routes!(chain::list_leases))
         .routes(routes!(chain::list_principals))
+        .routes(routes!(quotas::get_quotas))
         .routes(routes!(chain::get_parameters))
         .routes(routes!(chain::get_status))
         .routes(routes!(chain::check_health))

@@ -1,0 +1,50 @@
+//! The size of the state and its limits, as JSON and as metrics.
+
+use std::fmt;
+
+use axum::extract::State;
+use leasehold_api::QuotasResponse;
+use leasehold_protocol::{Answer, Query, Quota, QuotaReport, UsageKind};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+
+use super::error::ApiResult;
+use super::server::{Shared, read_answer};
+
+/// Gets the size of the chain's and of each principal's state, and their limits
+#[utoipa::path(get, path = "/v1/quotas", tag = "chain",
+    responses((status = OK, description = "The quotas", body = QuotasResponse)))]
+pub(super) async fn get_quotas(State(server): Shared) -> ApiResult {
+    read_answer!(let (height, Answer::Quotas(report)) = server, None, Query::Quotas);
+    server.respond_with(&QuotasResponse::new(height, report))
+}
+
+#[derive(Debug)]
+pub(super) struct QuotaGauges(pub QuotaReport);
+
+impl Collector for QuotaGauges {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let QuotaReport { chain, principals, .. } = &self.0;
+        let help = "Charged size of the state by kind";
+        let mut sizes = encoder.encode_descriptor("state_bytes", help, None, MetricType::Gauge)?;
+        for kind in UsageKind::ALL {
+            let byte_count = chain.usage[kind] as f64;
+            sizes.encode_family(&[("kind", kind.get_name())])?.encode_gauge(&byte_count)?;
+        }
+        let help = "Size of the state beyond which growth is refused";
+        (encoder.encode_descriptor("state_limit_bytes", help, None, MetricType::Gauge)?)
+            .encode_gauge(&(chain.limit_bytes as f64))?;
+
+        let mut encode_principals = |name, help, get_bytes: fn(&Quota) -> u64| {
+            let mut gauges = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            principals.iter().try_for_each(|(principal, quota)| {
+                let labels = [("principal", principal.as_str())];
+                gauges.encode_family(&labels)?.encode_gauge(&(get_bytes(quota) as f64))
+            })
+        };
+        let help = "Charged size of a principal's state";
+        encode_principals("principal_state_bytes", help, |quota| quota.usage.get_total_bytes())?;
+        encode_principals("principal_quota_bytes", "A principal's quota", |quota| quota.limit_bytes)
+    }
+}
