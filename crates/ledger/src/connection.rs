@@ -14,12 +14,12 @@ use leasehold_os::read_clock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_REQUEST_FRAME_BYTES};
 use leasehold_protocol::wire::{Hello, LedgerRequest, LedgerResponse, append_value, encode_value};
 use leasehold_protocol::{Error, Time};
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::NodeHandle;
 use crate::operations::{OperationRequest, run_operation};
+use crate::runtimes::{move_task, spawn_movable};
 use crate::session_driver::SessionDriver;
 use crate::transport::{Closed, Transport};
 
@@ -40,6 +40,8 @@ pub(crate) struct AnonymousLimits {
     incomplete_frames: FrameBudget,
     /// One permit per byte of the payloads that are larger than two turns' output.
     unsent_bytes: Semaphore,
+    /// The same for connections that watch, so that they cannot make a large read fail.
+    unsent_watch_bytes: Semaphore,
     /// A connection whose last turn was expensive needs a permit for its next one, which keeps
     /// threads free for small requests.
     expensive_turns: Semaphore,
@@ -50,35 +52,32 @@ impl AnonymousLimits {
         Self {
             incomplete_frames: FrameBudget::new(MAX_INCOMPLETE_FRAME_BYTES),
             unsent_bytes: Semaphore::new(MAX_UNSENT_BYTES),
+            unsent_watch_bytes: Semaphore::new(MAX_UNSENT_BYTES),
             expensive_turns: Semaphore::new((thread_count / 2).max(1)),
         }
     }
 }
 
-/// A connection that proves a lease moves to `lease_runtime`, where no anonymous work runs.
-pub(crate) async fn accept_clients(
-    node: NodeHandle,
-    mut listener: Listener,
-    lease_runtime: Handle,
-) {
+pub(crate) async fn accept_clients(node: NodeHandle, mut listener: Listener) {
     loop {
         let (stream, _) = listener.accept().await;
-        tokio::spawn(serve_stream(node.clone(), stream, lease_runtime.clone()));
+        spawn_movable(serve_stream(node.clone(), stream));
     }
 }
 
-async fn serve_stream(node: NodeHandle, stream: Stream, lease_runtime: Handle) {
+async fn serve_stream(node: NodeHandle, stream: Stream) {
     let mut reader = FrameReader::new(stream, MAX_REQUEST_FRAME_BYTES);
     reader.set_frame_timeout(Some(FRAME_TIMEOUT));
     reader.set_budget(Some(node.0.limits.incomplete_frames.clone()));
-    let Some(mut connection) = Connection::accept(node, reader).await else { return };
+    let Some(mut connection) = Connection::accept(node.clone(), reader).await else { return };
     while !connection.session.is_executor() {
         if connection.serve_turn().await.is_break() {
             return;
         }
     }
     connection.transport.set_budget(None);
-    lease_runtime.spawn(async move { while connection.serve_turn().await.is_continue() {} });
+    move_task(&node.0.runtimes.leases).await;
+    while connection.serve_turn().await.is_continue() {}
 }
 
 pub(crate) struct Connection<T> {
@@ -90,6 +89,8 @@ pub(crate) struct Connection<T> {
     /// The last turn handled all requests and encoded all responses.
     is_idle: bool,
     is_expensive: bool,
+    /// It has sent a watch, and so is served by `Runtimes::watches`.
+    is_watcher: bool,
     /// The nonce of this node's `Hello`.
     nonce: [u8; 16],
     /// Ends the turn, and runs after it.
@@ -108,6 +109,7 @@ impl<T: Transport> Connection<T> {
             output: Vec::new(),
             is_idle: true,
             is_expensive: false,
+            is_watcher: false,
             nonce: hello.nonce,
             operation: None,
         };
@@ -145,11 +147,11 @@ impl<T: Transport> Connection<T> {
             tokio::task::yield_now().await;
         }
         let node = self.session.node.clone();
-        let permit = match self.is_expensive && !self.session.is_executor() {
+        let permit = match self.is_expensive && !self.is_watcher && !self.session.is_executor() {
             true => node.0.limits.expensive_turns.acquire().await.ok(),
             false => None,
         };
-        let start_time = read_clock();
+        let (start_time, was_watcher) = (read_clock(), self.is_watcher);
         let result = self.fill_output(start_time);
         self.session.release_view();
         self.is_expensive = read_clock() - start_time >= EXPENSIVE_TURN_DURATION;
@@ -157,6 +159,9 @@ impl<T: Transport> Connection<T> {
         // The requests before a malformed one still get their responses.
         self.write_output(&node).await?;
         self.is_idle = result?;
+        if self.is_watcher && !was_watcher {
+            move_task(&node.0.runtimes.watches).await;
+        }
         if let Some(request) = self.operation.take() {
             run_operation(&node, &self.nonce, request, &mut self.transport).await?;
         }
@@ -165,10 +170,11 @@ impl<T: Transport> Connection<T> {
 
     /// Returns whether the connection has no work left.
     fn fill_output(&mut self, start_time: Time) -> Result<bool, Closed> {
-        let mut is_exchanged = false;
+        let (mut is_exchanged, was_watcher) = (false, self.is_watcher);
         loop {
             let now = read_clock();
             if self.operation.is_some()
+                || self.is_watcher != was_watcher
                 || self.output.len() >= TURN_OUTPUT_BYTES
                 || now - start_time >= TURN_DURATION
             {
@@ -202,6 +208,8 @@ impl<T: Transport> Connection<T> {
         if self.input.is_empty() {
             self.input = Bytes::new();
         }
+        self.is_watcher |=
+            matches!(request, LedgerRequest::Watch { .. }) && !self.session.is_executor();
         match request {
             LedgerRequest::Operate { id, key, proof, operation } => {
                 self.operation = Some(OperationRequest { id, key, proof, operation });
@@ -218,7 +226,10 @@ impl<T: Transport> Connection<T> {
         let payload = Bytes::from(mem::take(&mut self.output));
         let is_charged = payload.len() > 2 * TURN_OUTPUT_BYTES && !self.session.is_executor();
         let charged_bytes = if is_charged { payload.len().min(MAX_UNSENT_BYTES) } else { 0 };
-        let Ok(_permit) = node.0.limits.unsent_bytes.try_acquire_many(charged_bytes as u32) else {
+        let limits = &node.0.limits;
+        let budget =
+            if self.is_watcher { &limits.unsent_watch_bytes } else { &limits.unsent_bytes };
+        let Ok(_permit) = budget.try_acquire_many(charged_bytes as u32) else {
             return Err(Closed(Some(Error::Overloaded {
                 reason: "too many large responses are being sent".to_owned(),
                 retry_after_ms: BLOCK_TIME.as_millis() as u32,

@@ -11,7 +11,6 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Answer, ChainId, Consistency, Error, Height, NodeIndex, NodeStatus, Parameters, Query, Receipt,
-    WatchBlock, WatchFilter,
 };
 use leasehold_replication::Replication;
 use prometheus_client::registry::Registry;
@@ -19,6 +18,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::connection::AnonymousLimits;
 use crate::metrics::Metrics;
+use crate::runtimes::Runtimes;
 use crate::session_driver::SessionDriver;
 
 pub(crate) struct Shared {
@@ -31,6 +31,7 @@ pub(crate) struct Shared {
     pub responders: Mutex<HashMap<ConnectionId, mpsc::UnboundedSender<LedgerResponse>>>,
     pub connection_count: AtomicU64,
     pub limits: AnonymousLimits,
+    pub runtimes: Runtimes,
     pub metrics: Metrics,
     pub registry: Mutex<Registry>,
 }
@@ -44,19 +45,6 @@ pub enum SubmitError {
     Refused(Error),
     /// The transaction may still commit. Submitting the same bytes again is safe.
     Undecided,
-}
-
-pub struct Watch(SessionDriver);
-
-impl Watch {
-    /// Cancel-safe. An error ends the watch.
-    pub async fn next_block(&mut self) -> Result<WatchBlock, Error> {
-        match self.0.receive_response().await {
-            LedgerResponse::WatchBlock { block, .. } => Ok(block),
-            LedgerResponse::Refused { error, .. } => Err(error),
-            response => unreachable!("a watch received {response:?}"),
-        }
-    }
 }
 
 impl NodeHandle {
@@ -148,8 +136,11 @@ impl NodeHandle {
         }
     }
 
-    pub fn watch(&self, filter: WatchFilter, after_height: Option<Height>) -> Watch {
-        Watch(self.start_request(LedgerRequest::Watch { id: 0, filter, after_height }))
+    /// Returns `Error::Gap` for a block that is no longer retained.
+    pub async fn wait_for_block(&self, height: Height) -> Result<Arc<BlockRecord>, Error> {
+        self.wait_for_height(height).await;
+        let block = self.get_view().find_block(height)?.cloned();
+        block.ok_or_else(|| Error::Unavailable("this node is recovering".to_owned()))
     }
 
     pub(crate) fn get_view(&self) -> Arc<View> {

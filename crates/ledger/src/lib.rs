@@ -11,6 +11,7 @@ mod http;
 mod metrics;
 mod node;
 mod operations;
+mod runtimes;
 mod sequencer_thread;
 mod session_driver;
 mod start_marker;

@@ -25,6 +25,7 @@ use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
+use crate::runtimes::Runtimes;
 use crate::sequencer_thread::{InputSender, SequencerThread};
 use crate::start_marker::create_marker;
 
@@ -58,6 +59,10 @@ pub fn run_ledger(
     let client_thread_count = (core_count / 4).clamp(2, 8);
     let client_runtime = create_runtime("client", client_thread_count)?;
     let lease_runtime = create_runtime("lease", (core_count / 8).clamp(1, 4))?;
+    let watch_runtime = (tokio::runtime::Builder::new_multi_thread().thread_name("watch"))
+        .worker_threads((core_count / 8).clamp(1, 4))
+        .enable_all()
+        .build()?;
     let _context = client_runtime.enter();
     let listener = config.bind_client_listener()?;
 
@@ -80,6 +85,10 @@ pub fn run_ledger(
         responders: Mutex::default(),
         connection_count: 0.into(),
         limits: AnonymousLimits::new(client_thread_count),
+        runtimes: Runtimes {
+            leases: lease_runtime.handle().clone(),
+            watches: watch_runtime.handle().clone(),
+        },
         metrics: Metrics::register(&mut registry),
         registry: Mutex::new(registry),
     }));
@@ -89,7 +98,7 @@ pub fn run_ledger(
     thread::Builder::new()
         .name("sequencer".to_owned())
         .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;
-    client_runtime.spawn(accept_clients(node.clone(), listener, lease_runtime.handle().clone()));
+    client_runtime.spawn(accept_clients(node.clone(), listener));
     client_runtime.spawn(create_marker(node.clone()));
     let _http_runtime = start_http_server(node.clone())?;
 

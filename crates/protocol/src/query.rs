@@ -102,7 +102,7 @@ pub struct CommittedState {
     pub records: Arc<RecordSet>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WatchFilter {
     /// Records with this prefix whose value or lock changed.
     Prefix(String),

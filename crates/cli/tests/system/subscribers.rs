@@ -1,5 +1,8 @@
 //! A subscriber that stops reading gets an explicit error, and delays nobody.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use leasehold_client::{Event, Transaction};
 use leasehold_cluster::NodeId;
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
@@ -117,5 +120,36 @@ fn ends_a_watch_that_is_behind_the_retained_history_with_a_gap() {
             "oldest",
         );
         matches.stop_without_reverts().await
+    });
+}
+
+#[test]
+fn watches_that_are_not_read_cost_no_other_client_a_response() {
+    const STALLED_WATCH_COUNT: usize = 400;
+    run_system(keep_defaults, async |system| {
+        let (node, http) = (NodeId::Ledger(0), system.create_http(NodeId::Ledger(0)));
+        let url = &system.get_node(node).http;
+        let open_stalled_watch = |_| {
+            let mut stream = TcpStream::connect(url.trim_start_matches("http://"))?;
+            stream.write_all(b"GET /v1/records/watch HTTP/1.1\r\nHost: ledger\r\n\r\n")?;
+            anyhow::Ok(stream)
+        };
+        let _streams: Vec<_> =
+            (0..STALLED_WATCH_COUNT).map(open_stalled_watch).collect::<anyhow::Result<_>>()?;
+        // Each event has about 2.5 MB, so one copy per watch would exceed the node's 512 MiB.
+        let write_records = |prefix: &str, byte: u8| {
+            let put = |all: Transaction, index| {
+                all.put(format!("{prefix}{index}"), [byte; MAX_RECORD_BYTES])
+            };
+            system.client.write((0..14).fold(Transaction::new(), put))
+        };
+        for round in 0..8 {
+            let after = system.client.get_height().await?;
+            tokio::try_join!(write_records("a/", round), write_records("b/", round))?;
+            http.get_json("/v1/records/list?prefix=a/")?;
+            let response = http.send_get(&format!("/v1/records/watch?after={after}"))?;
+            assert_eq!(response.status(), 200);
+        }
+        Ok(())
     });
 }

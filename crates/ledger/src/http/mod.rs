@@ -15,6 +15,7 @@ mod socket;
 mod specification;
 mod streams;
 mod transactions;
+mod watch_events;
 
 use std::io;
 use std::sync::Arc;
@@ -37,6 +38,7 @@ use utoipa_axum::routes;
 use self::error::ApiError;
 use self::server::Server;
 use crate::NodeHandle;
+use crate::runtimes::spawn_movable;
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 
@@ -60,7 +62,7 @@ pub(crate) fn start_http_server(node: NodeHandle) -> io::Result<Runtime> {
     runtime.spawn(async move {
         loop {
             let (stream, _) = listener.accept().await;
-            tokio::spawn(connection::serve_connection(
+            spawn_movable(connection::serve_connection(
                 stream,
                 router.clone(),
                 large_inputs.clone(),

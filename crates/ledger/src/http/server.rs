@@ -18,6 +18,7 @@ use utoipa::IntoParams;
 use super::activity::Activity;
 use super::error::{ApiError, ApiResult};
 use super::metrics::Metrics;
+use super::watch_events::WatchEvents;
 use crate::NodeHandle;
 
 /// A larger response or event counts against `MAX_UNSENT_BYTES` until it is sent.
@@ -43,7 +44,10 @@ pub(super) struct Server {
     pub connector: Connector,
     pub activity: Mutex<Activity>,
     pub metrics: Metrics,
+    pub watch_events: WatchEvents,
     unsent_bytes: Arc<Semaphore>,
+    /// Separate, so that streams which are not read cannot make a large read fail.
+    unsent_event_bytes: Arc<Semaphore>,
     streams: Arc<Semaphore>,
     large_reads: Semaphore,
 }
@@ -87,6 +91,8 @@ impl Server {
             activity: Mutex::default(),
             metrics: Metrics::register(&node),
             unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
+            watch_events: WatchEvents::default(),
+            unsent_event_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
             streams: Arc::new(Semaphore::new(max_streams)),
             large_reads: Semaphore::new(MAX_LARGE_READS),
             node,
@@ -123,7 +129,7 @@ impl Server {
     }
 
     pub fn respond_with(&self, body: &impl Serialize) -> ApiResult {
-        Ok(create_json_response(self.charge_output(encode_json(body, 0))?))
+        Ok(create_json_response(charge_output(&self.unsent_bytes, encode_json(body, 0))?))
     }
 
     /// Charges `max_bytes` before `create_body` runs, so that a refusal costs no encoding.
@@ -132,22 +138,13 @@ impl Server {
         max_bytes: usize,
         create_body: impl FnOnce() -> T,
     ) -> ApiResult {
-        let _permit = self.reserve_output(max_bytes)?;
+        let _permit = reserve_output(&self.unsent_bytes, max_bytes)?;
         let bytes = encode_json(&create_body(), max_bytes);
         Ok(create_json_response(Bytes::from_owner(ChargedOutput { bytes, _permit })))
     }
 
-    pub fn charge_output(&self, bytes: Vec<u8>) -> Result<Bytes, Error> {
-        let _permit = self.reserve_output(bytes.len())?;
-        Ok(Bytes::from_owner(ChargedOutput { bytes, _permit }))
-    }
-
-    fn reserve_output(&self, byte_count: usize) -> Result<Option<OwnedSemaphorePermit>, Error> {
-        let permits = self.unsent_bytes.clone();
-        (byte_count > SMALL_OUTPUT_BYTES)
-            .then(|| permits.try_acquire_many_owned(byte_count.min(MAX_UNSENT_BYTES) as u32))
-            .transpose()
-            .map_err(|_| report_overload("too many large responses are being sent"))
+    pub fn charge_event(&self, bytes: Vec<u8>) -> Result<Bytes, Error> {
+        charge_output(&self.unsent_event_bytes, bytes)
     }
 
     /// Runs `work`, which may take a tenth of a second, without delaying other requests.
@@ -161,6 +158,21 @@ impl Server {
         (self.streams.clone().try_acquire_owned())
             .map_err(|_| report_overload("too many event streams and sockets are open"))
     }
+}
+
+fn charge_output(budget: &Arc<Semaphore>, bytes: Vec<u8>) -> Result<Bytes, Error> {
+    let _permit = reserve_output(budget, bytes.len())?;
+    Ok(Bytes::from_owner(ChargedOutput { bytes, _permit }))
+}
+
+fn reserve_output(
+    budget: &Arc<Semaphore>,
+    byte_count: usize,
+) -> Result<Option<OwnedSemaphorePermit>, Error> {
+    (byte_count > SMALL_OUTPUT_BYTES)
+        .then(|| budget.clone().try_acquire_many_owned(byte_count.min(MAX_UNSENT_BYTES) as u32))
+        .transpose()
+        .map_err(|_| report_overload("too many large responses are being sent"))
 }
 
 fn encode_json(body: &impl Serialize, capacity: usize) -> Vec<u8> {

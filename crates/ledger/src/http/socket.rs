@@ -22,6 +22,7 @@ use super::error::ApiResult;
 use super::server::Shared;
 use crate::NodeHandle;
 use crate::connection::Connection;
+use crate::runtimes::spawn_movable;
 use crate::transport::{Closed, Transport};
 
 const READ_BUFFER_BYTES: usize = 8 * 1024;
@@ -34,7 +35,7 @@ pub(super) async fn open_socket(
     let response = create_response_with_body(&request, Body::empty)
         .map_err(|error| Error::Malformed(error.to_string()))?;
     let permit = server.admit_stream()?;
-    tokio::spawn(async move {
+    spawn_movable(async move {
         if let Ok(stream) = hyper::upgrade::on(request).await {
             serve_socket(server.node.clone(), TokioIo::new(stream), meter).await;
         }

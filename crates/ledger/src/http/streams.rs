@@ -13,6 +13,7 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures_util::stream::{self, Stream};
 use futures_util::{FutureExt, StreamExt};
 use leasehold_api::{ErrorDetail, ErrorResponse, WatchEvent};
@@ -27,6 +28,7 @@ use super::LAST_EVENT_ID;
 use super::delegations::{read_delegation, read_outcomes};
 use super::error::{ApiError, ApiResult, Path, Query};
 use super::server::{Server, Shared};
+use crate::runtimes::move_task;
 
 const OUTCOMES_PER_READ: u32 = 256;
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
@@ -119,16 +121,18 @@ async fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64
         server.run_query(None, protocol::Query::Parameters).await?;
         server.node.get_view().state.check_position(Counter::Height, after)?;
     }
-    let events =
-        stream::unfold(server.node.watch(filter, Some(Height(after))), async |mut watch| {
-            let event = watch.next_block().await.map_err(ApiError::from).map(|block| {
-                let mut event = Vec::new();
-                append_event(&mut event, "block", Some(block.height.0), &WatchEvent::from(&block));
-                event
-            });
-            Some((event, watch))
-        });
-    respond_with_events(server, after, events)
+    let first_height = Height(after).saturating_add(1);
+    let events = stream::try_unfold((server.clone(), filter, first_height), async |state| {
+        let (server, filter, height) = state;
+        let block = server.node.wait_for_block(height).await?;
+        let event = server.watch_events.get_or_encode(height, &filter, || {
+            let (mut event, changes) = (Vec::new(), block.effects.to_watch_block(&filter));
+            append_event(&mut event, "block", Some(height.0), &WatchEvent::from(&changes));
+            server.charge_event(event)
+        })?;
+        Ok(Some((event, (server, filter, height + 1))))
+    });
+    respond_with_events(server, after, events).await
 }
 
 /// Follows the outcome feed
@@ -159,9 +163,9 @@ pub(super) async fn watch_outcomes(
         // An ID without data moves the client past other owners' outcomes, and is a heartbeat.
         events.extend(format!("id: {}\n\n", page.next_cursor).bytes());
         let min_height = page.height + u64::from(page.next_cursor == cursor);
-        Ok(Some((events, (server, page.next_cursor, min_height))))
+        Ok(Some((server.charge_event(events)?, (server, page.next_cursor, min_height))))
     });
-    respond_with_events(server, after, events)
+    respond_with_events(server, after, events).await
 }
 
 /// `EventSource` sends this header with the original URL when it reconnects.
@@ -179,13 +183,14 @@ fn append_event(output: &mut Vec<u8>, name: &str, id: Option<u64>, data: &impl S
     output.extend(b"\n\n");
 }
 
-fn respond_with_events(
+async fn respond_with_events(
     server: Arc<Server>,
     start_id: u64,
-    events: impl Stream<Item = ApiResult<Vec<u8>>> + Send + 'static,
+    events: impl Stream<Item = ApiResult<Bytes>> + Send + 'static,
 ) -> ApiResult {
     let permit = server.admit_stream()?;
-    let mut events = events.map(move |event| Ok(server.charge_output(event?)?)).boxed();
+    move_task(&server.node.0.runtimes.watches).await;
+    let mut events = events.boxed();
     // A gap at the start becomes the response's status, which stops an `EventSource` for good.
     let first_event = events.next().now_or_never().flatten().transpose()?;
     // With this ID, a client that is disconnected before its first event still skips nothing.
