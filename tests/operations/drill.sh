@@ -1,53 +1,15 @@
 #!/usr/bin/env bash
 # Follows docs/operations.md on hosts in network namespaces while matches are played and checked.
 # The commands come from that page, so it cannot differ from what works.
-# Needs root, iproute2, curl, jq, prometheus and promtool.
+# Needs root, iproute2, curl, jq, openssl, prometheus and promtool.
 #
 # Usage: drill.sh LEASEHOLD_BINARY [MATCH_COUNT] [DURATION_S]
 set -euo pipefail
 
-if [[ $$ != 1 ]]; then
-    # Every process, mount and link ends with these namespaces.
-    scratch_directory=$(mktemp -d)
-    unshare --mount --net --pid --fork --kill-child --mount-proc \
-        "$(realpath "$0")" "$(realpath "$1")" "${2:-5000}" "${3:-150}" "$scratch_directory" ||
-        { echo "the drill failed; its files are in $scratch_directory" >&2 && exit 1; }
-    exec rm -r "$scratch_directory"
-fi
-
+# shellcheck source=tests/operations/guide.sh
+source "$(dirname "$0")/guide.sh"
+enter_namespaces "$(realpath "$1")" "${2:-5000}" "${3:-150}"
 binary=$1 match_count=$2 duration_s=$3
-drill_directory=$(dirname "$0")
-host_count=0
-cd "$4"
-# shellcheck source=tests/operations/hosts.sh
-source "$drill_directory/hosts.sh"
-trap 'echo "failed at line $LINENO: $BASH_COMMAND" >&2' ERR
-
-# Prints the code blocks in language $1 under the guide's heading $2.
-extract_code() {
-    awk -v fence="\`\`\`$1" -v heading="## $2" '
-        /^## / { in_section = $0 == heading }
-        $0 == "```" { in_block = 0 }
-        in_block { print; found = 1 }
-        in_section && $0 == fence { in_block = 1 }
-        END { exit !found }' "$drill_directory/../../docs/operations.md"
-}
-
-follow_section() {
-    echo "== [$SECONDS s] $1"
-    extract_code sh "$1" >section.sh
-    # shellcheck source=/dev/null
-    source section.sh
-}
-
-expect_failure() {
-    local expected=$1 output
-    shift
-    if output=$("$@" 2>&1) || [[ $output != *"$expected"* ]]; then
-        echo "expected \"$*\" to fail with \"$expected\", and it printed: $output" >&2
-        return 1
-    fi
-}
 
 query_prometheus() {
     curl --silent http://127.0.0.1:9090/api/v1/query --data-urlencode "query=$1" |
@@ -90,10 +52,31 @@ check_load() {
     jq --compact-output .measured report.json
 }
 
-create_network
+# Issues certificates/HOST.pem and .key, with serial number $1, as a public authority would.
+issue_public_certificates() {
+    local options=(req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc) host
+    mkdir -p certificates
+    [[ -e issuer.pem ]] || openssl "${options[@]}" -subj /CN=issuer -keyout issuer.key -out issuer.pem
+    cat deployment/nodes/*/host | while read -r host; do
+        openssl "${options[@]}" -CA issuer.pem -CAkey issuer.key -set_serial "$1" -subj "/CN=$host" \
+            -addext "subjectAltName=DNS:$host" -addext basicConstraints=CA:false \
+            -keyout "certificates/$host.key" -out "certificates/$host.pem"
+    done
+} 2>>openssl.log
+
+# Waits until each kind of client port serves the public certificate with serial number $1.
+check_public_certificates() {
+    local address deadline_s=$((SECONDS + 30))
+    for address in ledger-1.example.net:{7000,7100} game-a.example.net:{7300,7301,7600}; do
+        until openssl s_client -connect "$address" -CAfile issuer.pem -verify_return_error </dev/null |
+            openssl x509 -noout -serial | grep -qx "serial=0$1"; do
+            ((SECONDS < deadline_s))
+            sleep 0.2
+        done 2>>openssl.log
+    done
+}
+
 cp "$binary" bin/leasehold
-PATH=$PWD/bin:$PATH
-unset "${!LEASEHOLD_@}" {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY
 for host in ledger-{1..6} game-{a,b,c} replica-1; do
     start_host "$host.example.net"
 done
@@ -130,13 +113,30 @@ check_load
 destroy_host ledger-4.example.net
 follow_section "Replace a ledger machine under another name"
 cp -a deployment/profiles old-chain-profiles
-leasehold put wallet/ann 0 --profile deployment/profiles/game/profile.toml
+leasehold put --integer wallet/ann 0 --profile deployment/profiles/game/profile.toml
+leasehold principal withdraw game write:match/
+# The ledger is down, one host is gone, and the executors hold delegations that they cannot return.
+leasehold delegate wallet/bob --executor executor-a-1 --profile deployment/profiles/game/profile.toml
+leasehold delegate wallet/eve --executor executor-b-1 --profile deployment/profiles/game/profile.toml
+deployment/manage kill ledger-1 ledger-2
+destroy_host ledger-5.example.net
+deployment/manage kill ledger-5 2>&1 | grep 'cannot kill ledger-5'
+start_host ledger-5.example.net
 follow_section "Restore"
 state_hash=$(sed -n 's/.*state hash \([0-9a-f]*\).*/\1/p' backup.log)
 for number in 1 2 3 5 6; do
     grep -q "\"state_hash\":\"${state_hash:?}\"" "hosts/ledger-$number.example.net"/state/*.log
 done
-[[ $(leasehold get wallet/ann --json | jq -r '.records[0].value | @base64d') == 100 ]]
+[[ $(leasehold get --integer wallet/ann --json | jq -r '.records[0].integer') == 100 ]]
+expect_failure unauthorized leasehold put match/1 1 --profile deployment/profiles/game/profile.toml
 expect_failure chain leasehold backup refused --profile old-chain-profiles/admin/profile.toml
 leasehold put wallet/ann 1 --profile deployment/profiles/game/profile.toml
+
+issue_public_certificates 1
+follow_section "Serve your own certificates"
+check_public_certificates 1
+issue_public_certificates 2
+follow_section "Renew your own certificates"
+check_public_certificates 2
+leasehold put wallet/ann 2 --profile deployment/profiles/game/profile.toml
 echo "== [$SECONDS s] The drill passed: all five voters restored state hash $state_hash"

@@ -15,7 +15,9 @@ create_network() {
     mount --bind host-names /etc/hosts
     cat >bin/ssh <<END
 #!/usr/bin/env bash
-pid=\$(<"$PWD/hosts/\${1#root@}/pid") && shift
+while [[ \$1 == -o ]]; do shift 2; done
+pid=\$(cat "$PWD/hosts/\${1#root@}/pid") || exit 255
+shift
 exec nsenter --target "\$pid" --mount --net --pid \\
     env -i PATH=/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin \\
     taskset -c "\$(taskset -cp "\$pid" | sed 's/.*: //')" sh -c "\$*"

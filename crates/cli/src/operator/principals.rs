@@ -67,7 +67,7 @@ async fn change_principal(
 }
 
 /// Also records the edit in the deployment that has the profile, so that a restore repeats it.
-/// If its outcome is unknown, a withdrawal is recorded and a grant is not.
+/// While the ledger is down, a withdrawal is recorded and a grant is not.
 pub async fn submit_edit(
     client: &Client,
     profile: &ProfileArguments,
@@ -86,13 +86,18 @@ pub async fn submit_edit(
             let recording = record_edits(slice::from_ref(&edit));
             let changes = list_changes(principal, Withdraw, RemoveKey);
             let result = client.administer(&principal.name, changes).await;
-            if let Err(leasehold_client::Error::Refused(_)) = result {
+            if result.as_ref().is_err_and(is_wrong_request) {
                 record_edits(&[])?;
             }
             result?;
             recording.context("the withdrawal took effect, but a restore would not repeat it")
         }
     }
+}
+
+/// Any other error says only that the ledger is not available, and leaves the intent standing.
+fn is_wrong_request(error: &leasehold_client::Error) -> bool {
+    matches!(error.get_code(), "unauthorized" | "invalid" | "not_found" | "too_large")
 }
 
 fn list_changes(

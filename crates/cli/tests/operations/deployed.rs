@@ -231,6 +231,7 @@ fn restores_with_the_current_keys_and_permissions() -> Result<()> {
     let stolen_key = grant_key(&deployment, "stolen", ADMIN);
     grant_key(&deployment, "unrecorded", "--profile old-admin.toml");
     grant_key(&deployment, "kept", ADMIN);
+    grant_key(&deployment, "offline", ADMIN);
     deployment.run_command(&format!("put item/a saved {SHOP}"));
     deployment.run_command(&format!("backup saved {ADMIN}"));
 
@@ -247,15 +248,17 @@ fn restores_with_the_current_keys_and_permissions() -> Result<()> {
     assert_failure(&path, &format!("principal withdraw kept write: {SHOP}"), "unauthorized");
     deployment.write_host_list("", r#"["item/"]"#)?;
     deployment.kill_nodes();
+    run_leasehold(&path, &format!("principal withdraw offline write: {ADMIN}")).unwrap_err();
 
     let output = deployment.run_command("restore saved");
     assert!(output.contains("principal grant unrecorded 'write:' --key"), "{output}");
     deployment.start_voters()?;
-    for name in ["stolen", "unrecorded", "old-admin", "kept", "later"] {
+    for name in ["stolen", "offline", "unrecorded", "old-admin", "kept", "later"] {
         save_profile(name)?;
     }
     for command in [
         "put item/a 1 --profile stolen.toml",
+        "put item/a 1 --profile offline.toml",
         "put item/a 1 --profile unrecorded.toml",
         "principal grant shop write: --profile old-admin.toml",
         &format!("put offer/a 1 {SHOP}"),

@@ -1,0 +1,60 @@
+#!/usr/bin/env bash
+# Deploys a released build, and follows the upgrade section of docs/operations.md while delegations
+# hold uncommitted transactions. Needs root, iproute2, curl and jq.
+#
+# Usage: upgrade.sh RELEASED_BINARY NEW_BINARY
+set -euo pipefail
+
+# shellcheck source=tests/operations/guide.sh
+source "$(dirname "$0")/guide.sh"
+enter_namespaces "$(realpath "$1")" "$(realpath "$2")"
+old_binary=$1 new_binary=$2
+as_game=(--profile deployment/profiles/game/profile.toml)
+
+cp "$old_binary" bin/leasehold
+for host in ledger-{1..5} game-a; do
+    start_host "$host.example.net"
+done
+# The second executor shares a host with a voter.
+extract_code toml "Set up" | sed 's/game-b/ledger-1/' >hosts.toml
+leasehold init
+mapfile -t nodes < <(ls deployment/nodes)
+deployment/manage install "${nodes[@]}"
+deployment/manage wait "${nodes[@]}"
+export LEASEHOLD_PROFILE=$PWD/deployment/profiles/admin/profile.toml
+cp -a deployment/profiles old-profiles
+leasehold put wallet/ann saved "${as_game[@]}"
+for number in {1..8}; do
+    leasehold delegate "match/$number" --name "match/$number" --interval 60s "${as_game[@]}" >/dev/null
+    leasehold apply "$number" --put "match/$number=applied" "${as_game[@]}"
+done
+leasehold backup before-upgrade.backup
+
+rm bin/leasehold
+cp "$new_binary" bin/leasehold
+expect_failure "protocol version" leasehold status
+leasehold init
+expect_failure "protocol version" deployment/manage restart ledger-1
+start_s=$SECONDS
+follow_section "Upgrade to a new protocol version"
+outage_s=$((SECONDS - start_s))
+
+expect_failure "protocol version" "$old_binary" get wallet/ann --timeout 3s "${as_game[@]}"
+# The keys and the `ca.pem` that clients already have still work.
+leasehold put wallet/ann changed --expect wallet/ann=saved --profile old-profiles/game/profile.toml
+leasehold delegations --json "${as_game[@]}" | jq -r '.delegations[] | "\(.number) \(.name)"' >resumable
+[[ $(wc -l <resumable) == 8 ]]
+while read -r number name; do
+    successor=$(leasehold resume "$number" --json "${as_game[@]}" | jq .number)
+    leasehold undelegate "$successor" --expect "$name=applied" "${as_game[@]}" >/dev/null
+done <resumable
+
+# shellcheck disable=SC2029 # The arguments are meant to expand on this side of ssh.
+read_file_as() {
+    ssh root@ledger-1.example.net "setpriv --reuid $1 --regid $1 --clear-groups cat /etc/leasehold/$2"
+}
+read_file_as leasehold-ledger-1 ledger-1/tls.key >/dev/null
+expect_failure "Permission denied" read_file_as leasehold-executor-b ledger-1/tls.key
+expect_failure "Permission denied" read_file_as leasehold-ledger-1 executor-b/signing.key
+expect_failure "Permission denied" read_file_as leasehold ledger-1/tls.key
+echo "== [$SECONDS s] The upgrade took $outage_s s, and rolled nothing back"
