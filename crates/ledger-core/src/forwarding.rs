@@ -100,3 +100,10 @@ pub(crate) fn route_output(output: Output) -> Output {
 fn encode_message(to: NodeIndex, lease: LeaseId, message: Message) -> Output {
     Output::Forward { to, data: encode_value(&(lease, message)).into() }
 }
+
+#[test]
+fn forwarding_format_is_pinned() {
+    leasehold_formats::Format::new("peer-forwarding", leasehold_protocol::wire::PEER_VERSION)
+        .add_type::<(LeaseId, Message)>("forwarded")
+        .assert_pinned();
+}

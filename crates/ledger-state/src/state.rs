@@ -83,6 +83,9 @@ macro_rules! define_maps {
         impl Maps {
             pub const COUNT: usize = [$(stringify!($name)),*].len();
 
+            #[cfg(test)]
+            pub const NAMES: [&str; Self::COUNT] = [$(stringify!($name)),*];
+
             /// The order is part of the snapshot format and of the state hash.
             pub fn list_fields(&self) -> [&ByteMap; Self::COUNT] {
                 [$(&self.$name),*]

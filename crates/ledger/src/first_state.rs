@@ -80,6 +80,12 @@ mod tests {
     const HASH: StateHash = StateHash([0x5a; 16]);
 
     #[test]
+    fn first_state_format_is_pinned() {
+        let format = leasehold_formats::Format::new("first-state-hash", FORMAT_VERSION);
+        format.add_sample("file", encode_hash(HASH)).assert_pinned();
+    }
+
+    #[test]
     fn ignores_a_file_with_any_inverted_bit() {
         let file = tempfile::NamedTempFile::new().unwrap();
         write_hash(file.path(), HASH).unwrap();

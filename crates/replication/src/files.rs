@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use leasehold_protocol::ChainId;
 
-const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 1;
 /// Magic, version, chain ID, two fields and a checksum. Later versions keep this layout.
 pub(crate) const HEADER_BYTES: usize = 40;
 

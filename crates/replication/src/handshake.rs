@@ -2,14 +2,13 @@
 
 use std::io;
 
-use leasehold_protocol::wire::{decode_value, encode_value};
+use leasehold_protocol::wire::{PEER_VERSION, decode_value, encode_value};
 use leasehold_protocol::{ChainId, NodeIndex, StateHash};
 use serde::{Deserialize, Serialize};
 
 use crate::transport::Lane;
 
 const PEER_MAGIC: [u8; 4] = *b"LSHP";
-const PEER_VERSION: u16 = 3;
 
 /// Encoded as `PEER_MAGIC`, `PEER_VERSION` (little-endian) and the fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,4 +58,15 @@ impl Hello {
             _ => Ok(()),
         }
     }
+}
+
+#[test]
+fn peer_format_is_pinned() {
+    let hello =
+        Hello { chain_id: ChainId([1; 8]), node: 2, lane: Lane::Bulk, first_state_hash: None };
+    leasehold_formats::Format::new("peer", PEER_VERSION)
+        .add_sample("hello", hello.encode())
+        .add_type::<Hello>("hello")
+        .add_type::<leasehold_consensus::Message>("message")
+        .assert_pinned();
 }

@@ -26,8 +26,8 @@ const UNIT_BYTES: usize = 1024;
 pub(super) const DELEGATION_WORK: usize = 4;
 
 /// In order of priority. The discriminant is stored.
-#[derive(Clone, Copy)]
-pub(super) enum Task {
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Task {
     /// Ends the time in which a delegation can be resumed.
     Abandon,
     /// Copies an ended delegation's values back to the record map, and drops its keys and values.
@@ -40,7 +40,7 @@ pub(super) enum Task {
 }
 
 impl Task {
-    const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 6] = [
         Self::Abandon,
         Self::Archive,
         Self::ForgetReceipt,

@@ -5,7 +5,7 @@
 
 mod administrator;
 mod checkpoint;
-mod cleanup;
+pub(crate) mod cleanup;
 mod commit;
 mod executor_names;
 mod lease;

@@ -3,6 +3,8 @@
 //! After `MAGIC` and the format version come [`frames`]. The first has the header and the state
 //! hash. The reader recomputes the hash from the contents, which also detects a missing frame.
 
+#[cfg(test)]
+mod format_test;
 mod frames;
 mod sharing;
 pub(crate) mod version_1;

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ChainId, Error, check_limit};
 
 pub const WIRE_VERSION: u16 = 2;
+/// Of the messages between ledger nodes, which carry some of the client protocol's.
+pub const PEER_VERSION: u16 = 3;
 pub const FRAME_HEADER_BYTES: usize = 4;
 const MAGIC: [u8; 4] = *b"LSHD";
 

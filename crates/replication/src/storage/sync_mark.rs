@@ -26,7 +26,10 @@ impl SyncMark {
     pub fn open(data_directory: &Path, chain_id: ChainId) -> io::Result<Self> {
         let path = data_directory.join(SYNC_MARK_NAME);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        Ok(Self { file: file.with_path(&path)?, path, chain_id })
+        let file = file.with_path(&path)?;
+        // An intact mark of another version or chain is an error, and so is never overwritten.
+        read_header(&mut &file, SYNC_MARK_MAGIC, chain_id).with_path(&path)?;
+        Ok(Self { file, path, chain_id })
     }
 
     /// Returns the offset of the marked record, if it is in the segment `segment_number`.

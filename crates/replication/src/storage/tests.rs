@@ -311,3 +311,43 @@ proptest! {
         let _ = leasehold_protocol::wire::decode_value::<leasehold_consensus::Message>(&bytes);
     }
 }
+
+/// Writes one file of each kind, and one record of each kind.
+fn write_each_file(directory: &Path) -> Vec<PathBuf> {
+    let mut storage = open_storage(directory);
+    append_entries(&mut storage, 1, 1..=2);
+    install_snapshot(&mut storage, LogPosition { term: 1, index: 1 }, LogWrite::default());
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| !path.ends_with("lock")).collect()
+}
+
+#[test]
+fn data_directory_format_is_pinned() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut format = leasehold_formats::Format::new("data-directory", crate::files::FORMAT_VERSION);
+    for path in write_each_file(directory.path()) {
+        format = format
+            .add_sample(&path.file_name().unwrap().to_string_lossy(), fs::read(&path).unwrap());
+    }
+    format.assert_pinned();
+}
+
+#[test]
+fn refuses_each_file_of_a_later_version_and_changes_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = write_each_file(directory.path());
+    assert_eq!(paths.len(), 3);
+    let read_files = || paths.iter().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>();
+    for (path, original) in paths.iter().zip(read_files()) {
+        let mut later = original.clone();
+        later[8] += 1;
+        let checksum = crc32fast::hash(&later[..HEADER_BYTES - 4]);
+        later[HEADER_BYTES - 4..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        fs::write(path, later).unwrap();
+        let files = read_files();
+        let error = Storage::open(directory.path(), CHAIN_ID, 0).err().expect("expected a refusal");
+        assert!(error.to_string().contains("format version 2"), "{error}");
+        assert_eq!(read_files(), files, "{path:?}");
+        fs::write(path, original).unwrap();
+    }
+}

@@ -1,0 +1,123 @@
+//! Lets a test fail when a disk or wire format changes without its version.
+//!
+//! A format's pin is a text with the layout of each of its serde types, and with samples of its
+//! hand-written encodings. `scripts/update-formats` rewrites those in `pins/unreleased`. A release
+//! moves them to `pins/released`, where nothing writes.
+
+mod layout;
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::fs;
+use std::path::Path;
+
+use serde::Deserialize;
+
+const UPDATE_VARIABLE: &str = "LEASEHOLD_UPDATE_FORMATS";
+
+pub struct Format {
+    file_name: String,
+    lines: BTreeSet<String>,
+}
+
+impl Format {
+    /// `version` must be the constant that the program writes.
+    pub fn new(name: &str, version: impl Display) -> Self {
+        Self { file_name: format!("{name}-v{version}.txt"), lines: BTreeSet::new() }
+    }
+
+    /// Adds every field and variant that `T` can contain. Names are pinned too, which detects two
+    /// fields of one type that change places; `#[serde(rename)]` keeps a released name.
+    pub fn add_type<T: Deserialize<'static>>(mut self, name: &str) -> Self {
+        let layout = layout::trace_type::<T>(&mut self.lines);
+        self.lines.insert(format!("type {name}: {layout}"));
+        self
+    }
+
+    pub fn add_sample(self, name: &str, encoding: impl AsRef<[u8]>) -> Self {
+        self.add_text(name, hex::encode(encoding))
+    }
+
+    pub fn add_text(mut self, name: &str, text: impl Display) -> Self {
+        self.lines.insert(format!("sample {name}: {text}"));
+        self
+    }
+
+    #[track_caller]
+    pub fn assert_pinned(self) {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("pins");
+        let is_update = std::env::var_os(UPDATE_VARIABLE).is_some();
+        if let Err(message) = self.check_pin(&directory, is_update) {
+            panic!("{message}");
+        }
+    }
+
+    fn check_pin(&self, directory: &Path, is_update: bool) -> Result<(), String> {
+        let released_path = directory.join("released").join(&self.file_name);
+        let (path, advice) = if released_path.exists() {
+            (released_path, "this version is released: undo the change, or raise the version")
+        } else {
+            let path = directory.join("unreleased").join(&self.file_name);
+            if is_update {
+                let text: String = self.lines.iter().map(|line| format!("{line}\n")).collect();
+                let write = fs::create_dir_all(directory.join("unreleased"));
+                return write
+                    .and_then(|()| fs::write(path, text))
+                    .map_err(|error| error.to_string());
+            }
+            (path, "if the change is deliberate, run scripts/update-formats")
+        };
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        let pinned: BTreeSet<_> = text.lines().map(str::to_owned).collect();
+        let removed = pinned.difference(&self.lines).map(|line| format!("\n- {line}"));
+        let added = self.lines.difference(&pinned).map(|line| format!("\n+ {line}"));
+        match removed.chain(added).collect::<String>() {
+            changes if changes.is_empty() => Ok(()),
+            changes => {
+                Err(format!("the format differs from {}; {advice}:{changes}", path.display()))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+#[expect(dead_code, reason = "only the layouts of these types are used")]
+mod tests {
+    use super::*;
+
+    macro_rules! define_format {
+        ($version:literal, $($variants:tt)*) => {{
+            #[derive(Deserialize)]
+            enum Inner { $($variants)* }
+            #[derive(Deserialize)]
+            struct Outer { id: u8, requests: Vec<Option<Result<Inner, String>>> }
+            Format::new("test", $version).add_type::<Outer>("message")
+        }};
+    }
+
+    #[test]
+    fn detects_each_change_of_a_nested_type_and_never_updates_a_released_pin() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let original = define_format!(1, Get { first: u8, last: u8 }, Put(u16));
+        original.check_pin(path, false).unwrap_err();
+        original.check_pin(path, true).unwrap();
+        fs::rename(path.join("unreleased"), path.join("released")).unwrap();
+        for changed in [
+            define_format!(1, Get { first: u8, last: u8 }, Put(u16), Ping),
+            define_format!(1, Put(u16), Get { first: u8, last: u8 }),
+            define_format!(1, Get { last: u8, first: u8 }, Put(u16)),
+            define_format!(1, Get { first: u8, last: u8 }, Put(Option<u16>)),
+        ] {
+            for is_update in [false, true] {
+                assert!(
+                    changed.check_pin(path, is_update).unwrap_err().contains("raise the version")
+                );
+            }
+        }
+        original.check_pin(path, false).unwrap();
+        let next_version = define_format!(2, Ping);
+        next_version.check_pin(path, true).unwrap();
+        next_version.check_pin(path, false).unwrap();
+    }
+}

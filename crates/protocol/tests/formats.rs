@@ -1,0 +1,120 @@
+//! Pins this crate's formats. Their serde types are traced, and the rest has samples.
+
+use bytes::Bytes;
+use leasehold_formats::Format;
+use leasehold_protocol::import::ImportWriter;
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+const CHAIN_ID: ChainId = ChainId([1; 8]);
+
+fn encode_operations() -> Vec<u8> {
+    let mut encoding = Vec::new();
+    for operation in [
+        Operation::Put { record: 0, value: b"0123456789" },
+        Operation::Patch { record: 0, offset: 200, bytes: b"xy" },
+        Operation::Delete { record: 1 },
+        Operation::Add { record: 1, offset: 8, delta: i64::MIN },
+        Operation::Transfer { record: 0, offset: 1, target: 1, target_offset: 2, amount: u64::MAX },
+        Operation::ExpectValue { record: 0, value: b"" },
+        Operation::ExpectVersion {
+            record: 0,
+            version: Version::Ledger { height: Height(1000), index: 7 },
+        },
+        Operation::ExpectVersion {
+            record: 0,
+            version: Version::Executor { delegation: DelegationNumber(300), sequence: Sequence(5) },
+        },
+        Operation::ExpectAbsent { record: 1 },
+    ] {
+        operation.encode(&mut encoding);
+    }
+    encoding
+}
+
+/// Has a table of small steps, and records that are patched, rewritten, created and deleted.
+fn encode_delta() -> Vec<u8> {
+    let create_value =
+        |index: u64, step: u64| Some([index * 1000 + step, index].map(u64::to_le_bytes).concat());
+    let mut changes: Vec<_> =
+        (0..60).map(|index| (create_value(index, 0), create_value(index, index % 3))).collect();
+    changes.extend([
+        (Some(vec![0; 40]), Some([&[0; 30][..], b"xyz", &[0; 7]].concat())),
+        (Some(b"short".to_vec()), Some(b"rewritten".to_vec())),
+        (None, Some(b"new".to_vec())),
+        (Some(b"old".to_vec()), None),
+    ]);
+    let base: RecordSet = changes.iter().map(|(old, _)| old.as_ref()).collect();
+    let current: RecordSet = changes.iter().map(|(_, new)| new.as_ref()).collect();
+    let mut delta = Vec::new();
+    DeltaEncoder::default().encode_delta(&base, &current, &mut delta);
+    delta
+}
+
+#[test]
+fn wire_format_is_pinned() {
+    let mut frame = Vec::new();
+    let hello = Hello { chain_id: CHAIN_ID, nonce: [3; 16] };
+    append_frame(&mut frame, |payload| payload.extend(hello.encode()));
+    Format::new("wire", WIRE_VERSION)
+        .add_sample("hello frame", frame)
+        .add_sample("operations", encode_operations())
+        .add_sample("connection digest", SignaturePurpose::Connection.compute_digest(&[3; 16]))
+        .add_type::<LedgerRequest>("ledger request")
+        .add_type::<LedgerResponse>("ledger response")
+        .add_type::<ExecutorRequest>("executor request")
+        .add_type::<ExecutorResponse>("executor response")
+        .assert_pinned();
+}
+
+#[test]
+fn transaction_format_is_pinned() {
+    let key = SigningKey::from_seed([7; 32]);
+    let keys = KeyList::new(["a", "é/😀"]).unwrap();
+    let transaction = Transaction {
+        chain_id: CHAIN_ID,
+        signer: key.get_public_key(),
+        valid_until_height: Height(9),
+        nonce: u64::MAX,
+        body: Body::Write { keys, operations: encode_operations().into() },
+    };
+    let signed = transaction.sign(&key);
+    Format::new("transaction", TRANSACTION_VERSION)
+        .add_sample("signed write", &signed.encoding)
+        .add_sample("ID", signed.id.0)
+        .add_sample("delta", encode_delta())
+        .add_type::<Transaction>("transaction")
+        .assert_pinned();
+}
+
+#[test]
+fn token_format_is_pinned() {
+    let key = SigningKey::from_seed([7; 32]);
+    let (signer, access) = (key.get_public_key(), Access::Observer { origin: DelegationNumber(2) });
+    let encoding =
+        Token { chain_id: CHAIN_ID, signer, valid_until_height: Height(9), access }.sign(&key);
+    Format::new("token", encoding[0])
+        .add_text("text", format_token(&encoding))
+        .add_type::<Token>("token")
+        .assert_pinned();
+}
+
+#[test]
+fn block_format_is_pinned() {
+    let transactions = vec![Bytes::from_static(b"first"), Bytes::from_static(&[2; 130])];
+    let block = Block {
+        version: BlockVersion::CURRENT,
+        height: Height(300),
+        sealed_unix_ms: 1 << 40,
+        transactions,
+    };
+    Format::new("block", block.encode()[0]).add_sample("block", block.encode()).assert_pinned();
+}
+
+#[test]
+fn import_format_is_pinned() {
+    let mut writer = ImportWriter::new(Vec::new()).unwrap();
+    writer.write_record("key", b"value").unwrap();
+    let file = writer.finish().unwrap();
+    Format::new("import", file[7]).add_sample("file", &file).assert_pinned();
+}
