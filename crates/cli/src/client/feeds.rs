@@ -1,7 +1,7 @@
 //! The outcome feed and watches. When they follow, `--json` prints one object per line.
 
 use clap::Args;
-use leasehold_api::{OutcomeEntry, OutcomePage, WatchEvent};
+use leasehold_api::{OutcomeEntry, WatchEvent};
 use leasehold_client::ReadOptions;
 use leasehold_protocol::{
     Answer, DelegationNumber, Error, Height, PrincipalId, Query, WatchFilter,
@@ -10,7 +10,8 @@ use serde_json::json;
 
 use super::Context;
 use super::delegations::format_delegations;
-use super::output::{RecordFormat, Result, format_outcome, format_rows, format_table};
+use super::listing::{Listing, Summary};
+use super::output::{RecordFormat, Result, format_outcome, format_rows};
 
 const PAGE_LENGTH: u32 = 1000;
 
@@ -56,24 +57,29 @@ pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArgument
             context.output.print_value(&entry, |entry| format_rows([to_row(entry)]))?;
         }
     }
-    let mut page = OutcomePage { height: 0, outcomes: Vec::new(), next_cursor: 0 };
-    let mut after_cursor = arguments.after;
-    while let limit @ 1.. = (arguments.limit - page.outcomes.len() as u32).min(PAGE_LENGTH) {
-        let query = Query::Outcomes { owner, after_cursor, limit };
-        let (height, answer) = context.client.query(query, ReadOptions::default()).await?;
-        let Answer::Outcomes { entries, next_cursor } = answer else {
-            unreachable!("each query has one kind of answer")
-        };
-        page.outcomes.extend(entries.iter().map(OutcomeEntry::from));
-        (page.height, page.next_cursor) = (height.0, next_cursor);
-        if after_cursor.replace(next_cursor) == Some(next_cursor) {
-            break;
+    let headings = ["CURSOR", "HEIGHT", "DELEGATION", "NAME", "OUTCOME"];
+    let mut listing = Listing::new(context.output, "outcomes", headings);
+    let print_pages = async {
+        let mut after_cursor = arguments.after;
+        loop {
+            let limit = (arguments.limit - listing.item_count as u32).min(PAGE_LENGTH);
+            let query = Query::Outcomes { owner, after_cursor, limit };
+            let (height, answer) = context.client.query(query, ReadOptions::default()).await?;
+            let Answer::Outcomes { entries, next_cursor } = answer else {
+                unreachable!("each query has one kind of answer")
+            };
+            let entries: Vec<_> = entries.iter().map(OutcomeEntry::from).collect();
+            listing.print_page(&entries, |entry| entry, to_row)?;
+            if after_cursor.replace(next_cursor) == Some(next_cursor)
+                || listing.item_count >= arguments.limit.into()
+            {
+                let fields = json!({ "height": height, "next_cursor": next_cursor });
+                return Ok(Summary { fields, last_line: None });
+            }
         }
-    }
-    context.output.print_value(&page, |page| {
-        let headings = ["CURSOR", "HEIGHT", "DELEGATION", "NAME", "OUTCOME"];
-        format_table(headings, page.outcomes.iter().map(to_row))
-    })
+    };
+    let result = print_pages.await;
+    listing.finish_listing(result)
 }
 
 fn to_row(entry: &OutcomeEntry) -> [String; 5] {

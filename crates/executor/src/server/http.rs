@@ -1,4 +1,4 @@
-//! Metrics, health and readiness. Each request asks the event loop, so a stuck one fails them.
+//! Metrics, health and readiness. Each request waits for the event loop, so a stuck one fails them.
 
 use std::time::Duration;
 
@@ -14,10 +14,10 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::oneshot;
 
+use super::EventSender;
 use super::mismatches::Mismatches;
-use super::{Event, EventSender};
+use super::status_sampler::StatusSampler;
 use crate::engine::EngineStatus;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,8 +35,8 @@ pub(super) async fn serve_http(
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(check_health))
-        .route("/readyz", get(move |sender| check_readiness(sender, mismatches)))
-        .with_state(sender);
+        .route("/readyz", get(move |sampler| check_readiness(sampler, mismatches)))
+        .with_state(StatusSampler::start(sender));
     loop {
         let (stream, _) = listener.accept().await;
         let service = TowerToHyperService::new(router.clone());
@@ -48,30 +48,25 @@ pub(super) async fn serve_http(
     }
 }
 
-async fn request_status(sender: &EventSender) -> Result<EngineStatus, Failure> {
-    let request = async {
-        let (reply, receiver) = oneshot::channel();
-        sender.send_event(Event::StatusRequest(reply)).await.ok()?;
-        receiver.await.ok()
-    };
-    let status = tokio::time::timeout(STATUS_TIMEOUT, request).await.ok().flatten();
+async fn request_status(sampler: &StatusSampler) -> Result<EngineStatus, Failure> {
+    let status = tokio::time::timeout(STATUS_TIMEOUT, sampler.get_status()).await.ok().flatten();
     status.ok_or_else(|| {
         (StatusCode::SERVICE_UNAVAILABLE, "the event loop does not respond\n".to_owned())
     })
 }
 
-async fn check_health(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
-    request_status(&sender).await.map(|_| "ok\n")
+async fn check_health(State(sampler): State<StatusSampler>) -> Result<&'static str, Failure> {
+    request_status(&sampler).await.map(|_| "ok\n")
 }
 
 async fn check_readiness(
-    State(sender): State<EventSender>,
+    State(sampler): State<StatusSampler>,
     mismatches: Mismatches,
 ) -> Result<&'static str, Failure> {
     if let Some(error) = mismatches.find_quorum_error() {
         return Err((StatusCode::SERVICE_UNAVAILABLE, format!("cannot use the voters: {error}\n")));
     }
-    let problem = match request_status(&sender).await? {
+    let problem = match request_status(&sampler).await? {
         EngineStatus { is_draining: true, .. } => "the executor is draining\n",
         EngineStatus { lease: None, .. } => "the executor has no lease\n",
         EngineStatus { lease_margin: Duration::ZERO, .. } => "the executor is suspended\n",
@@ -80,8 +75,8 @@ async fn check_readiness(
     Err((StatusCode::SERVICE_UNAVAILABLE, problem.to_owned()))
 }
 
-async fn get_metrics(State(sender): State<EventSender>) -> Result<impl IntoResponse, Failure> {
-    let text = encode_metrics(&request_status(&sender).await?);
+async fn get_metrics(State(sampler): State<StatusSampler>) -> Result<impl IntoResponse, Failure> {
+    let text = encode_metrics(&request_status(&sampler).await?);
     Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], text))
 }
 

@@ -12,6 +12,7 @@ mod http;
 mod links;
 mod mismatches;
 mod process;
+mod status_sampler;
 
 use std::io;
 use std::sync::Arc;
