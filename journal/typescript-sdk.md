@@ -1,5 +1,7 @@
 # The TypeScript SDK
 
+This page is about the first SDK, which had its own protocol logic. [sdk-abi.md](sdk-abi.md) describes what replaced it.
+
 ## A native implementation
 
 The Rust SDK's core does no I/O, so it could run as WebAssembly. A native SDK was chosen, without building

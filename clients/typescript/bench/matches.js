@@ -1,4 +1,5 @@
-// Drives matches of 50 records open loop from one process, and prints the ack latency.
+// Drives matches of 50 records open loop from one process, and prints the ack latency and its
+// own CPU time per tick.
 // Usage: node bench/matches.js [MATCH_COUNT] [DURATION_S]
 
 import { randomFillSync } from "node:crypto";
@@ -28,9 +29,11 @@ try {
   const tickRate = matchCount * TICKS_PER_S;
   const latenciesMs = [];
   const startTime = performance.now();
+  let startUsage;
   for (let tickIndex = 0; tickIndex < (WARMUP_S + durationS) * tickRate; tickIndex++) {
     const scheduledTime = startTime + (1000 * tickIndex) / tickRate;
     while (performance.now() < scheduledTime) await sleep(1);
+    if (tickIndex === WARMUP_S * tickRate) startUsage = process.cpuUsage();
     const match = matches[tickIndex % matchCount];
     const tick = new Transaction();
     randomFillSync(payload);
@@ -41,12 +44,14 @@ try {
     if (tickIndex >= WARMUP_S * tickRate)
       applied.then(() => latenciesMs.push(performance.now() - scheduledTime));
   }
+  const { user, system } = process.cpuUsage(startUsage);
+  const cpuUs = ((user + system) / (durationS * tickRate)).toFixed(1);
   await Promise.all(matches.map((match) => match.finish()));
   latenciesMs.sort((left, right) => left - right);
   const getPercentile = (fraction) =>
     latenciesMs[Math.ceil(fraction * latenciesMs.length) - 1].toFixed(2);
   console.log(
-    `${latenciesMs.length} ticks: p50 ${getPercentile(0.5)} ms, p99 ${getPercentile(0.99)} ms, worst ${getPercentile(1)} ms`,
+    `${latenciesMs.length} ticks: p50 ${getPercentile(0.5)} ms, p99 ${getPercentile(0.99)} ms, worst ${getPercentile(1)} ms, ${cpuUs} µs of CPU each`,
   );
 } finally {
   await stop();

@@ -12,6 +12,8 @@ import type { DelegationInfo, LeaseInfo, OutcomeEntry, Receipt } from "./types.j
 
 /** Conflicting updates spread their next attempts over about one block. */
 const MAX_UPDATE_BACKOFF_MS = 400;
+/** What the promises of an uncommitted transaction cost against `bufferBytes`. */
+const TRANSACTION_OVERHEAD_BYTES = 512;
 
 /** What one block changed within a watch's filter. */
 export interface WatchBlock {
@@ -114,9 +116,12 @@ export class Client {
       yield { ...block, records: new Records(block.records) };
   }
 
-  /** Yields each name's one outcome after `afterCursor`, of one owner's ID or of all owners. */
+  /**
+   * Yields each name's one outcome after `afterCursor`, of one owner's ID or of all owners. Without
+   * a cursor it starts at the oldest that is retained. With one it throws `gap` rather than skip.
+   */
   followOutcomes(
-    afterCursor = 0,
+    afterCursor: number | null = null,
     owner: number | null = null,
   ): AsyncGenerator<OutcomeEntry, never> {
     const entries = this.#driver.iterateStream("follow_outcomes", { afterCursor, owner });
@@ -156,6 +161,11 @@ export class Client {
     return this.#call("list_leases");
   }
 
+  /** Refuses every new name of this key's principal with `prefix`, for good, which frees quota. */
+  async retireNames(prefix: string): Promise<void> {
+    await this.#call("retire_names", { prefix });
+  }
+
   /** Returns the ID of the principal that has this client's key. */
   getOwnerId(): Promise<number> {
     return this.#call("get_owner_id");
@@ -176,7 +186,12 @@ export class Client {
   }
 
   async #openHandle(method: string, options: HandleOptions, target: object): Promise<Delegation> {
-    const input = { ...options, ...target, readOnly: options.slot === null };
+    const input = {
+      ...options,
+      ...target,
+      readOnly: options.slot === null,
+      transactionOverheadBytes: TRANSACTION_OVERHEAD_BYTES,
+    };
     const { id, result } = this.#driver.startCall(CLIENT_TARGET, method, input);
     const handle = new Handle(this.#driver, id);
     this.#driver.listeners.set(id, handle);

@@ -1,6 +1,6 @@
 /** The application's view of a delegation. */
 
-import type { Handle, HandleEvent } from "./handle.js";
+import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
 import type { TokenOptions } from "./options.js";
 import { State, type StateFields } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
@@ -27,6 +27,10 @@ export class Delegation {
   /** The state at the last open or rollback. A subscribed handle keeps it current. */
   get state(): State {
     return this.#handle.state;
+  }
+
+  get connectionState(): ConnectionState {
+    return this.#handle.connectionState;
   }
 
   /** Resolves to the reason once the handle has closed and every transaction has its outcome. */

@@ -6,11 +6,18 @@ import { createError, LeaseholdError, type ErrorFields } from "./errors.js";
 import { State, type Changes, type StateFields } from "./records.js";
 import type { Applied, Assignment, Committed, DelegationInfo } from "./types.js";
 
+/**
+ * Whether transactions reach an executor. While `reconnecting` or `suspended`, they wait in the
+ * handle. `disconnected` means that the delegation has ended, or that the handle has closed.
+ */
+export type ConnectionState = "connected" | "reconnecting" | "suspended" | "disconnected";
+
 export type HandleEvent =
+  | { type: "connection"; state: ConnectionState }
   /** The executor granted a channel: the first, on a successor, or after a lost connection. */
   | { type: "opened"; state: State }
-  /** A transaction of any writer, for a subscribed handle. */
-  | { type: "update"; state: State; changedKeys: readonly string[] }
+  /** A transaction of any writer, for a subscribed handle. `writer` is that writer's slot. */
+  | { type: "update"; state: State; changedKeys: readonly string[]; writer: number | null }
   /** The handle refuses transactions until `acknowledgeRollback`. */
   | { type: "rolled_back"; state: State }
   | { type: "replayed"; count: number; delegation: number }
@@ -22,7 +29,8 @@ export type HandleEvent =
 type Notice =
   | { type: "started"; assignment: Assignment }
   | { type: "opened" | "rolled_back" | "state_replaced"; state: StateFields }
-  | ({ type: "update" } & Changes)
+  | { type: "connection"; state: ConnectionState }
+  | ({ type: "update"; writer: number | null } & Changes)
   | { type: "replayed"; first: number; last: number; delegation: number }
   | { type: "closed"; reason: ErrorFields };
 
@@ -42,6 +50,7 @@ export class Handle implements HandleListener {
   /** The core reports both before the handle opens. */
   assignment!: Assignment;
   state!: State;
+  connectionState: ConnectionState = "connected";
   /** By transaction number, in increasing order. */
   readonly #pending = new Map<number, PendingTransaction>();
 
@@ -102,10 +111,16 @@ export class Handle implements HandleListener {
       case "state_replaced":
         this.state = new State(notice.state);
         break;
-      case "update":
-        this.state = this.state.applyChanges(notice);
-        this.#emitEvent({ type: "update", state: this.state, changedKeys: notice.changedKeys });
+      case "connection":
+        this.connectionState = notice.state;
+        this.#emitEvent(notice);
         break;
+      case "update": {
+        const { changedKeys, writer } = notice;
+        this.state = this.state.applyChanges(notice);
+        this.#emitEvent({ type: "update", state: this.state, changedKeys, writer });
+        break;
+      }
       case "replayed": {
         const { first, last, delegation } = notice;
         const numbers = [...this.#pending.keys()].filter((key) => key >= first && key <= last);
@@ -123,6 +138,7 @@ export class Handle implements HandleListener {
 
   handleClientClosed(reason: Error): void {
     this.driver.listeners.delete(this.id);
+    this.connectionState = "disconnected";
     const message = `the transaction's outcome is unknown: ${reason.message}`;
     for (const number of this.#pending.keys())
       this.#rejectTransaction(number, new LeaseholdError("outcome_unknown", message));

@@ -9,7 +9,7 @@ export {
   RefusedError,
   RolledBackError,
 } from "./errors.js";
-export type { HandleEvent } from "./handle.js";
+export type { ConnectionState, HandleEvent } from "./handle.js";
 export type * from "./options.js";
 export type { Records, State } from "./records.js";
 export { Transaction, type Value } from "./transaction.js";

@@ -53,7 +53,12 @@ export interface Assignment {
 export type Outcome = Variants<{
   finished: Uint8Array;
   timed_out: null;
-  abandoned: Variants<{ closed: null; not_resumed: null; keys_changed: readonly string[] }>;
+  abandoned: Variants<{
+    closed: null;
+    not_resumed: null;
+    reclaimed: null;
+    keys_changed: readonly string[];
+  }>;
 }>;
 
 export interface DelegationEnd {

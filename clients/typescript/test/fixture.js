@@ -34,6 +34,11 @@ export async function findLeader(cluster) {
   }
 }
 
+export async function waitUntil(subject, isDone, timeoutMs = 60_000) {
+  for (const deadline = performance.now() + timeoutMs; !(await isDone()); await sleep(20))
+    if (performance.now() > deadline) throw new Error(`waited ${timeoutMs} ms for ${subject}`);
+}
+
 export function waitForEvent(delegation, type) {
   return new Promise((resolve) =>
     delegation.addListener((event) => event.type === type && resolve(event)),

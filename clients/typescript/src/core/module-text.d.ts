@@ -1,2 +1,4 @@
-/** The module's bytes, one per character. `scripts/build-core.js` writes it to `dist`. */
-export declare const MODULE_TEXT: string;
+import type { EncodedModule } from "./module-encoding.js";
+
+/** `scripts/build-core.js` writes it to `dist`. */
+export declare const ENCODED_MODULE: EncodedModule;

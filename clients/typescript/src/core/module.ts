@@ -1,6 +1,7 @@
 /** The WebAssembly build of the SDK core. `clients/c/include/leasehold.h` documents its functions. */
 
-import { MODULE_TEXT } from "./module-text.js";
+import { decodeModule } from "./module-encoding.js";
+import { ENCODED_MODULE } from "./module-text.js";
 
 /** An address in the module's memory. 0 is null. */
 export type Pointer = number;
@@ -68,10 +69,7 @@ let memoryView = new DataView(memoryBytes.buffer);
 /** Instantiates the module on first use. All clients of a thread share the instance. */
 export function getCore(): CoreExports {
   if (coreExports) return coreExports;
-  const encoding = new Uint8Array(MODULE_TEXT.length);
-  for (let index = 0; index < encoding.length; index++)
-    encoding[index] = MODULE_TEXT.charCodeAt(index);
-  const instance = new WebAssembly.Instance(new WebAssembly.Module(encoding));
+  const instance = new WebAssembly.Instance(new WebAssembly.Module(decodeModule(ENCODED_MODULE)));
   return (coreExports = instance.exports as unknown as CoreExports);
 }
 

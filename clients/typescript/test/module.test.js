@@ -1,0 +1,33 @@
+import assert from "node:assert/strict";
+import { homedir } from "node:os";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { brotliCompressSync, gzipSync } from "node:zlib";
+import { build } from "esbuild";
+import { decodeModule, encodeModule } from "../dist/core/module-encoding.js";
+import { ENCODED_MODULE } from "../dist/core/module-text.js";
+
+test("the browser bundle is at most 200 kB with brotli", async (context) => {
+  const { outputFiles } = await build({
+    entryPoints: [fileURLToPath(new URL("../dist/index.js", import.meta.url))],
+    bundle: true,
+    minify: true,
+    format: "esm",
+    write: false,
+  });
+  const bundle = outputFiles[0].contents;
+  const [brotliBytes, gzipBytes] = [brotliCompressSync(bundle).length, gzipSync(bundle).length];
+  context.diagnostic(`${bundle.length} bytes, ${brotliBytes} with brotli, ${gzipBytes} with gzip`);
+  assert.ok(brotliBytes <= 200_000, `the bundle has ${brotliBytes} bytes`);
+});
+
+test("the module has no imports, and no path of the machine that built it", () => {
+  const bytes = decodeModule(ENCODED_MODULE);
+  assert.deepEqual(WebAssembly.Module.imports(new WebAssembly.Module(bytes)), []);
+  assert.ok(!Buffer.from(bytes).includes(`${homedir()}/.cargo`));
+});
+
+test("the module's text encoding restores every byte value", () => {
+  const bytes = Uint8Array.from({ length: 1000 }, (_, index) => index * 7);
+  assert.deepEqual(decodeModule(encodeModule(bytes)), bytes);
+});

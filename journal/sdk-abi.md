@@ -1,0 +1,42 @@
+# One ABI for every SDK
+
+The TypeScript SDK had its own protocol logic, and had drifted from the Rust SDK: a revoke could leave records locked, a
+token could be born expired, and five behaviours were documented as different. C and C# would have made four copies.
+
+## What the ABI wraps
+
+| Option | Result |
+|---|---|
+| The sans-IO `Core` | Not built. `attach`, `join`, watches with backpressure, the outcome feed, `resolve_transaction` and token issue are loops above `Core`, so each would have been written a second time as a state machine. |
+| The Rust SDK's async API, polled from a `FuturesUnordered` | Chosen. It needs only tokio's `sync` feature, and a `Host` for the clock and the sockets. A new request is one match arm. |
+
+The same choice lets the shared library keep the Rust SDK's sockets and TLS on a background thread, so C and C# have no network code.
+
+## How values cross it
+
+JSON has no bytes and no 64-bit integers, C has no parser for it, and neither has netstandard2.1. MessagePack needs a codec in each
+language. A function per request needs code in each language for every field. Instead, requests and results are trees that the
+host builds and walks through 18 functions. The trees are written out field by field in `views`, not derived with serde, so a change of
+the wire format does not change a public name.
+
+The hot path has no tree. A transaction is one byte string with its keys as text, which the ABI resolves through a table per handle,
+and an acknowledgement is a fixed struct.
+
+## The size of the module
+
+The prototype with `Core` alone was 355 kB. With the async API and the views it was 606 kB, so the guess that the layer above `Core` is small was wrong.
+
+| Step | Module | Bundle with brotli |
+|---|---|---|
+| `opt-level = "z"`, inlined as a string with `\x` escapes | 606 kB | 235 kB |
+| Without ed25519's precomputed tables, which do not compress | 579 kB | 201 kB |
+| `--compress-relocations`; bytes mapped to ASCII by frequency | about 540 kB | 187 kB |
+
+For the 579 kB module, which brotli alone reduces to 178 kB, base64 gave 236 kB and the frequency mapping 183 kB. Raw UTF-8 gave 180 kB, but
+bundlers escape it. What did not pay: `wasm-opt -Oz` (2 kB with brotli, for a 104 MB build dependency), a lower inlining threshold (2 to 19 kB
+worse), and xz with a decoder in the bundle (171 kB before base64 and the decoder).
+
+## Progress on a slow link
+
+A browser shows nothing of a WebSocket message until all of it has arrived, so a 448 KiB snapshot at 768 kbit/s looked like 5 s of silence.
+Servers now send the length-prefixed stream in messages of at most 8 KiB. The core already handled partial frames, so no protocol message was added.
