@@ -136,16 +136,20 @@ fn watches_that_are_not_read_cost_no_other_client_a_response() {
         };
         let _streams: Vec<_> =
             (0..STALLED_WATCH_COUNT).map(open_stalled_watch).collect::<anyhow::Result<_>>()?;
-        // Each event has about 2.5 MB, so one copy per watch would exceed the node's 512 MiB.
+        // Each event has about 2 MB, so one copy per watch would exceed the node's 512 MiB.
         let write_records = |prefix: &str, byte: u8| {
             let put = |all: Transaction, index| {
                 all.put(format!("{prefix}{index}"), [byte; MAX_RECORD_BYTES])
             };
-            system.client.write((0..14).fold(Transaction::new(), put))
+            system.client.write((0..8).fold(Transaction::new(), put))
         };
         for round in 0..8 {
             let after = system.client.get_height().await?;
-            tokio::try_join!(write_records("a/", round), write_records("b/", round))?;
+            tokio::try_join!(
+                write_records("a/", round),
+                write_records("b/", round),
+                write_records("c/", round)
+            )?;
             http.get_json("/v1/records/list?prefix=a/")?;
             let response = http.send_get(&format!("/v1/records/watch?after={after}"))?;
             assert_eq!(response.status(), 200);
