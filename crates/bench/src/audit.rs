@@ -168,7 +168,7 @@ impl Audit<'_> {
 
     fn count_transaction(&mut self, body: &Body, audited: &AuditedTransaction) {
         let write_count = self.limits.compute_cost(audited);
-        let mut class = body.get_kind();
+        let mut class = body.get_kind().get_name();
         if let Body::Commit(commit) = body {
             let checkpoint_bytes = encode_value(&commit.checkpoints).len() as u64;
             self.totals.commit_overhead_bytes +=

@@ -161,8 +161,11 @@ fn create_notice(index: usize) -> LeaseEvent {
             checkpoint_interval_ms: 1000,
             weight: 1,
             closed_slots: 0,
+            has_standby: false,
+            reassigns: false,
         },
         byte_count: count_grant_bytes(&grant.keys, grant.records.get_value_bytes()),
+        group: None,
     })
 }
 

@@ -2,12 +2,12 @@
 
 use std::ops::{Index, IndexMut};
 
-use leasehold_protocol::Footprint;
+use leasehold_protocol::{Footprint, TransactionKind};
 
 /// Declared in the order in which surplus writes are distributed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Class {
-    /// Expiries and empty renewals. They precede all shares.
+    /// Expiries, empty renewals and the changes of groups. They precede all shares.
     Lease,
     /// Registrations, administration, and an owner's changes to its delegations.
     Control,
@@ -32,16 +32,26 @@ impl Class {
         Self::Direct,
     ];
 
-    /// `kind` is that of `Body::get_kind`. A commit with checkpoints is `Periodic` as a whole,
-    /// because its bytes do not say which of them were urgent.
-    pub fn classify(kind: &str, footprint: Footprint) -> Self {
+    /// A commit with checkpoints is `Periodic` as a whole, because its bytes do not say which of
+    /// them were urgent.
+    pub fn classify(kind: TransactionKind, footprint: Footprint) -> Self {
+        use TransactionKind as Kind;
         match kind {
-            "commit" if footprint.delegations > 0 => Self::Periodic,
-            "commit" | "expire" => Self::Lease,
-            "resume" => Self::Resume,
-            "delegate" => Self::Delegate,
-            "write" => Self::Direct,
-            _ => Self::Control,
+            Kind::Commit if footprint.delegations > 0 => Self::Periodic,
+            Kind::Commit | Kind::Expire | Kind::Reconfigure => Self::Lease,
+            Kind::Resume | Kind::Reassign => Self::Resume,
+            Kind::Delegate => Self::Delegate,
+            Kind::Write => Self::Direct,
+            Kind::Extend
+            | Kind::Revoke
+            | Kind::Close
+            | Kind::CloseSlots
+            | Kind::Register
+            | Kind::Administer
+            | Kind::Cordon
+            | Kind::SetQuota
+            | Kind::ReportUnreachable
+            | Kind::RetireNames => Self::Control,
         }
     }
 

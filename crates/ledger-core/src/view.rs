@@ -9,6 +9,7 @@ use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::{
     Block, Error, Footprint, Height, NodeIndex, NodeRole, NodeStatus, TransactionId,
+    TransactionKind,
 };
 
 use crate::Class;
@@ -27,7 +28,7 @@ pub struct BlockRecord {
 #[derive(Clone, Debug)]
 pub struct TransactionRecord {
     pub id: TransactionId,
-    pub kind: &'static str,
+    pub kind: TransactionKind,
     pub footprint: Footprint,
     pub write_count: u32,
     pub encoding: Bytes,

@@ -1,11 +1,11 @@
 //! The checks of a transaction that need no record or delegation.
 
 use leasehold_protocol::limits::{
-    BLOCK_TIME, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS, MAX_NAME_BYTES, MAX_VALIDITY_BLOCKS,
-    MAX_WEIGHT,
+    BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS, MAX_NAME_BYTES,
+    MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
-    Body, Commit, Delegate, DelegationNumber, Error, Height, KeyList, Permission, Placement,
+    Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission, Placement,
     Principal, PrincipalId, PublicKey, SignedTransaction, Transaction, UnreachableReport,
     UnreachableRevoke, check_limit,
 };
@@ -55,30 +55,21 @@ impl State {
             .find_principal(signer)
             .ok_or_else(|| Error::Unauthorized(format!("key {signer} belongs to no principal")))?;
         check_role(self.get_principal(id), body)?;
-        if let Body::Commit(Commit { lease, .. })
-        | Body::RevokeUnreachable(UnreachableRevoke { lease, .. }) = body
-        {
-            self.check_lease_key(*lease, signer)?;
+        if let Some(lease) = body.get_signing_lease() {
+            self.check_lease_key(lease, signer)?;
         }
         self.check_body(body)?;
         Ok(id)
     }
 
-    fn check_lease_key(
-        &self,
-        lease: leasehold_protocol::LeaseId,
-        signer: &PublicKey,
-    ) -> Result<(), Error> {
+    fn check_lease_key(&self, lease: LeaseId, signer: &PublicKey) -> Result<(), Error> {
         if self.get_live_lease(lease)?.key == *signer {
             return Ok(());
         }
         Err(Error::Unauthorized(format!("key {signer} did not register lease {lease}")))
     }
 
-    pub(crate) fn get_live_lease(
-        &self,
-        id: leasehold_protocol::LeaseId,
-    ) -> Result<&crate::Lease, Error> {
+    pub(crate) fn get_live_lease(&self, id: LeaseId) -> Result<&crate::Lease, Error> {
         self.find_lease(id).ok_or_else(|| match self.has_lease_ended(id) {
             true => Error::LeaseEnded(id),
             false => Error::NotFound(format!("lease {id}")),
@@ -109,6 +100,10 @@ impl State {
             Body::Resume { delegations, placement } => {
                 self.check_placement(placement)?;
                 check_batch(delegations.iter().copied())
+            }
+            Body::Reconfigure { changes, .. } => {
+                check_positive("the number of changes", changes.len() as u64)?;
+                check_limit("the number of changes", changes.len(), ITEMS_PER_WRITE as usize)
             }
             Body::Commit(commit) => {
                 check_batch(commit.checkpoints.iter().map(|checkpoint| checkpoint.delegation))
@@ -156,9 +151,10 @@ impl State {
 fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
     let permissions = &principal.permissions;
     let (is_allowed, permission) = match body {
-        Body::Register { .. } | Body::Commit(_) | Body::RevokeUnreachable(_) => {
-            (permissions.contains(&Permission::Execute), "execute")
-        }
+        Body::Register { .. }
+        | Body::Commit(_)
+        | Body::RevokeUnreachable(_)
+        | Body::Reconfigure { .. } => (permissions.contains(&Permission::Execute), "execute"),
         Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {
             (permissions.contains(&Permission::Administer), "administer")
         }

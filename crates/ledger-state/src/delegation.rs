@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    Assignment, Continuation, DelegationInfo, DelegationNumber, End, Grant, GrantNotice, Height,
-    KeyList, Principal, PrincipalId, Sequence, SlotState, Terms, count_grant_bytes,
+    Assignment, Continuation, DelegationInfo, DelegationNumber, End, Grant, GrantNotice, GroupId,
+    Height, KeyList, Principal, PrincipalId, Sequence, SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,19 @@ pub struct Delegation {
     #[serde(skip)]
     pub contents: Contents,
     pub end: Option<End>,
+    pub membership: Option<Membership>,
+    /// The last block that can reassign this reverted delegation, whose records are locked so long.
+    pub reserved_until: Option<Height>,
+    /// The reassignments in a row that led to this delegation.
+    pub reassignment_count: u8,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Membership {
+    pub group: GroupId,
+    /// The block of the last failover, or 0. A commit with an earlier reference is of an earlier
+    /// term, even if it comes from the same lease.
+    pub promotion_height: Height,
 }
 
 /// What a delegation shares with its successors.
@@ -122,6 +135,11 @@ impl Delegation {
         self.end.is_none()
     }
 
+    /// Whether no transaction but its own may change or lock its records.
+    pub fn is_locking(&self) -> bool {
+        self.is_active() || self.reserved_until.is_some()
+    }
+
     pub fn is_resumable(&self) -> bool {
         matches!(self.end, Some(End { continuation: Continuation::Resumable, .. }))
     }
@@ -155,6 +173,9 @@ impl Delegation {
             slots: self.slots.to_vec(),
             end: self.end.clone(),
             keys: with_keys.then(|| self.lineage.keys.clone()),
+            group: None,
+            standby: None,
+            is_reserved: self.reserved_until.is_some(),
         }
     }
 
@@ -164,7 +185,8 @@ impl Delegation {
 
     pub fn to_notice(&self) -> GrantNotice {
         let (number, byte_count) = (self.get_number(), self.count_grant_bytes());
-        GrantNotice { number, terms: self.terms, byte_count }
+        let group = self.membership.map(|membership| membership.group);
+        GrantNotice { number, terms: self.terms, group, byte_count }
     }
 
     pub fn to_grant(&self) -> Grant {
@@ -197,7 +219,11 @@ impl Row for Delegation {
             slots,
             contents,
             end,
+            membership,
+            reserved_until,
+            reassignment_count,
         } = self;
+        let end = (end, membership, reserved_until, reassignment_count);
         let progress = (sequence, committed_height, slots, contents.get_checksums());
         compute_digest(&(lineage.digest, assignment, executor, terms, revoke_height, progress, end))
     }

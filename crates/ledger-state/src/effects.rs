@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use leasehold_protocol::{
     Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, Height, KeyList, LeaseEvent,
-    LeaseId, LeaseInfo, Receipt, RecordIndex, TransactionId, WatchBlock, WatchFilter,
+    LeaseId, LeaseInfo, Receipt, RecordIndex, TransactionId, TransactionKind, WatchBlock,
+    WatchFilter,
 };
 
 use crate::State;
@@ -25,7 +26,7 @@ pub struct BlockEffects {
 #[derive(Clone, Debug)]
 pub struct IncludedTransaction {
     pub id: TransactionId,
-    pub kind: &'static str,
+    pub kind: TransactionKind,
     pub footprint: Footprint,
     pub write_count: u32,
     pub receipt: Receipt,
@@ -43,6 +44,7 @@ pub struct Revert {
 #[derive(Default)]
 pub(crate) struct EffectLog {
     pub reverts: Vec<Revert>,
+    pub promoted_count: u64,
     pub previous_committed_heights: Vec<Height>,
     pub transactions: Vec<IncludedTransaction>,
     pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
@@ -122,6 +124,11 @@ impl BlockEffects {
 
     pub fn get_reverts(&self) -> &[Revert] {
         &self.log.reverts
+    }
+
+    /// Counts the delegations whose standby became their primary.
+    pub fn get_promoted_count(&self) -> u64 {
+        self.log.promoted_count
     }
 
     /// Returns, for each checkpoint, the `committed_height` that it replaced.

@@ -10,6 +10,7 @@ mod effects;
 mod execute;
 mod generation;
 mod genesis;
+mod groups;
 mod intake;
 mod parallel;
 mod query;

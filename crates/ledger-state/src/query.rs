@@ -53,6 +53,8 @@ impl State {
             Query::Receipt(id) => Answer::Receipt(self.find_receipt(id)),
             Query::Principals(key) => self.list_principals(key.as_ref()),
             Query::Quotas => Answer::Quotas(self.get_quota_report()),
+            Query::Group(id) => Answer::Group(self.report_group(*id)),
+            Query::Groups => Answer::Groups(self.iterate_groups().collect()),
             Query::Parameters => Answer::Parameters(*self.get_parameters()),
         })
     }

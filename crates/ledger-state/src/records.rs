@@ -202,7 +202,7 @@ pub fn collect_records(views: &[RecordView<'_>]) -> Records {
         version: view.value.map(|_| unpack_version(&view.version)),
         delegation: view
             .holder
-            .filter(|holder| holder.is_active())
+            .filter(|holder| holder.is_locking())
             .map(|holder| (holder.get_number(), holder.sequence)),
     });
     Records { values: collect_values(views), metadata: metadata.collect() }

@@ -43,6 +43,7 @@ pub(crate) struct Header {
     pub height: Height,
     pub last_delegation_number: u64,
     pub last_lease_id: u64,
+    pub last_group_id: u64,
     pub last_outcome_cursor: u64,
     pub usage: Usage,
     /// These begin as the parameters of the same names.
@@ -62,6 +63,7 @@ impl Header {
             height: Height(0),
             last_delegation_number: 0,
             last_lease_id: 0,
+            last_group_id: 0,
             last_outcome_cursor: 0,
             usage: Usage::default(),
             max_state_bytes: parameters.max_state_bytes,
@@ -144,6 +146,14 @@ define_maps! {
     retired_names,
     /// `(generation)` to the height and the outcome cursor of its backup: see `generation`.
     restores,
+    /// `(group)` to `GroupInfo`.
+    groups,
+    /// The set of `(lease, group)`, for primaries and standbys.
+    lease_groups,
+    /// The set of `(group, number)` of active delegations.
+    group_members,
+    /// The set of `(reserved_until, number)`.
+    reservations,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -179,8 +189,11 @@ pub struct Lease {
     pub principal: PrincipalId,
     /// The total bytes of all its grants.
     pub granted_bytes: u64,
-    /// That of its latest commit.
+    /// The greatest of its commits.
     pub intake_limit: u64,
+    /// After a standby has replaced it, the executor is probably dead. It gets no delegations until
+    /// it renews with a later height.
+    pub min_usable_expiry_height: Height,
 }
 
 impl Lease {
@@ -192,6 +205,7 @@ impl Lease {
             && info.delegation_count < info.capacity
             && height <= info.renewal_height + LATE_RENEWAL_BLOCKS
             && height < info.expiry_height
+            && self.min_usable_expiry_height <= info.expiry_height
     }
 }
 
@@ -344,7 +358,13 @@ impl State {
         with_keys: bool,
     ) -> Option<DelegationInfo> {
         match self.find_delegation(number) {
-            Some(row) => Some(row.to_info(with_keys)),
+            Some(row) => {
+                let membership = row.membership.filter(|_| row.is_active());
+                let group = membership.and_then(|it| self.find_group(it.group));
+                let standby = group.and_then(|group| self.find_lease(group.standby?));
+                let standby = standby.map(|lease| lease.info.executor.clone());
+                Some(DelegationInfo { group, standby, ..row.to_info(with_keys) })
+            }
             None => self.maps.archive.get_decoded(&encode_tuple(&[number.0])),
         }
     }

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{DelegationNumber, Height, KeyList, LeaseId, PrincipalId, Sequence, SlotIndex};
+use crate::{
+    DelegationNumber, GroupInfo, Height, KeyList, LeaseId, PrincipalId, Sequence, SlotIndex,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DelegationInfo {
@@ -21,6 +23,12 @@ pub struct DelegationInfo {
     pub end: Option<End>,
     /// `None` if they were not requested, or are no longer retained.
     pub keys: Option<KeyList>,
+    /// Present while a delegation with `Terms::has_standby` is active.
+    pub group: Option<GroupInfo>,
+    /// The name of the group's standby, while one is attached.
+    pub standby: Option<String>,
+    /// The delegation is resumable, but its records stay locked while the ledger reassigns it.
+    pub is_reserved: bool,
 }
 
 /// What a client needs to find a delegation on its executor.
@@ -29,6 +37,7 @@ pub struct Assignment {
     pub number: DelegationNumber,
     /// The number of the first delegation with this name. Tokens name it.
     pub origin: DelegationNumber,
+    /// Changes when a standby is promoted.
     pub lease: LeaseId,
     pub start_height: Height,
 }
@@ -41,6 +50,10 @@ pub struct Terms {
     pub weight: u8,
     /// Bit `slot` is set if the owner closed that slot, which invalidates its tokens.
     pub closed_slots: u64,
+    /// A second executor follows the delegation, and continues it if the first one fails.
+    pub has_standby: bool,
+    /// If the lease expires, the ledger itself starts a successor.
+    pub reassigns: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

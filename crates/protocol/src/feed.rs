@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, DelegationNumber, End, Error, Height, KeyList, PrincipalId, PublicKey, RecordSet,
-    Sequence, SlotState, Terms, TransactionId, Version,
+    Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, PrincipalId,
+    PromotedMember, PublicKey, RecordSet, Sequence, SlotState, Terms, TransactionId, Version,
 };
 
 /// The events of one lease in one committed block, in order. Every height has one, even if empty.
@@ -44,6 +44,16 @@ pub enum LeaseEvent {
         number: DelegationNumber,
         end: End,
     },
+    /// Goes to the primary and to the old and the new standby, and precedes a new group's grants.
+    /// A primary that finds another lease in its role has lost the members, which get no `Ended`.
+    GroupChanged(GroupInfo),
+    /// This lease has become the primary. Follows the `OwnerKeys` of all members.
+    Promoted {
+        group: GroupInfo,
+        members: Vec<PromotedMember>,
+    },
+    /// The group has no members left.
+    GroupEnded(GroupId),
     /// The lease and all its delegations ended. This is the feed's last event.
     LeaseExpired,
     /// The owner cannot reach the executor: see [`UnreachableReport`](crate::UnreachableReport).
@@ -58,6 +68,7 @@ pub enum LeaseEvent {
 pub struct GrantNotice {
     pub number: DelegationNumber,
     pub terms: Terms,
+    pub group: Option<GroupId>,
     /// The result of `count_grant_bytes`.
     pub byte_count: u32,
 }
@@ -90,7 +101,7 @@ pub struct Grant {
     pub assignment: Assignment,
     pub owner: PrincipalId,
     pub sequence: Sequence,
-    /// The slots of the predecessor, with their ranks but without counts or epochs.
+    /// Those of the predecessor have their ranks, but no counts or epochs.
     pub slots: Vec<SlotState>,
     pub keys: KeyList,
     pub records: Arc<RecordSet>,

@@ -182,6 +182,14 @@ define_number! {
     LeaseId(u64)
 }
 define_number! {
+    /// Identifies a group across its failovers. Starts at 1 and is never reused.
+    GroupId(u64)
+}
+define_number! {
+    /// Counts the changes of one group, from 0.
+    GroupEpoch(u64)
+}
+define_number! {
     /// Identifies a principal across key rotations. Never reused.
     PrincipalId(u32)
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DelegationInfo, DelegationNumber, Height, KeyList, LeaseId, LeaseInfo, NodeIndex, OutcomeEntry,
-    Parameters, PrincipalId, PrincipalInfo, PublicKey, QuotaReport, Receipt, RecordSet, Sequence,
-    StateHash, TransactionId, Version,
+    DelegationInfo, DelegationNumber, GroupId, GroupInfo, GroupReport, Height, KeyList, LeaseId,
+    LeaseInfo, NodeIndex, OutcomeEntry, Parameters, PrincipalId, PrincipalInfo, PublicKey,
+    QuotaReport, Receipt, RecordSet, Sequence, StateHash, TransactionId, Version,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,10 @@ pub enum Query {
     DelegationByOrigin(DelegationNumber),
     /// `Quotas`.
     Quotas,
+    /// `Group`, which is `None` unless the group exists.
+    Group(GroupId),
+    /// `Groups`: all of them.
+    Groups,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +82,8 @@ pub enum Answer {
     Principals(Vec<PrincipalInfo>),
     Parameters(Parameters),
     Quotas(QuotaReport),
+    Group(Option<GroupReport>),
+    Groups(Vec<GroupInfo>),
 }
 
 /// Records at one height. Both fields have one element per key.
@@ -91,7 +97,7 @@ pub struct Records {
 pub struct RecordMetadata {
     /// `None` if the record is absent.
     pub version: Option<Version>,
-    /// The active delegation that locks the key, and its committed sequence.
+    /// The active or reserved delegation that locks the key, and its committed sequence.
     pub delegation: Option<(DelegationNumber, Sequence)>,
 }
 

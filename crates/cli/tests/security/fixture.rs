@@ -88,6 +88,8 @@ impl Fixture {
             duration_blocks: 10_000,
             checkpoint_interval_ms: 400,
             weight: 1,
+            has_standby: false,
+            reassigns: false,
         });
         match self.submit_body(&self.load_key(principal), body).await? {
             Effect::Delegated { assignment, .. } => Ok(assignment),

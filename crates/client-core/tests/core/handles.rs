@@ -33,6 +33,8 @@ fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assignme
             checkpoint_interval_ms: 1000,
             weight: 1,
             closed_slots: 0,
+            has_standby: false,
+            reassigns: false,
         },
         revoke_height: None,
         committed_sequence: Sequence(0),
@@ -40,6 +42,9 @@ fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assignme
         slots: Vec::new(),
         end: None,
         keys: None,
+        group: None,
+        is_reserved: false,
+        standby: None,
     };
     fixture.delegations.insert(number, info);
     assignment

@@ -246,6 +246,8 @@ impl NewDelegation {
             duration_blocks: count_blocks(self.duration),
             checkpoint_interval_ms: u32::try_from(interval_ms).unwrap_or(u32::MAX),
             weight: self.weight,
+            has_standby: false,
+            reassigns: false,
         })
     }
 }

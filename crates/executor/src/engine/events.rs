@@ -181,6 +181,9 @@ impl Engine {
                     self.delegations.capacity.set_allowance(owner, allowance);
                 }
             }
+            LeaseEvent::GroupChanged(_)
+            | LeaseEvent::Promoted { .. }
+            | LeaseEvent::GroupEnded(_) => {}
             LeaseEvent::LeaseExpired => self.abandon_lease(),
             LeaseEvent::ReportedUnreachable(_) => {}
         }

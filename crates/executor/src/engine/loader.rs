@@ -97,7 +97,7 @@ impl Loader {
     }
 
     pub fn add_grant(&mut self, height: Height, notice: GrantNotice) {
-        let GrantNotice { number, terms, byte_count } = notice;
+        let GrantNotice { number, terms, byte_count, .. } = notice;
         let key = QueueKey { is_unrevoked: true, height, byte_count, number };
         self.loads.insert(number, Load { key, terms, received: Vec::new(), next_offset: 0 });
         self.queue.insert(key);

@@ -328,6 +328,8 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         duration_blocks: 10_000,
         checkpoint_interval_ms: 400,
         weight: 1,
+        has_standby: false,
+        reassigns: false,
     }
 }
 

@@ -12,20 +12,29 @@ use super::Allowance;
 
 const LEASE_LIMIT_BLOCKS: u32 = 2;
 const TOTAL_LIMIT_BLOCKS: u32 = 8;
-/// Renewals are exempt from the limits in writes, so that a backlog of checkpoints expires no lease.
-const MAX_LEASE_RENEWALS: u32 = 8;
+/// Renewals and reconfigurations are exempt from the limits in writes, so that a backlog of
+/// checkpoints expires no lease and delays no failover.
+const MAX_LEASE_EXEMPTIONS: u32 = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CommitKind {
+    /// Needs a credit, or room in the periodic class.
+    Checkpoints,
+    Renewal,
+    Reconfiguration,
+}
 
 pub(super) struct QueuedCommit {
     pub lease: LeaseId,
     pub write_count: u32,
-    pub is_renewal: bool,
+    pub kind: CommitKind,
     pub transaction: SignedTransaction,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
 struct LeaseUsage {
     write_count: u32,
-    renewal_count: u32,
+    exempt_count: u32,
 }
 
 pub(super) struct CommitQueue {
@@ -52,9 +61,10 @@ impl CommitQueue {
     pub fn push_commit(&mut self, commit: QueuedCommit) -> Result<(), Error> {
         let mut usage = self.usage.get(&commit.lease).copied().unwrap_or_default();
         usage.write_count += commit.write_count;
-        usage.renewal_count += u32::from(commit.is_renewal);
-        let is_full = if commit.is_renewal {
-            usage.renewal_count > MAX_LEASE_RENEWALS
+        let is_exempt = commit.kind != CommitKind::Checkpoints;
+        usage.exempt_count += u32::from(is_exempt);
+        let is_full = if is_exempt {
+            usage.exempt_count > MAX_LEASE_EXEMPTIONS
         } else {
             usage.write_count > self.block_writes.saturating_mul(LEASE_LIMIT_BLOCKS)
                 || self.write_count > self.block_writes.saturating_mul(TOTAL_LIMIT_BLOCKS)
@@ -93,7 +103,7 @@ impl CommitQueue {
             self.write_count -= commit.write_count;
             let usage = self.usage.get_mut(&commit.lease).expect("push_commit added it");
             usage.write_count -= commit.write_count;
-            usage.renewal_count -= u32::from(commit.is_renewal);
+            usage.exempt_count -= u32::from(commit.kind != CommitKind::Checkpoints);
             if *usage == LeaseUsage::default() {
                 self.usage.remove(&commit.lease);
             }

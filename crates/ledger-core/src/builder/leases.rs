@@ -1,19 +1,42 @@
-//! The work that precedes all shares: expiries, renewals, and commits that hold a credit.
+//! The work that precedes all shares: expiries, failovers, renewals, reassignments, and commits
+//! that hold a credit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{Body, Expiry, Height, LeaseId};
 
-use super::{Builder, OpenBlock};
+use super::{Builder, CommitKind, OpenBlock};
+
+/// The rest of each block keeps finishes and direct writes going during a mass reassignment.
+const REASSIGNMENT_PERCENT: u32 = 75;
 
 impl Builder {
+    /// Matches are paused until a promotion or a detachment commits, so it waits for no credit.
+    pub(super) fn apply_reconfigurations(&mut self, block: &mut OpenBlock) {
+        let commits = self.commits.take_commits(block.allow_free_writes(), |commit| {
+            commit.kind == CommitKind::Reconfiguration
+        });
+        block.apply_commits(&commits);
+    }
+
+    pub(super) fn apply_reassignments(&mut self, block: &mut OpenBlock) {
+        let share =
+            (self.parameters.budget.get_block_writes() * REASSIGNMENT_PERCENT).div_ceil(100);
+        let write_count = (share - block.reassigned_writes).min(block.get_free_writes());
+        let remaining_writes = block.pending.get_remaining_writes();
+        for transaction in block.pending.list_reassignments(write_count) {
+            block.outcomes.push((transaction.id, block.pending.apply_transaction(&transaction)));
+        }
+        block.reassigned_writes += remaining_writes - block.pending.get_remaining_writes();
+    }
+
     /// Applies the newest queued renewal of each lease, earliest expiry first. Returns the leases.
     pub(super) fn apply_renewals(&mut self, block: &mut OpenBlock) -> BTreeSet<LeaseId> {
         let state = block.pending.get_state();
         let mut renewals = BTreeMap::new();
         for commit in self.commits.iterate_commits() {
-            if commit.is_renewal && !block.renewed_leases.contains(&commit.lease) {
+            if commit.kind == CommitKind::Renewal && !block.renewed_leases.contains(&commit.lease) {
                 let expiry = state.find_lease(commit.lease).map(|lease| lease.info.expiry_height);
                 renewals.insert(
                     (expiry.unwrap_or(Height(u64::MAX)), commit.lease),
@@ -61,13 +84,13 @@ impl Builder {
             return;
         }
         // Renewals go before larger commits, and both leave room for the expiries.
-        for is_renewal in [true, false] {
+        for kind in [CommitKind::Renewal, CommitKind::Checkpoints] {
             let mut allowance = block.allow_free_writes();
-            if !is_renewal {
+            if kind == CommitKind::Checkpoints {
                 allowance.write_count = allowance.write_count.saturating_sub(overdue.len() as u32);
             }
             let commits = self.commits.take_commits(allowance, |commit| {
-                commit.is_renewal == is_renewal && overdue.contains(&commit.lease)
+                commit.kind == kind && overdue.contains(&commit.lease)
             });
             block.apply_commits(&commits);
         }

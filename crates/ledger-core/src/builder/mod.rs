@@ -2,8 +2,8 @@
 //!
 //! A block is built in two steps. `open_block` executes the queued transactions within their
 //! classes' shares, and turns the rest of the budget into credits. Failures are thus known before
-//! the credits are sized, and waste nothing. `seal_block` adds expiries, renewals and the credited
-//! commits, and fills what is left with the transactions that arrived in between.
+//! the credits are sized, and waste nothing. `seal_block` adds expiries, failovers, renewals and the
+//! credited commits, and fills what is left with the transactions that arrived in between.
 
 mod commit_queue;
 mod credits;
@@ -14,7 +14,7 @@ mod shares;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use commit_queue::{CommitQueue, QueuedCommit};
+use commit_queue::{CommitKind, CommitQueue, QueuedCommit};
 use credits::Credits;
 use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
@@ -59,6 +59,7 @@ pub(crate) struct OpenBlock {
     grants_credits: bool,
     /// The leases that have used their one renewal without credit.
     renewed_leases: BTreeSet<LeaseId>,
+    reassigned_writes: u32,
     queued_writes: PerClass<u32>,
 }
 
@@ -145,7 +146,8 @@ impl Builder {
         }
         let class = Class::classify(body.get_kind(), footprint);
         let Some(queue) = self.queues.get_mut(&class) else {
-            let message = format!("a client cannot submit a {} transaction", body.get_kind());
+            let message =
+                format!("a client cannot submit a {} transaction", body.get_kind().get_name());
             return vec![(transaction.id, Err(Error::Invalid(message)))];
         };
         let write_count = self.parameters.budget.count_writes(footprint);
@@ -166,9 +168,15 @@ impl Builder {
         is_renewal: bool,
     ) -> Result<(), Error> {
         let write_count = self.parameters.budget.count_writes(transaction.get_footprint());
-        let is_renewal = is_renewal && write_count == 1;
-        self.credits.record_commit(lease);
-        self.commits.push_commit(QueuedCommit { lease, write_count, is_renewal, transaction })
+        let kind = match transaction.transaction.body {
+            Body::Reconfigure { .. } => CommitKind::Reconfiguration,
+            _ if is_renewal && write_count == 1 => CommitKind::Renewal,
+            _ => CommitKind::Checkpoints,
+        };
+        if kind != CommitKind::Reconfiguration {
+            self.credits.record_commit(lease);
+        }
+        self.commits.push_commit(QueuedCommit { lease, write_count, kind, transaction })
     }
 
     pub fn record_demand(
@@ -197,12 +205,15 @@ impl Builder {
             reserved_writes: state.list_due_expiries(self.get_grace_blocks()).len() as u32,
             grants_credits: true,
             renewed_leases: BTreeSet::new(),
+            reassigned_writes: 0,
             queued_writes: PerClass::default(),
         };
         self.queues.values_mut().for_each(FairQueue::reset_failures);
         self.credits.begin_block(now, |lease| state.find_lease(lease).is_some());
+        self.apply_reconfigurations(&mut block);
         let renewal_writes =
             self.apply_renewals(&mut block).len() as u32 + self.reserve_renewals(&mut block);
+        self.apply_reassignments(&mut block);
         let late_writes = self.commits.get_write_count().saturating_sub(self.backlog_writes);
         self.add_guaranteed_shares(renewal_writes);
         self.serve_guaranteed_shares(now, &mut block);
@@ -225,7 +236,9 @@ impl Builder {
     ) -> (bytes::Bytes, BlockRecord, Vec<Outcome>) {
         (block.reserved_writes, block.grants_credits) = (0, false);
         self.apply_expiries(&mut block);
+        self.apply_reconfigurations(&mut block);
         let renewed_leases = self.apply_renewals(&mut block);
+        self.apply_reassignments(&mut block);
         self.apply_credited_commits(&mut block, &renewed_leases);
         self.serve_guaranteed_shares(now, &mut block);
         self.serve_surplus(now, &mut block);

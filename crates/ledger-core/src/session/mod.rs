@@ -13,7 +13,7 @@ use bytes::Bytes;
 use leasehold_consensus::LogIndex;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{Body, Error, SignedTransaction, Time};
+use leasehold_protocol::{Error, SignedTransaction, Time};
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
 use streams::Streams;
@@ -217,10 +217,9 @@ impl Session {
         if view.state.find_receipt(&transaction.id).is_some() {
             return Ok(());
         }
-        let Body::Commit(commit) = &transaction.transaction.body else {
-            return Err(Error::Invalid("the transaction is not a commit".to_owned()));
+        let Some(lease) = transaction.transaction.body.get_signing_lease() else {
+            return Err(Error::Invalid("the transaction is not one of a lease".to_owned()));
         };
-        let lease = commit.lease;
         view.state.check_transaction(&transaction)?;
         self.streams.authenticate_feed(view)?;
         if self.streams.get_lease() != Some(lease) {

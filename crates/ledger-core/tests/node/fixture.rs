@@ -40,6 +40,8 @@ pub fn create_delegate(name: &str) -> Body {
         duration_blocks: 1000,
         checkpoint_interval_ms: 1000,
         weight: 1,
+        has_standby: false,
+        reassigns: false,
     })
 }
 

@@ -33,7 +33,12 @@ fn expires_a_silent_lease_on_time_in_a_full_block_and_charges_nothing_for_its_co
     assert_eq!(block.events, [LeaseEvent::LeaseExpired]);
     node.send_renewal(lease);
     assert_eq!(node.take_kinds(EXECUTOR), ["received", "lease_ended"]);
-    assert!(node.run_block().transactions.iter().all(|transaction| transaction.kind == "write"));
+    assert!(
+        node.run_block()
+            .transactions
+            .iter()
+            .all(|transaction| transaction.kind.get_name() == "write")
+    );
 }
 
 #[test]
@@ -68,7 +73,7 @@ fn replays_the_feed_of_an_ended_lease_only_for_its_key() {
     node.follow_lease(EXECUTOR, lease, Height(13));
     assert_eq!(node.take_kinds(EXECUTOR), ["feed_block"; 3]);
     node.follow_lease(EXECUTOR, lease, Height(17));
-    assert_eq!(node.take_kinds(EXECUTOR), ["received", "lease_ended"]);
+    assert_eq!(node.take_kinds(EXECUTOR), ["lease_ended"]);
 }
 
 #[test]

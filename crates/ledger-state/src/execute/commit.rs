@@ -1,13 +1,14 @@
 //! The `Commit` transaction: a lease's renewal and its checkpoints.
 
 use leasehold_protocol::{
-    Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error, LeaseEvent, LeaseId,
-    Outcome, TransactionId,
+    Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error, LeaseEvent, Outcome,
+    TransactionId,
 };
 
 use super::PendingBlock;
 use super::checkpoint::PreparedCheckpoint;
 use crate::Lease;
+use crate::delegation::Membership;
 
 impl PendingBlock {
     pub(super) fn apply_commit(
@@ -24,8 +25,15 @@ impl PendingBlock {
             )));
         }
         let (mut accepted, mut failures) = (Vec::with_capacity(prepared.len()), Vec::new());
+        let is_of_later_term = |it: Membership| commit.reference_height < it.promotion_height;
         for (checkpoint, prepared) in commit.checkpoints.iter().zip(prepared) {
             match self.resolve_checkpoint(lease, checkpoint, prepared) {
+                Ok(prepared) if prepared.row.membership.is_some_and(is_of_later_term) => {
+                    failures.push((
+                        checkpoint.delegation,
+                        Error::StaleDelegation(checkpoint.delegation),
+                    ));
+                }
                 Ok(prepared) => accepted.push((checkpoint, prepared)),
                 Err(error) => failures.push((checkpoint.delegation, error)),
             }
@@ -53,17 +61,12 @@ impl PendingBlock {
         let event = LeaseEvent::Committed { id, expiry_height, failures: failures.clone() };
         self.log.push_event(lease, event);
         for (checkpoint, prepared) in accepted {
-            self.store_checkpoint(lease, checkpoint, prepared);
+            self.store_checkpoint(checkpoint, prepared);
         }
         Ok(if failures.is_empty() { Effect::Done } else { Effect::Batch { failures } })
     }
 
-    fn store_checkpoint(
-        &mut self,
-        lease: LeaseId,
-        checkpoint: &Checkpoint,
-        prepared: PreparedCheckpoint,
-    ) {
+    fn store_checkpoint(&mut self, checkpoint: &Checkpoint, prepared: PreparedCheckpoint) {
         self.log.previous_committed_heights.push(prepared.previous_committed_height);
         self.log.delegation_changes.push(prepared.change);
         self.state.delegations.insert_row(prepared.row);
@@ -79,7 +82,7 @@ impl PendingBlock {
             }
             Ending::TimedOut => (EndReason::TimedOut, Continuation::Terminal(Outcome::TimedOut)),
             // A move that crosses a revoke must not lock the records again.
-            Ending::Moved if !is_revoked => (EndReason::Moved, self.move_delegation(number, lease)),
+            Ending::Moved if !is_revoked => (EndReason::Moved, self.move_delegation(number)),
             Ending::Moved | Ending::Revoked => (EndReason::Revoked, Continuation::Resumable),
         };
         self.end_on_live_lease(number, false, reason, continuation);

@@ -37,14 +37,13 @@ impl State {
             }
         }
         due.sort_by_key(|&(deadline, _)| deadline);
-        let to_transaction = |(_, expiry)| Transaction {
-            chain_id: self.get_chain_id(),
-            signer: BUILDER_KEY,
-            valid_until_height: height,
-            nonce: 0,
-            body: Body::Expire(expiry),
-        };
-        due.into_iter().map(to_transaction).map(Transaction::leave_unsigned).collect()
+        due.into_iter().map(|(_, expiry)| self.create_expiry(height, expiry)).collect()
+    }
+
+    pub(super) fn create_expiry(&self, height: Height, expiry: Expiry) -> SignedTransaction {
+        let (chain_id, body) = (self.get_chain_id(), Body::Expire(expiry));
+        Transaction { chain_id, signer: BUILDER_KEY, valid_until_height: height, nonce: 0, body }
+            .leave_unsigned()
     }
 
     /// Returns the active delegations of a lease, or only those of one owner.
@@ -98,7 +97,14 @@ impl PendingBlock {
             is_draining: false,
             is_cordoned: self.state.maps.cordons.get_value(executor.as_bytes()).is_some(),
         };
-        let lease = Lease { info, key, principal, granted_bytes: 0, intake_limit: 0 };
+        let lease = Lease {
+            info,
+            key,
+            principal,
+            granted_bytes: 0,
+            intake_limit: 0,
+            min_usable_expiry_height: Height::ZERO,
+        };
         if let Some(ranking) = &mut self.ranking {
             ranking.insert_lease(&lease);
         }
@@ -129,11 +135,13 @@ impl PendingBlock {
                 self.end_lease(lease);
             }
             Expiry::Revoked { lease, owner } => self.revert_revoked(lease, owner)?,
+            Expiry::Reassign(ref numbers) => return self.apply_reassignment(numbers),
         }
         Ok(Effect::Done)
     }
 
     pub(super) fn end_lease(&mut self, id: LeaseId) {
+        self.fail_over_groups(id);
         let lease = self.state.leases.remove_row(id.0).expect("the caller found the lease");
         if let Some(ranking) = &mut self.ranking {
             ranking.remove_lease(&lease);
@@ -148,7 +156,10 @@ impl PendingBlock {
                 continuation: self.resolve_continuation(number, Continuation::Resumable),
             };
             self.end_delegation(number, end);
+            self.leave_group(&self.get_row(number));
+            self.reserve_delegation(number, &lease.info);
         }
+        self.end_groups(id);
         self.log.push_event(id, LeaseEvent::LeaseExpired);
     }
 

@@ -7,12 +7,11 @@ use leasehold_protocol::limits::{
 };
 use leasehold_protocol::{
     AbandonCause, Assignment, Continuation, DelegationNumber, End, EndReason, LeaseEvent, LeaseId,
-    Outcome, OutcomeEntry, Placement, SlotState,
+    Outcome, OutcomeEntry, PrincipalId, SlotState,
 };
 
 use super::PendingBlock;
 use super::cleanup::{DELEGATION_WORK, Task};
-use super::placement::PlacementRequest;
 use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
 use crate::store::{Row, SharedRow, encode_tuple};
@@ -32,12 +31,10 @@ impl PendingBlock {
         (Assignment { number, origin, lease, start_height }, updated.info.executor.as_str().into())
     }
 
-    pub(super) fn start_delegation(&mut self, row: Delegation) {
+    pub(super) fn start_delegation(&mut self, mut row: Delegation) {
         let (lease, owner) = (row.assignment.lease, row.lineage.owner);
-        if self.announced_owners.insert((lease, owner)) {
-            let keys = self.state.get_principal(owner).keys.clone();
-            self.log.push_event(lease, LeaseEvent::OwnerKeys { owner, keys });
-        }
+        row.membership = row.terms.has_standby.then(|| self.join_group(&row));
+        self.announce_owner(lease, owner);
         let is_paced = !self.state.is_replaying_version_2();
         self.update_lease_row(lease, |lease| {
             lease.info.byte_count += row.get_value_bytes();
@@ -46,11 +43,33 @@ impl PendingBlock {
         let row = row.into_shared();
         self.log.push_event(lease, LeaseEvent::Granted(row.to_notice()));
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
-        self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
+        self.index_delegation(&row);
         self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
         self.state.charge_row(owner, RowCharge::default(), (&row.row).into());
         self.state.delegations.insert_row(row);
         self.created_work += DELEGATION_WORK;
+    }
+
+    pub(super) fn announce_owner(&mut self, lease: LeaseId, owner: PrincipalId) {
+        if self.announced_owners.insert((lease, owner)) {
+            let keys = self.state.get_principal(owner).keys.clone();
+            self.log.push_event(lease, LeaseEvent::OwnerKeys { owner, keys });
+        }
+    }
+
+    /// Adds an active delegation to the indexes of its lease.
+    pub(super) fn index_delegation(&mut self, row: &Delegation) {
+        self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
+        if let Some(entry) = row.get_revocation_entry() {
+            self.state.maps.revocations.insert_tuple(&entry);
+        }
+    }
+
+    pub(super) fn unindex_delegation(&mut self, row: &Delegation) {
+        self.state.maps.lease_delegations.remove_tuple(&row.get_lease_entry());
+        if let Some(entry) = row.get_revocation_entry() {
+            self.state.maps.revocations.remove_tuple(&entry);
+        }
     }
 
     /// The caller records the successor in the predecessor's `End`.
@@ -74,25 +93,18 @@ impl PendingBlock {
             slots: predecessor.slots.iter().map(inherit_slot).collect(),
             contents: predecessor.contents.clone(),
             end: None,
+            membership: None,
+            reserved_until: None,
+            reassignment_count: 0,
         });
         let origin_key = encode_tuple(&[origin.0]);
         self.state.maps.latest_numbers.insert_encoded(&origin_key, &assignment.number);
         assignment
     }
 
-    /// Starts a successor on a lease other than `lease`, if one is usable.
-    pub(super) fn move_delegation(
-        &mut self,
-        number: DelegationNumber,
-        lease: LeaseId,
-    ) -> Continuation {
-        let (placement, size) = (Placement::default(), self.get_row(number).get_size());
-        let request = PlacementRequest::new(&placement);
-        // The executor paces its moves, and has stopped serving this delegation.
-        let mut targets = [size, size.without_pacing()]
-            .into_iter()
-            .filter_map(|size| self.choose_lease(&request, Some(lease), size).ok());
-        match targets.find(|target| *target != lease) {
+    /// Starts a successor on another lease, if one is usable.
+    pub(super) fn move_delegation(&mut self, number: DelegationNumber) -> Continuation {
+        match self.choose_other_lease(number) {
             Some(target) => Continuation::Successor(self.start_successor(number, target)),
             None => Continuation::Resumable,
         }
@@ -108,12 +120,13 @@ impl PendingBlock {
         let continuation = self.resolve_continuation(number, continuation);
         let end = End { height: self.get_height(), is_reverted, reason, continuation };
         let lease = self.end_delegation(number, end.clone());
-        let byte_count = self.get_row(number).get_value_bytes();
+        let row = self.get_row(number);
         self.update_lease(lease, |info| {
             info.delegation_count -= 1;
-            info.byte_count -= byte_count;
+            info.byte_count -= row.get_value_bytes();
         });
         self.log.push_event(lease, LeaseEvent::Ended { number, end });
+        self.leave_group(&row);
     }
 
     /// Makes the records writable without touching their locks. Returns the delegation's lease.
@@ -135,10 +148,7 @@ impl PendingBlock {
         };
         self.schedule_task(task, due_height, &number.0.to_be_bytes());
         let row = self.update_delegation(number, ChangedRecords::Locks, |row| row.end = Some(end));
-        self.state.maps.lease_delegations.remove_tuple(&row.get_lease_entry());
-        if let Some(entry) = row.get_revocation_entry() {
-            self.state.maps.revocations.remove_tuple(&entry);
-        }
+        self.unindex_delegation(&row);
         self.record_continuation(&row);
         row.assignment.lease
     }
@@ -149,6 +159,7 @@ impl PendingBlock {
         number: DelegationNumber,
         continuation: Continuation,
     ) {
+        self.cancel_reservation(number);
         let row = self.update_delegation(number, ChangedRecords::None, |row| {
             assert!(row.is_resumable(), "delegation {number} already has its continuation");
             row.end.as_mut().expect("a resumable delegation has ended").continuation = continuation;

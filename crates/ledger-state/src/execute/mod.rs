@@ -8,6 +8,7 @@ mod checkpoint;
 pub(crate) mod cleanup;
 mod commit;
 mod executor_names;
+mod group;
 mod lease;
 mod life_cycle;
 mod names;
@@ -15,6 +16,7 @@ mod owner;
 mod placement;
 mod principal;
 mod quota;
+mod reassignment;
 mod unreachable;
 mod write;
 
@@ -154,6 +156,7 @@ impl PendingBlock {
 
     /// Runs the cleanup, and returns the next state with the block that leads to it.
     pub fn finish(mut self, sealed_unix_ms: u64) -> (State, Block, BlockEffects) {
+        self.cancel_lapsed_reservations();
         self.continue_withdrawals();
         self.run_cleanup();
         let block = Block { sealed_unix_ms, ..self.block };
@@ -260,6 +263,7 @@ impl PendingBlock {
                 let signer = (signer, transaction.signer);
                 self.apply_register(signer, executor, address, (*capacity, *capacity_bytes))
             }
+            Body::Reconfigure { lease, changes } => self.apply_reconfiguration(*lease, changes),
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),
             Body::Administer { principal, changes } => self.apply_administer(principal, changes),
             Body::Cordon { executor, is_cordoned } => Ok(self.apply_cordon(executor, *is_cordoned)),

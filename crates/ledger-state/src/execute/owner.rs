@@ -113,8 +113,11 @@ impl PendingBlock {
         if self.state.is_administering(owner, number) {
             return self.reclaim_delegation(number);
         }
-        self.find_active_row(owner, number)?;
-        self.start_revocation(number);
+        self.find_owned_end(owner, number)?;
+        if !self.cancel_reservation(number) {
+            self.find_active_row(owner, number)?;
+            self.start_revocation(number);
+        }
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::{
-    Error, Height, KeyList, LeaseId, LeaseInfo, Placement, count_grant_bytes,
+    DelegationNumber, Error, Height, KeyList, LeaseId, LeaseInfo, Placement, count_grant_bytes,
 };
 
 use super::{PendingBlock, create_overload_error};
@@ -24,11 +24,6 @@ pub(super) struct Size {
 impl Size {
     pub fn new(keys: &KeyList, value_bytes: usize) -> Self {
         Self { value_bytes: value_bytes as u64, grant_bytes: count_grant_bytes(keys, value_bytes) }
-    }
-
-    /// The delegation is placed even if every lease is at its intake limit.
-    pub fn without_pacing(self) -> Self {
-        Self { grant_bytes: 0, ..self }
     }
 }
 
@@ -101,6 +96,17 @@ impl LeaseRanking {
 }
 
 impl PendingBlock {
+    /// Places a successor that no client could request again. Nobody serves it meanwhile, so it is
+    /// placed even if every lease is at its intake limit.
+    pub(super) fn choose_other_lease(&mut self, number: DelegationNumber) -> Option<LeaseId> {
+        let (row, placement) = (self.get_row(number), Placement::default());
+        let (request, old_lease) = (PlacementRequest::new(&placement), row.assignment.lease);
+        [row.get_size(), Size { grant_bytes: 0, ..row.get_size() }]
+            .into_iter()
+            .filter_map(|size| self.choose_lease(&request, Some(old_lease), size).ok())
+            .find(|lease| *lease != old_lease)
+    }
+
     /// Returns an avoided lease, or the one of the `predecessor`, only if no other has capacity.
     pub(super) fn choose_lease(
         &mut self,

@@ -110,6 +110,8 @@ impl PendingBlock {
                 checkpoint_interval_ms: request.checkpoint_interval_ms,
                 weight: request.weight,
                 closed_slots: 0,
+                has_standby: request.has_standby,
+                reassigns: request.reassigns,
             },
             revoke_height: None,
             sequence: Sequence(0),
@@ -117,6 +119,9 @@ impl PendingBlock {
             slots: Arc::default(),
             contents,
             end: None,
+            membership: None,
+            reserved_until: None,
+            reassignment_count: 0,
         };
         self.created_work += count_release_work(&row) + 1;
         self.start_delegation(row);
@@ -193,7 +198,7 @@ fn check_locks(
     for index in indexes {
         let Some(holder) = views[usize::from(index)].holder else { continue };
         let (key, delegation) = (keys.get_key(index), holder.get_number());
-        if holder.is_active() {
+        if holder.is_locking() {
             return Err(Error::Delegated { key: key.to_owned(), delegation });
         }
         if holder.is_resumable() {

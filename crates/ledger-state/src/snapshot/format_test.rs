@@ -40,6 +40,7 @@ fn state_format_is_pinned() {
         .add_type::<(Delegation, SharedParts)>("delegation")
         .add_type::<Account>("accounts")
         .add_type::<DelegationInfo>("archive")
+        .add_type::<leasehold_protocol::GroupInfo>("groups")
         .add_type::<NameEntry>("names")
         .add_type::<OutcomeEntry>("outcomes")
         .add_type::<StoredReceipt>("receipts")

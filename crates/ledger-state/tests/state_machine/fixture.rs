@@ -66,6 +66,8 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         duration_blocks: 10_000,
         checkpoint_interval_ms: 1000,
         weight: 1,
+        has_standby: false,
+        reassigns: false,
     }
 }
 
@@ -169,6 +171,12 @@ impl Ledger {
         for expiry in pending.list_due_expiries(0) {
             assert_matches!(
                 pending.apply_transaction(&expiry),
+                Ok(_) | Err(Error::Overloaded { .. })
+            );
+        }
+        for reassignment in pending.list_reassignments(pending.get_remaining_writes()) {
+            assert_matches!(
+                pending.apply_transaction(&reassignment),
                 Ok(_) | Err(Error::Overloaded { .. })
             );
         }

@@ -3,6 +3,7 @@
 mod administrator;
 mod blocks;
 mod fixture;
+mod groups;
 mod history;
 mod life_cycle;
 mod migration;
@@ -12,6 +13,7 @@ mod placement;
 mod queries;
 mod quotas;
 mod random_history;
+mod reassignment;
 mod sharing;
 mod snapshots;
 mod stale_commits;

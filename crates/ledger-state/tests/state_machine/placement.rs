@@ -90,3 +90,64 @@ fn resume_batch_spreads_over_the_other_leases() {
     ledger.submit(OWNER, create_resume(&numbers)).unwrap();
     assert_eq!(list_counts(&ledger), [0, 200, 200, 200]);
 }
+
+/// Stores `count` records of the maximum size, and returns a request to delegate each.
+fn create_large_delegates(ledger: &mut Ledger, count: usize) -> Vec<(PublicKey, Body)> {
+    let value = "x".repeat(limits::MAX_RECORD_BYTES);
+    for index in 0..count {
+        ledger.submit(OWNER, create_put(&format!("match/{index}"), &value)).unwrap();
+    }
+    create_delegates(count)
+}
+
+#[test]
+fn balances_and_limits_the_bytes_of_each_lease() {
+    let mut ledger = Ledger::new();
+    let requests = create_large_delegates(&mut ledger, 9);
+    let register = |record_count: u64| {
+        let capacity_bytes = record_count * limits::MAX_RECORD_BYTES as u64 + 100;
+        let (executor, address) = (record_count.to_string(), "host:1".to_owned());
+        (EXECUTOR, Body::Register { executor, address, capacity: 1000, capacity_bytes })
+    };
+    ledger.submit_all(vec![register(2), register(6)]);
+    ledger.submit_all(requests[..4].to_vec());
+    assert_eq!(list_counts(&ledger), [1, 3]);
+    assert_matches!(
+        &ledger.submit_all(requests[4..].to_vec())[3..],
+        [Ok(_), Err(Error::Overloaded { .. })]
+    );
+    assert_eq!(list_counts(&ledger), [2, 6]);
+    ledger.delegate_keys("small", &["small"]);
+}
+
+#[test]
+fn paces_large_grants_by_the_intake_limit_and_leaves_room_for_small_ones() {
+    let mut ledger = Ledger::new();
+    let requests = create_large_delegates(&mut ledger, 300);
+    let lease = ledger.register_lease("first");
+    let count_placed = |ledger: &mut Ledger| {
+        let placed_count = list_counts(ledger)[0];
+        ledger.submit_all(requests.clone());
+        list_counts(ledger)[0] - placed_count
+    };
+    let placed_count = count_placed(&mut ledger);
+    let events = ledger.get_events(lease);
+    let Some(&LeaseEvent::Granted(GrantNotice { byte_count, .. })) = events.last() else {
+        panic!()
+    };
+    assert_eq!(u64::from(placed_count), limits::INITIAL_INTAKE_BYTES.div_ceil(byte_count.into()));
+    assert!(wire::encode_value(&events).len() < 32 * events.len());
+    assert_eq!(count_placed(&mut ledger), 0);
+    ledger.delegate_keys("small", &["small"]);
+
+    let Body::Commit(renewal) = ledger.create_commit(lease, vec![]) else { panic!() };
+    let intake_limit =
+        ledger.state.find_lease(lease).unwrap().granted_bytes + 10 * u64::from(byte_count);
+    ledger.submit(EXECUTOR, Body::Commit(Commit { intake_limit, ..renewal })).unwrap();
+    assert_eq!(count_placed(&mut ledger), 10);
+
+    // Each lease may move what the other one can take.
+    let second = ledger.register_lease("second");
+    let move_bytes = [lease, second].map(|id| ledger.get_effects().to_feed_block(id).move_bytes);
+    assert_eq!(move_bytes, [limits::INITIAL_INTAKE_BYTES, 0]);
+}

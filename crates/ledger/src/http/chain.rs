@@ -32,7 +32,7 @@ pub(super) async fn get_block(State(server): Shared, Path(height): Path<Height>)
     let record = record.ok_or_else(|| Error::NotFound(format!("a recent block {height}")))?;
     let transactions = record.transactions.iter().map(|transaction| api::BlockTransaction {
         id: transaction.id.to_string(),
-        kind: transaction.kind.to_owned(),
+        kind: transaction.kind.get_name().to_owned(),
         bytes: transaction.footprint.bytes,
         items: transaction.footprint.items,
         delegations: transaction.footprint.delegations,

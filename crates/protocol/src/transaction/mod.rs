@@ -2,17 +2,19 @@
 //!
 //! The encoding is `TRANSACTION_VERSION`, the postcard encoding of [`Transaction`], and a signature.
 
+mod kind;
 mod version_1;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::kind::TransactionKind;
 use crate::limits::MAX_TRANSACTION_BYTES;
 use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
-    Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, Height,
-    KeyList, LeaseId, Placement, PrincipalChange, PrincipalId, PublicKey, QuotaChange,
+    Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, GroupChange,
+    Height, KeyList, LeaseId, Placement, PrincipalChange, PrincipalId, PublicKey, QuotaChange,
     SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId, UnreachableReport,
     UnreachableRevoke, check_limit,
 };
@@ -82,6 +84,11 @@ pub enum Body {
     RetireNames {
         prefix: String,
     },
+    /// Signed with the key that registered the lease. Each change succeeds or fails alone.
+    Reconfigure {
+        lease: LeaseId,
+        changes: Vec<GroupChange>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +102,8 @@ pub struct Delegate {
     pub duration_blocks: u64,
     pub checkpoint_interval_ms: u32,
     pub weight: u8,
+    pub has_standby: bool,
+    pub reassigns: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,26 +125,42 @@ pub enum Expiry {
     Lease(LeaseId),
     /// Reverts those of one owner's delegations on one lease that are revoked and overdue.
     Revoked { lease: LeaseId, owner: PrincipalId },
+    /// Starts the successors of these reserved delegations, as far as executors take them.
+    Reassign(Vec<DelegationNumber>),
 }
 
 impl Body {
-    pub fn get_kind(&self) -> &'static str {
+    /// Returns the lease whose key must sign this body.
+    pub fn get_signing_lease(&self) -> Option<LeaseId> {
         match self {
-            Self::Write { .. } => "write",
-            Self::Delegate(_) => "delegate",
-            Self::Extend(_) => "extend",
-            Self::Revoke(_) | Self::RevokeLease(_) | Self::RevokeUnreachable(_) => "revoke",
-            Self::ReportUnreachable(_) => "report_unreachable",
-            Self::Resume { .. } => "resume",
-            Self::Close(_) => "close",
-            Self::CloseSlots { .. } => "close_slots",
-            Self::Register { .. } => "register",
-            Self::Commit(_) => "commit",
-            Self::Expire(_) => "expire",
-            Self::Administer { .. } => "administer",
-            Self::Cordon { .. } => "cordon",
-            Self::SetQuota(_) => "set_quota",
-            Self::RetireNames { .. } => "retire_names",
+            Self::Commit(Commit { lease, .. })
+            | Self::RevokeUnreachable(UnreachableRevoke { lease, .. })
+            | Self::Reconfigure { lease, .. } => Some(*lease),
+            _ => None,
+        }
+    }
+
+    pub fn get_kind(&self) -> TransactionKind {
+        match self {
+            Self::Write { .. } => TransactionKind::Write,
+            Self::Delegate(_) => TransactionKind::Delegate,
+            Self::Extend(_) => TransactionKind::Extend,
+            Self::Revoke(_) | Self::RevokeLease(_) | Self::RevokeUnreachable(_) => {
+                TransactionKind::Revoke
+            }
+            Self::ReportUnreachable(_) => TransactionKind::ReportUnreachable,
+            Self::RetireNames { .. } => TransactionKind::RetireNames,
+            Self::Resume { .. } => TransactionKind::Resume,
+            Self::Close(_) => TransactionKind::Close,
+            Self::CloseSlots { .. } => TransactionKind::CloseSlots,
+            Self::Register { .. } => TransactionKind::Register,
+            Self::Commit(_) => TransactionKind::Commit,
+            Self::Expire(Expiry::Reassign(_)) => TransactionKind::Reassign,
+            Self::Reconfigure { .. } => TransactionKind::Reconfigure,
+            Self::Expire(_) => TransactionKind::Expire,
+            Self::Administer { .. } => TransactionKind::Administer,
+            Self::Cordon { .. } => TransactionKind::Cordon,
+            Self::SetQuota(_) => TransactionKind::SetQuota,
         }
     }
 
@@ -145,11 +170,13 @@ impl Body {
             Self::Write { keys, .. } | Self::Delegate(Delegate { keys, .. }) => {
                 return (keys.len(), 0);
             }
+            Self::Reconfigure { changes, .. } => return (changes.len(), 0),
             Self::Extend(extensions) => extensions.len(),
             Self::Revoke(delegations)
             | Self::ReportUnreachable(UnreachableReport::Delegations(delegations))
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(delegations), .. })
             | Self::Resume { delegations, .. }
+            | Self::Expire(Expiry::Reassign(delegations))
             | Self::Close(delegations) => delegations.len(),
             Self::Commit(commit) => commit.checkpoints.len(),
             Self::RevokeLease(_)

@@ -75,6 +75,8 @@ impl From<Body> for super::Body {
                 duration_blocks: old.duration_blocks,
                 checkpoint_interval_ms: old.checkpoint_interval_ms,
                 weight: old.weight,
+                has_standby: false,
+                reassigns: false,
             }),
             Body::Extend(extensions) => Self::Extend(extensions),
             Body::Revoke(numbers) => Self::Revoke(numbers),

@@ -163,6 +163,8 @@ impl Workload {
             duration_blocks: context.rng.random_range(20..100),
             checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
             weight: context.rng.random_range(1..=8),
+            has_standby: false,
+            reassigns: false,
         };
         let has_padding = context.rng.random_ratio(1, 6);
         let target = Match { owner: self.process, name, accounts, keys, has_padding };

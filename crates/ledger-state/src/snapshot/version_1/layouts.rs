@@ -116,7 +116,14 @@ impl From<Lease> for state::Lease {
             is_draining: old.is_draining,
             is_cordoned: old.is_cordoned,
         };
-        Self { info, key: old.key, principal: old.principal, granted_bytes: 0, intake_limit: 0 }
+        Self {
+            info,
+            key: old.key,
+            principal: old.principal,
+            granted_bytes: 0,
+            intake_limit: 0,
+            min_usable_expiry_height: Height::ZERO,
+        }
     }
 }
 
@@ -130,7 +137,14 @@ struct Terms {
 
 impl From<Terms> for protocol::Terms {
     fn from(Terms { end_height, checkpoint_interval_ms, weight, closed_slots }: Terms) -> Self {
-        Self { end_height, checkpoint_interval_ms, weight, closed_slots }
+        Self {
+            end_height,
+            checkpoint_interval_ms,
+            weight,
+            closed_slots,
+            has_standby: false,
+            reassigns: false,
+        }
     }
 }
 
@@ -171,6 +185,9 @@ impl From<Delegation> for delegation::Delegation {
             slots: old.slots,
             contents: Contents::from_records(old.records, old.versions),
             end: old.end,
+            membership: None,
+            reserved_until: None,
+            reassignment_count: 0,
         }
     }
 }
@@ -204,6 +221,9 @@ impl From<DelegationInfo> for protocol::DelegationInfo {
             slots: old.slots,
             end: old.end,
             keys: old.keys,
+            group: None,
+            standby: None,
+            is_reserved: false,
         }
     }
 }

@@ -1,0 +1,226 @@
+//! Groups: their epochs, the promotion of a standby, and the expiry of either lease.
+
+use crate::fixture::*;
+
+/// One delegation of the key `a`, whose group has an attached standby.
+struct Pair {
+    ledger: Ledger,
+    number: DelegationNumber,
+    primary: LeaseId,
+    standby: LeaseId,
+}
+
+fn delegate_with_standby(ledger: &mut Ledger, key: &str) -> Assignment {
+    ledger.submit_delegate(Delegate { has_standby: true, ..create_delegate(key, &[key]) }).unwrap()
+}
+
+fn submit_change(
+    ledger: &mut Ledger,
+    lease: LeaseId,
+    group: GroupInfo,
+    action: GroupAction,
+) -> Result<Effect, Error> {
+    let changes = vec![GroupChange { group: group.id, epoch: group.epoch, action }];
+    ledger.submit(EXECUTOR, Body::Reconfigure { lease, changes })
+}
+
+fn list_candidates(ledger: &Ledger, id: GroupId) -> Vec<LeaseId> {
+    let Answer::Group(Some(report)) = ledger.answer_query(Query::Group(id)) else { panic!() };
+    report.candidates.iter().map(|info| info.id).collect()
+}
+
+impl Pair {
+    fn new() -> Self {
+        let mut ledger = Ledger::new();
+        let [primary, standby] = ["first", "second"].map(|name| ledger.register_lease(name));
+        let number = delegate_with_standby(&mut ledger, "a").number;
+        let mut pair = Self { ledger, number, primary, standby };
+        pair.change_group(primary, GroupAction::Attach(standby)).unwrap();
+        pair
+    }
+
+    fn get_info(&self) -> DelegationInfo {
+        self.ledger.find_info(self.number).unwrap()
+    }
+
+    fn get_group(&self) -> GroupInfo {
+        self.get_info().group.unwrap()
+    }
+
+    fn change_group(&mut self, lease: LeaseId, action: GroupAction) -> Result<Effect, Error> {
+        let group = self.get_group();
+        submit_change(&mut self.ledger, lease, group, action)
+    }
+}
+
+#[test]
+fn promotes_the_standby_with_the_committed_checkpoint_and_the_same_number() {
+    let mut pair = Pair::new();
+    assert_eq!(pair.get_info().standby.as_deref(), Some("second"));
+    pair.ledger.commit_value(pair.get_info().assignment, "1", None);
+    let (before, late) = (pair.get_info(), pair.ledger.create_update(pair.number, "late", None));
+    pair.change_group(pair.standby, GroupAction::Promote).unwrap();
+
+    let (info, group) = (pair.get_info(), pair.get_group());
+    assert_eq!(info.assignment, Assignment { lease: pair.standby, ..before.assignment });
+    assert_eq!((info.executor.as_str(), info.standby, info.end), ("second", None, None));
+    assert_eq!((group.epoch.0, group.term.0, group.primary), (2, 2, pair.standby));
+    assert_eq!(pair.ledger.get_events(pair.primary), [LeaseEvent::GroupChanged(group)]);
+    let events = pair.ledger.get_events(pair.standby);
+    let [LeaseEvent::OwnerKeys { .. }, LeaseEvent::Promoted { members, .. }] = &events[..] else {
+        panic!("{events:?}")
+    };
+    assert_matches!(
+        &members[..],
+        [member] if member.notice.number == pair.number
+            && member.committed_sequence == 1
+            && member.committed_height == before.committed_height
+    );
+    let base = pair.ledger.state.find_grant(pair.standby, pair.number).unwrap();
+    assert_eq!(base.records.get_value(0), Some(&b"1"[..]));
+    let loads =
+        pair.ledger.state.iterate_leases().map(|it| (it.info.delegation_count, it.info.byte_count));
+    assert_eq!(loads.collect::<Vec<_>>(), [(0, 0), (1, 1)]);
+
+    let result = pair.ledger.commit_checkpoint(pair.primary, late);
+    assert_eq!(result, Err(Error::StaleDelegation(pair.number)));
+    pair.ledger.commit_value(info.assignment, "2", create_finish(""));
+    pair.ledger.assert_record("a", "2", None);
+}
+
+#[test]
+fn applies_only_the_first_change_of_an_epoch_and_only_from_the_right_lease() {
+    let mut pair = Pair::new();
+    let (primary, standby, attached) = (pair.primary, pair.standby, pair.get_group());
+    for (lease, action) in [
+        (primary, GroupAction::Promote),
+        (primary, GroupAction::Attach(standby)),
+        (standby, GroupAction::Detach),
+    ] {
+        assert_matches!(pair.change_group(lease, action), Err(Error::Invalid(_)));
+    }
+    pair.change_group(primary, GroupAction::Detach).unwrap();
+    let detached = pair.get_group();
+    assert_eq!(pair.ledger.get_events(standby), [LeaseEvent::GroupChanged(detached)]);
+
+    // Without a standby, a detachment cancels an attachment that is on its way.
+    pair.change_group(primary, GroupAction::Detach).unwrap();
+    let result = submit_change(&mut pair.ledger, primary, detached, GroupAction::Attach(standby));
+    assert_matches!(result, Err(Error::Invalid(_)));
+    assert_matches!(pair.change_group(primary, GroupAction::Attach(primary)), Err(_));
+    assert_matches!(pair.change_group(primary, GroupAction::Attach(LeaseId(9))), Err(_));
+    pair.change_group(primary, GroupAction::Attach(standby)).unwrap();
+    let result = submit_change(&mut pair.ledger, standby, attached, GroupAction::Promote);
+    assert_matches!(result, Err(Error::Invalid(_)));
+    assert_eq!((pair.get_group().epoch.0, pair.get_group().term.0), (4, 0));
+
+    let changes = vec![GroupChange {
+        group: attached.id,
+        epoch: GroupEpoch(4),
+        action: GroupAction::Promote,
+    }];
+    let result = pair.ledger.submit(OWNER, Body::Reconfigure { lease: standby, changes });
+    assert_matches!(result, Err(Error::Unauthorized(_)));
+}
+
+#[test]
+fn refuses_a_checkpoint_of_an_earlier_term_of_the_same_lease() {
+    let mut pair = Pair::new();
+    let checkpoint = pair.ledger.create_update(pair.number, "old term", None);
+    let delayed = pair.ledger.create_commit(pair.primary, vec![checkpoint]);
+    pair.change_group(pair.standby, GroupAction::Promote).unwrap();
+    pair.change_group(pair.standby, GroupAction::Attach(pair.primary)).unwrap();
+    pair.change_group(pair.primary, GroupAction::Promote).unwrap();
+    assert_eq!(
+        pair.ledger.submit_batch(EXECUTOR, delayed),
+        Err(Error::StaleDelegation(pair.number))
+    );
+    pair.ledger.commit_value(pair.get_info().assignment, "new term", None);
+}
+
+#[test]
+fn keeps_the_deadline_of_a_revoke_across_a_promotion() {
+    let mut pair = Pair::new();
+    pair.ledger.submit_batch(OWNER, Body::Revoke(vec![pair.number])).unwrap();
+    let deadline = pair.ledger.get_height() + Parameters::default().lease_ttl_blocks;
+    pair.change_group(pair.standby, GroupAction::Promote).unwrap();
+    assert_matches!(
+        pair.ledger.get_events(pair.standby).last(),
+        Some(LeaseEvent::Promoted { members, .. }) if members[0].is_revoked
+    );
+    pair.ledger.advance_blocks(20);
+    assert_eq!(pair.get_info().end.unwrap().height, deadline);
+}
+
+#[test]
+fn survives_the_expiry_of_either_lease_and_reverts_after_both() {
+    for is_primary_first in [true, false] {
+        let mut pair = Pair::new();
+        let [first, second] = match is_primary_first {
+            true => [pair.primary, pair.standby],
+            false => [pair.standby, pair.primary],
+        };
+        pair.ledger.expire_lease(first);
+        assert_eq!((pair.get_group().primary, pair.get_group().standby), (second, None));
+        assert_eq!(pair.get_info().assignment.lease, second);
+        pair.ledger.expire_lease(second);
+        let end = (true, EndReason::LeaseExpired, Continuation::Resumable);
+        assert_eq!(pair.ledger.get_end(pair.number), end);
+        assert_eq!(pair.ledger.state.iterate_groups().count(), 0);
+
+        pair.ledger.register_lease("third");
+        let successor = pair.ledger.resume_delegation(pair.number).unwrap();
+        assert_eq!(pair.ledger.find_info(successor.number).unwrap().group.unwrap().member_count, 1);
+    }
+}
+
+#[test]
+fn places_nothing_on_a_deposed_primary_until_it_renews() {
+    let mut pair = Pair::new();
+    pair.ledger.advance_blocks(1);
+    pair.change_group(pair.standby, GroupAction::Promote).unwrap();
+    assert_eq!(delegate_with_standby(&mut pair.ledger, "b").lease, pair.standby);
+    assert_eq!(list_candidates(&pair.ledger, pair.get_group().id), []);
+    pair.ledger.advance_blocks(1);
+    assert_eq!(delegate_with_standby(&mut pair.ledger, "c").lease, pair.primary);
+}
+
+#[test]
+fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
+    let mut ledger = Ledger::new();
+    let register = |index: u64| {
+        let (executor, address) = (format!("executor-{index}"), format!("host-{}:1", index / 2));
+        (EXECUTOR, Body::Register { executor, address, capacity: 100, capacity_bytes: u64::MAX })
+    };
+    ledger.submit_all((0..8).map(register).collect());
+    ledger.healthy_leases = (1..=8).map(LeaseId).collect();
+    let delegate = |index: usize| {
+        let key = index.to_string();
+        (OWNER, Body::Delegate(Delegate { has_standby: true, ..create_delegate(&key, &[&key]) }))
+    };
+    ledger.submit_all((0..64).map(delegate).collect());
+    ledger.advance_blocks(1);
+    let attach = |group: GroupInfo| {
+        let action = GroupAction::Attach(list_candidates(&ledger, group.id)[0]);
+        let changes = vec![GroupChange { group: group.id, epoch: group.epoch, action }];
+        (EXECUTOR, Body::Reconfigure { lease: group.primary, changes })
+    };
+    ledger.submit_all(ledger.state.iterate_groups().map(attach).collect());
+    let groups: Vec<_> = ledger.state.iterate_groups().collect();
+    let pairs: std::collections::BTreeSet<_> =
+        groups.iter().map(|group| (group.primary.0, group.standby.unwrap().0)).collect();
+    assert!(pairs.len() == 32 && groups.iter().all(|group| group.member_count == 2));
+    assert!(pairs.iter().all(|(primary, standby)| (primary - 1) / 2 != (standby - 1) / 2));
+    for lease in 1..=8 {
+        let count = pairs.iter().filter(|(_, standby)| *standby == lease).count();
+        assert!((3..=5).contains(&count), "lease {lease} stands by for {count} groups");
+    }
+
+    ledger.expire_lease(LeaseId(8));
+    assert_eq!(ledger.state.iterate_groups().count(), 32);
+    for number in (1..=64).map(DelegationNumber) {
+        ledger.commit_value(ledger.find_info(number).unwrap().assignment, "", create_finish(""));
+        ledger.advance_blocks(1);
+    }
+    assert_eq!(ledger.state.iterate_groups().count(), 28);
+}

@@ -1,0 +1,47 @@
+//! The kinds of transactions, for scheduling and for display.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionKind {
+    Write,
+    Delegate,
+    Extend,
+    Revoke,
+    Resume,
+    Close,
+    CloseSlots,
+    Register,
+    Commit,
+    Reassign,
+    Reconfigure,
+    Expire,
+    Administer,
+    Cordon,
+    SetQuota,
+    ReportUnreachable,
+    RetireNames,
+}
+
+impl TransactionKind {
+    /// Returns the name in the HTTP API.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Write => "write",
+            Self::Delegate => "delegate",
+            Self::Extend => "extend",
+            Self::Revoke => "revoke",
+            Self::Resume => "resume",
+            Self::Close => "close",
+            Self::CloseSlots => "close_slots",
+            Self::Register => "register",
+            Self::Commit => "commit",
+            Self::Reassign => "reassign",
+            Self::Reconfigure => "reconfigure",
+            Self::Expire => "expire",
+            Self::Administer => "administer",
+            Self::Cordon => "cordon",
+            Self::SetQuota => "set_quota",
+            Self::ReportUnreachable => "report_unreachable",
+            Self::RetireNames => "retire_names",
+        }
+    }
+}
