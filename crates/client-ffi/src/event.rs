@@ -58,10 +58,6 @@ impl Event {
         Self { value: Some(Box::new(value)), ..Self::new(kind, id) }
     }
 
-    pub fn is_result(&self) -> bool {
-        matches!(self.kind, EventKind::Result | EventKind::Error)
-    }
-
     pub fn from_result(id: u64, result: Result<Value>) -> Self {
         match result {
             Ok(value) => Self::with_value(EventKind::Result, id, value),

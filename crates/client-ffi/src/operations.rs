@@ -42,6 +42,22 @@ pub fn decode_text(encoding: &[u8]) -> Result<&str> {
     str::from_utf8(encoding).map_err(|_| crate::create_invalid_error("a key is not valid UTF-8"))
 }
 
+#[cfg(not(target_family = "wasm"))]
+pub fn append_operation(
+    output: &mut Vec<u8>,
+    kind: OperationKind,
+    key: &[u8],
+    offset: u32,
+    value: &[u8],
+) {
+    // A length that does not fit makes the encoding invalid, instead of wrapping to a valid one.
+    let encode_length = |bytes: &[u8]| u32::try_from(bytes.len()).unwrap_or(u32::MAX).to_le_bytes();
+    output.push(kind as u8);
+    for part in [&offset.to_le_bytes(), &encode_length(value), &encode_length(key), value, key] {
+        output.extend_from_slice(part);
+    }
+}
+
 /// Removes the first operation from `input`. `resolve_key` gives each key its index.
 #[inline(always)]
 fn take_operation<'a>(

@@ -37,6 +37,8 @@ pub struct Session {
     untranslated_events: VecDeque<TaggedEvent>,
     /// The results that have to wait for the handles' earlier events.
     results: Vec<Event>,
+    /// The calls for which a thread is blocked.
+    reserved_calls: Vec<u64>,
     events: VecDeque<Event>,
     buffer: TransactionBuffer,
 }
@@ -55,6 +57,7 @@ impl Session {
             streams: FxHashMap::default(),
             untranslated_events: VecDeque::new(),
             results: Vec::new(),
+            reserved_calls: Vec::new(),
             events: VecDeque::new(),
             buffer: TransactionBuffer::new(),
         }
@@ -108,6 +111,7 @@ impl Session {
         self.handles.remove(&id);
         self.streams.remove(&id);
         self.results.retain(|event| event.id != id);
+        self.reserved_calls.retain(|&call| call != id);
         if let Some(canceller) = self.cancellers.remove(&id) {
             canceller.abort();
             self.poll_calls();
@@ -131,25 +135,22 @@ impl Session {
         if self.events.is_empty() {
             self.poll_calls();
             self.translate_events();
-            self.events.extend(self.results.drain(..));
+            let is_public = |result: &mut Event| !self.reserved_calls.contains(&result.id);
+            self.events.extend(self.results.extract_if(.., is_public));
         }
         self.events.pop_front()
     }
 
-    /// Returns the result of call `id` ahead of the other events.
+    /// Keeps the result of call `id` for [`poll_result`](Self::poll_result).
+    pub fn reserve_result(&mut self, id: u64) {
+        self.reserved_calls.push(id);
+    }
+
     pub fn poll_result(&mut self, id: u64) -> Option<Event> {
         self.poll_calls();
-        if let Some(index) = self.results.iter().rposition(|event| event.id == id) {
-            return Some(self.results.remove(index));
-        }
-        if self.cancellers.contains_key(&id) {
-            return None;
-        }
-        let index = self.events.iter().position(|event| event.id == id && event.is_result());
-        index.and_then(|index| self.events.remove(index)).or_else(|| {
-            let error = create_invalid_error(format!("call {id} is not in progress"));
-            Some(Event::from_result(id, Err(error)))
-        })
+        let index = self.results.iter().rposition(|event| event.id == id)?;
+        self.reserved_calls.retain(|&call| call != id);
+        Some(self.results.remove(index))
     }
 
     fn poll_calls(&mut self) {

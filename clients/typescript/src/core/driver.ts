@@ -110,7 +110,7 @@ export class Driver {
 
   /** Starts a call. If it creates a handle or a stream, `id` names that too. */
   startCall<T>(target: number, method: string, input?: object): { id: number; result: Promise<T> } {
-    const id = this.#invokeMethod(target, method, input);
+    const id = Number(this.#core.leasehold_start_call(...this.#prepareCall(target, method, input)));
     const call = createDeferred<unknown>();
     this.#calls.set(id, call);
     this.#timer ??= setTimeout(this.#handleTimeout);
@@ -123,8 +123,7 @@ export class Driver {
 
   /** Calls a method that needs no I/O. */
   callSync(target: number, method: string, input?: object): unknown {
-    const id = this.#invokeMethod(target, method, input);
-    const event = this.#core.leasehold_wait_for_call(this.#client, BigInt(id), 0);
+    const event = this.#core.leasehold_call(...this.#prepareCall(target, method, input), 0);
     const value = readValue(readUint32(event + EventField.Value));
     const kind = readEventKind(event);
     if (kind === EventKind.Error) throw createError(value as ErrorFields);
@@ -198,13 +197,18 @@ export class Driver {
     return createError(readValue(this.#core.leasehold_get_last_error()) as ErrorFields);
   }
 
-  #invokeMethod(target: number, method: string, input: object = {}): number {
+  /** Returns the first arguments of the functions that call a method. */
+  #prepareCall(
+    target: number,
+    method: string,
+    input: object = {},
+  ): [Pointer, bigint, Pointer, Pointer] {
     this.#checkOpen();
     const value = createValue(input);
     this.#core.leasehold_set_time(this.#client, performance.now());
     const name = copyToBuffer(encodeText(method));
     this.#queueFlush();
-    return Number(this.#core.leasehold_start_call(this.#client, BigInt(target), name, value));
+    return [this.#client, BigInt(target), name, value];
   }
 
   /** Everything that one task submits shares a message per connection. */

@@ -43,7 +43,13 @@ export interface CoreExports {
   leasehold_free_client(client: Pointer): void;
   leasehold_get_last_error(): Pointer;
   leasehold_start_call(client: Pointer, target: bigint, method: Pointer, input: Pointer): bigint;
-  leasehold_wait_for_call(client: Pointer, call: bigint, timeoutMs: number): Pointer;
+  leasehold_call(
+    client: Pointer,
+    target: bigint,
+    method: Pointer,
+    input: Pointer,
+    timeoutMs: number,
+  ): Pointer;
   leasehold_release(client: Pointer, id: bigint): void;
   leasehold_submit(
     client: Pointer,

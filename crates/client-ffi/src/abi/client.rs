@@ -82,24 +82,27 @@ impl Client {
         &self,
         timeout_ms: u32,
         poll: &mut dyn FnMut(&mut Session) -> Option<Event>,
-    ) -> *const Event {
+    ) -> Option<Event> {
         let can_wait = timeout_ms > 0 && !cfg!(target_family = "wasm");
         let deadline = can_wait.then(|| Instant::now() + Duration::from_millis(timeout_ms.into()));
         loop {
             let seen_count = *lock_mutex(&self.signal.wake_count);
             if let Some(event) = poll(&mut lock_mutex(&self.session)) {
-                return LAST_EVENT.with(|last| {
-                    last.replace(event);
-                    last.as_ptr().cast_const()
-                });
+                return Some(event);
             }
-            let timeout = deadline.and_then(|time| time.checked_duration_since(Instant::now()));
-            let Some(timeout) = timeout else { return std::ptr::null() };
+            let timeout = deadline?.checked_duration_since(Instant::now())?;
             let wake_count = lock_mutex(&self.signal.wake_count);
             let is_unchanged = |count: &mut u64| *count == seen_count;
             drop(self.signal.condition.wait_timeout_while(wake_count, timeout, is_unchanged));
         }
     }
+}
+
+fn publish_event(event: Event) -> *const Event {
+    LAST_EVENT.with(|last| {
+        last.replace(event);
+        last.as_ptr().cast_const()
+    })
 }
 
 fn set_last_error(error: Error) {
@@ -134,15 +137,28 @@ pub unsafe extern "C" fn leasehold_start_call(
     lock_mutex(&client.session).start_call(target, &method, unbox_value(input))
 }
 
-/// Returns the result of `call` ahead of all other events, or null after `timeout_ms`. It is valid
-/// as long as an event of `leasehold_poll_event`.
+/// As `leasehold_start_call`, but waits for the result and returns it, valid as long as an event of
+/// `leasehold_poll_event`. After `timeout_ms` it cancels the call, and returns the error
+/// `outcome_unknown`. A method that needs no I/O also completes with a timeout of 0.
 #[unsafe(no_mangle)]
-pub extern "C" fn leasehold_wait_for_call(
+pub unsafe extern "C" fn leasehold_call(
     client: &Client,
-    call: u64,
+    target: u64,
+    method: *const c_char,
+    input: Option<Box<Value>>,
     timeout_ms: u32,
 ) -> *const Event {
-    client.wait_for_event(timeout_ms, &mut |session| session.poll_result(call))
+    // SAFETY: the module's contract.
+    let method = unsafe { to_text(method) };
+    let mut session = lock_mutex(&client.session);
+    let id = session.start_call(target, &method, unbox_value(input));
+    session.reserve_result(id);
+    drop(session);
+    let result = client.wait_for_event(timeout_ms, &mut |session| session.poll_result(id));
+    publish_event(result.unwrap_or_else(|| {
+        leasehold_release(client, id);
+        Event::from_result(id, Err(Error::Timeout(format!("waited {timeout_ms} ms for {method}"))))
+    }))
 }
 
 /// Cancels call `id`, or frees the handle or the stream that it created. A cancelled request may
@@ -180,7 +196,8 @@ pub unsafe extern "C" fn leasehold_submit(
 /// and its value are valid until this thread receives another event.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_poll_event(client: &Client, timeout_ms: u32) -> *const Event {
-    client.wait_for_event(timeout_ms, &mut |session| {
+    let event = client.wait_for_event(timeout_ms, &mut |session| {
         session.poll_event().or_else(|| lock_mutex(client.get_connections()?).poll_action())
-    })
+    });
+    event.map_or(std::ptr::null(), publish_event)
 }

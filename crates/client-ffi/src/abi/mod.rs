@@ -9,6 +9,8 @@ mod client;
 mod hosted;
 #[cfg(not(target_family = "wasm"))]
 mod native;
+#[cfg(not(target_family = "wasm"))]
+mod transactions;
 mod values;
 #[cfg(target_family = "wasm")]
 mod wasm;
