@@ -37,13 +37,13 @@ restore can be verified by equality. Data directories have the chain ID in their
 ## Certificates do not expire
 
 The fault model lets wall clocks jump, and all certificates of a deployment would expire on the same day. The price is that revoking one
-means replacing the authority: three rolling restarts, which the drill performs. Ledger and executor certificates have one authority and differ
-in their extended key usage, so a profile needs one file, and an executor's host still cannot open the peer port.
+means replacing the authority: three rolling restarts, which the drill performs. All certificates have one authority, so a profile
+needs one file; `certificates.md` says how they differ.
 
 ## Rotation has two commands
 
 Adding the new key and removing the old one in a single transaction is simpler, but it would stop a running executor's renewals and end the
-tokens of running matches. So `key rotate` adds and `key retire` removes. Retired key files are kept, because an older backup knows only them.
+tokens of running matches. So `key rotate` adds and `key retire` removes.
 
 ## The commit lag alert
 
@@ -73,3 +73,25 @@ executor's unit now has no timeout. The cost is that a hung executor blocks `sys
 
 A cluster of `7770fcd` played 300 matches for that build's load generator, while its two executors and then its five voters were replaced by the
 next build, 3 s apart. In that one run there was no violation, no revert and no lost tick, and the longest pause of a match was 0.38 s.
+
+## A restore takes its permissions from the deployment
+
+A key that was withdrawn after the backup worked again on the restored chain, from its first block. The old chain cannot be asked, since it is
+why there is a restore.
+
+| Option | Problem |
+|---|---|
+| Start with only the administrator, who grants the rest again | Every restore becomes a manual reconstruction, under pressure. |
+| The host list and its key files | A stolen key that was withdrawn is still in its file, and principals that were granted by command vanish. |
+| A copy of the chain's principals after each command | It is stale after any change made elsewhere, and can then lock the administrator out. |
+| The host list, then a log of the edits | Chosen. A principal that neither knows gets nothing. |
+
+A withdrawal is logged before it is submitted, so it also counts while the ledger is down.
+
+The drill had restored a healthy cluster, and so never noticed that `systemctl stop` waits forever for an executor without a ledger. A timeout on the
+drain would trade that for rollbacks in every long outage, so there is `manage kill` instead, and `manage install` kills an executor of another chain.
+
+## Upgrading across a protocol version
+
+`tests/operations/upgrade.sh` took a deployment of `a4b9bbc` with eight uncommitted delegations to the next build, on six simulated hosts
+with an almost empty state. From the first stop until every node was ready took 6 s in one run, and no applied transaction was lost.
