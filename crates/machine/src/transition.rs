@@ -1,6 +1,7 @@
 //! Applies a transaction's operations to records, atomically and in one pass.
 
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
+use leasehold_protocol::prefetch::PrefetchCursor;
 use leasehold_protocol::varint::Reader;
 use leasehold_protocol::{
     Error, KeyTable, Operation, OperationFailure, RecordId, RecordIndex, RecordSet, Version,
@@ -57,6 +58,13 @@ impl From<Error> for Failure {
 }
 
 impl Transition {
+    /// Spreads the prefetching of `buffer` over the next writes, and completes that of the last
+    /// buffer. It changes no result: `journal/apply-path.md` has the gain.
+    #[inline(always)]
+    pub fn prefetch_during_writes(&mut self, buffer: &[u8]) {
+        std::mem::replace(&mut self.undo_log.cursor, PrefetchCursor::new(buffer)).prefetch_rest();
+    }
+
     /// Applies all of `operations` or none.
     #[inline(always)]
     pub fn apply_operations<'a>(

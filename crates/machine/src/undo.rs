@@ -1,7 +1,9 @@
 //! Writes to a record set that can be undone until their transaction ends.
 
+use leasehold_protocol::prefetch::PrefetchCursor;
 use leasehold_protocol::{OperationKind, RecordIndex, RecordSet, Span};
 
+const PATCH_KIND: u8 = OperationKind::Patch as u8;
 /// The size of a patch's kind, record, offset and length, if each takes one byte.
 const SHORT_HEADER_BYTES: usize = 4;
 /// A transfer of 6 bytes overwrites 16, which is the highest ratio of any operation.
@@ -21,6 +23,8 @@ pub(crate) struct UndoLog {
     /// The first `saved_length` bytes are the old bytes of all `Undo::Bytes` entries, in order.
     saved: Vec<u8>,
     saved_length: usize,
+    /// Advances by a line with each overwrite.
+    pub cursor: PrefetchCursor,
     /// By index, whether a record that the transaction replaced was present before it.
     initial_presence: Vec<Option<bool>>,
 }
@@ -64,6 +68,7 @@ impl UndoLog {
         let target = &mut data[range][offset..][..length];
         exchange_bytes(&mut self.saved[self.saved_length..][..length], target, bytes);
         self.saved_length += length;
+        self.cursor.prefetch_line();
         self.entries.push(Undo::Bytes { index, position, length: length as u32 });
     }
 
@@ -88,32 +93,55 @@ impl UndoLog {
         &mut self,
         records: &mut RecordSet,
         identity_count: usize,
-        mut operations: &'a [u8],
+        operations: &'a [u8],
     ) -> (usize, &'a [u8]) {
-        let Some(&[_, _, _, length @ ..0x80]) = operations.first_chunk() else {
+        let Some(&[PATCH_KIND, _, _, length @ ..0x80]) = operations.first_chunk() else {
             return (0, operations);
         };
-        let expected_header = u32::from_le_bytes([OperationKind::Patch as u8, 0, 0, length]);
-        let (length, first_entry) = (usize::from(length), self.entries.len());
         let (spans, data) = records.get_buffers_mut();
-        let spans = &spans[..identity_count];
-        let mut saved = &mut self.saved[self.saved_length..];
-        while let Some((patch, rest)) = operations.split_at_checked(SHORT_HEADER_BYTES + length)
-            && let Some((&header @ [_, index, offset, _], bytes)) = patch.split_first_chunk()
-            && u32::from_le_bytes(header) & 0xff80_80ff == expected_header
-            && let Some(range) = spans.get(usize::from(index)).map(|span| span.to_range())
-            && let Some(value) = data.get_mut(range.clone())
-            && let Some(target) = value.get_mut(offset.into()..usize::from(offset) + length)
-        {
-            let old_bytes;
-            (old_bytes, saved) = saved.split_at_mut(length);
-            exchange_bytes(old_bytes, target, bytes);
-            let position = (range.start + usize::from(offset)) as u32;
-            self.entries.push(Undo::Bytes { index: index.into(), position, length: length as u32 });
-            operations = rest;
+        let (spans, length) = (&spans[..identity_count], usize::from(length));
+        // A call would cost more than a transaction's only patch.
+        if operations.len() == SHORT_HEADER_BYTES + length {
+            let saved = &mut self.saved[self.saved_length..];
+            let Some(undo) = apply_patch(spans, data, operations, saved) else {
+                return (0, operations);
+            };
+            self.entries.push(undo);
+            self.saved_length += length;
+            self.cursor.prefetch_line();
+            return (1, &[]);
         }
-        let patch_count = self.entries.len() - first_entry;
+        // Each instance has a loop without a branch on the length.
+        match length {
+            4..8 => self.apply_patches::<4, 7>(spans, data, operations, length),
+            8..=16 => self.apply_patches::<8, 16>(spans, data, operations, length),
+            17..=32 => self.apply_patches::<17, 32>(spans, data, operations, length),
+            _ => self.apply_patches::<0, 0x7f>(spans, data, operations, length),
+        }
+    }
+
+    /// Is not inlined, so that its loop has all registers.
+    #[inline(never)]
+    fn apply_patches<'a, const MIN_LENGTH: usize, const MAX_LENGTH: usize>(
+        &mut self,
+        spans: &[Span],
+        data: &mut [u8],
+        mut operations: &'a [u8],
+        length: usize,
+    ) -> (usize, &'a [u8]) {
+        assert!((MIN_LENGTH..=MAX_LENGTH).contains(&length));
+        let (mut entries, mut cursor) = (std::mem::take(&mut self.entries), self.cursor);
+        let (first_entry, mut saved) = (entries.len(), &mut self.saved[self.saved_length..]);
+        while let Some((patch, rest)) = operations.split_at_checked(SHORT_HEADER_BYTES + length)
+            && let Some(undo) = apply_patch(spans, data, patch, saved)
+        {
+            entries.push(undo);
+            cursor.prefetch_line();
+            (operations, saved) = (rest, &mut saved[length..]);
+        }
+        let patch_count = entries.len() - first_entry;
         self.saved_length += patch_count * length;
+        (self.entries, self.cursor) = (entries, cursor);
         (patch_count, operations)
     }
 
@@ -130,6 +158,23 @@ impl UndoLog {
             }
         }
     }
+}
+
+/// Applies `patch` if it is exactly one short patch that is in range, and copies the old bytes to
+/// the start of `saved`.
+#[inline(always)]
+fn apply_patch(spans: &[Span], data: &mut [u8], patch: &[u8], saved: &mut [u8]) -> Option<Undo> {
+    let (&header @ [_, index, offset, _], bytes) = patch.split_first_chunk()?;
+    let length = bytes.len();
+    let expected_header = u32::from_le_bytes([PATCH_KIND, 0, 0, length as u8]);
+    if u32::from_le_bytes(header) & 0xff80_80ff != expected_header {
+        return None;
+    }
+    let (range, offset) = (spans.get(usize::from(index))?.to_range(), usize::from(offset));
+    let position = (range.start + offset) as u32;
+    let target = data.get_mut(range)?.get_mut(offset..offset + length)?;
+    exchange_bytes(&mut saved[..length], target, bytes);
+    Some(Undo::Bytes { index: index.into(), position, length: length as u32 })
 }
 
 /// Copies `target` to `saved`, and `source` to `target`. All have the same length. For a short

@@ -12,6 +12,40 @@ pub fn prefetch_memory<T: ?Sized>(value: &T) {
     }
 }
 
+/// Prefetches a buffer one line at a time.
+///
+/// A core stalls once it has a few dozen misses outstanding. Spread over other work, the same
+/// prefetches do not reach that limit.
+#[derive(Clone, Copy, Default)]
+pub struct PrefetchCursor {
+    address: usize,
+    end: usize,
+}
+
+impl PrefetchCursor {
+    #[inline(always)]
+    pub fn new(buffer: &[u8]) -> Self {
+        let start = buffer.as_ptr().addr();
+        Self { address: start - start % CACHE_LINE_BYTES, end: start + buffer.len() }
+    }
+
+    /// Returns false if no line was left.
+    #[inline(always)]
+    pub fn prefetch_line(&mut self) -> bool {
+        let has_line = self.address < self.end;
+        if has_line {
+            prefetch_address(std::ptr::without_provenance(self.address));
+            self.address += CACHE_LINE_BYTES;
+        }
+        has_line
+    }
+
+    #[inline(always)]
+    pub fn prefetch_rest(mut self) {
+        while self.prefetch_line() {}
+    }
+}
+
 /// Starts loading the cache line of `address`, which need not be valid.
 #[cfg(all(target_arch = "x86_64", target_feature = "sse"))]
 #[expect(unsafe_code, reason = "journal/apply-path.md compares it with loads in safe code")]

@@ -66,7 +66,12 @@ impl Channels {
         self.connections.queue_output(address.connection, priority);
     }
 
-    pub fn publish_update(&mut self, delegation: &Delegation, entry: &TransactionEntry<'_>) {
+    /// Returns the work in bytes.
+    pub fn publish_update(
+        &mut self,
+        delegation: &Delegation,
+        entry: &TransactionEntry<'_>,
+    ) -> usize {
         let &TransactionEntry { sequence, origin, writes, .. } = entry;
         for &address in &delegation.subscribers {
             let channel = address.channel;
@@ -75,6 +80,7 @@ impl Channels {
                 &ExecutorResponse::Update { channel, sequence, origin, writes },
             );
         }
+        delegation.subscribers.len() * get_update_cost(writes) as usize
     }
 
     pub fn announce_watermark(&mut self, delegations: &mut Delegations, index: DelegationIndex) {

@@ -103,37 +103,10 @@ impl Delegations {
         self.schedule.set_terms(index, &terms);
     }
 
-    /// Applies a transaction within the size limits, and schedules its checkpoint. No client
-    /// learns of it until the caller publishes the entry.
     #[inline(always)]
-    pub fn apply_transaction<'a>(
-        &mut self,
-        transition: &'a mut Transition,
-        (index, slot): (DelegationIndex, SlotPosition),
-        submission: &Submission<'a>,
-        now: Time,
-    ) -> Result<Applied<'a>, Error> {
-        let delegation = &mut self.table[index];
-        let (owner, usage) = (delegation.owner, delegation.get_usage());
-        let check_size = |new_bytes| {
-            if new_bytes <= usage.applied_bytes {
-                return Ok(());
-            }
-            let max_bytes = self.budget.get_max_delegation_bytes();
-            check_limit("the total size of the records in bytes", new_bytes, max_bytes)?;
-            self.capacity.check_growth(owner, delegation.granted_bytes as usize, usage, new_bytes)
-        };
-        let applied =
-            delegation.machine.apply_transaction(transition, slot, submission, check_size)?;
-        self.capacity.update_usage(owner, usage, delegation.get_usage());
-        let (write_bytes, value_bytes) = (applied.entry.writes.len(), delegation.get_value_bytes());
-        if let Some(min_bytes) = delegation.changes.record_transaction(write_bytes, value_bytes) {
-            self.schedule.mark_changed(index, count_milliwrites(&self.budget, min_bytes, 1), now);
-        }
-        if applied.entry.result.is_some() {
-            self.schedule.raise_urgency(index, Urgency::Final);
-        }
-        Ok(applied)
+    pub fn borrow_for_writing(&mut self, index: DelegationIndex) -> DelegationWriter<'_> {
+        let Self { table, schedule, capacity, budget, .. } = self;
+        DelegationWriter { delegation: &mut table[index], index, schedule, capacity, budget }
     }
 
     /// Stops applying to a delegation, and schedules its final checkpoint.
@@ -199,6 +172,62 @@ impl Delegations {
         delegation.committed.commit_state(state, height);
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
         self.schedule.finish_checkpoint(index, true);
+    }
+}
+
+/// One delegation, looked up once for consecutive transactions.
+pub(super) struct DelegationWriter<'a> {
+    pub delegation: &'a mut Delegation,
+    index: DelegationIndex,
+    schedule: &'a mut Schedule,
+    capacity: &'a mut Capacity,
+    pub budget: &'a Budget,
+}
+
+impl DelegationWriter<'_> {
+    /// Applies a transaction within the size limits, and schedules its checkpoint. No client
+    /// learns of it until the caller publishes the entry.
+    #[inline(always)]
+    pub fn apply_transaction<'a>(
+        &mut self,
+        transition: &'a mut Transition,
+        slot: SlotPosition,
+        submission: &Submission<'a>,
+        now: Time,
+    ) -> Result<Applied<'a>, Error> {
+        let Delegation { machine, committed, changes, owner, granted_bytes, .. } = self.delegation;
+        let old_bytes = machine.get_records().get_value_bytes();
+        let get_usage =
+            |applied_bytes| Usage { applied_bytes, committed_bytes: committed.get_value_bytes() };
+        let check_size = |new_bytes| {
+            if new_bytes <= old_bytes {
+                return Ok(());
+            }
+            let max_bytes = self.budget.get_max_delegation_bytes();
+            check_limit("the total size of the records in bytes", new_bytes, max_bytes)?;
+            self.capacity.check_growth(
+                *owner,
+                *granted_bytes as usize,
+                get_usage(old_bytes),
+                new_bytes,
+            )
+        };
+        let applied = machine.apply_transaction(transition, slot, submission, check_size)?;
+        let new_bytes = machine.get_records().get_value_bytes();
+        if new_bytes != old_bytes {
+            self.capacity.update_usage(*owner, get_usage(old_bytes), get_usage(new_bytes));
+        }
+        if let Some(min_bytes) = changes.record_transaction(applied.entry.writes.len(), new_bytes) {
+            self.schedule.mark_changed(
+                self.index,
+                count_milliwrites(self.budget, min_bytes, 1),
+                now,
+            );
+        }
+        if applied.entry.result.is_some() {
+            self.schedule.raise_urgency(self.index, Urgency::Final);
+        }
+        Ok(applied)
     }
 }
 

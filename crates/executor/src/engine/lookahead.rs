@@ -3,9 +3,10 @@
 //! With thousands of delegations, none is in the cache when its next transaction arrives. Reaching
 //! a record takes three dependent misses: the channel, the delegation, then its buffers. The first
 //! two, and the TLB misses of the third, are taken for a batch of delegations at once, so that they
-//! overlap with each other. The buffers are loaded one delegation ahead, so that they overlap
-//! with the work on that one.
+//! overlap with each other. The buffers are loaded one delegation ahead, the values a line per
+//! update, so that they overlap with the work on that one.
 
+use leasehold_machine::Transition;
 use leasehold_protocol::RecordSet;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
@@ -45,32 +46,35 @@ impl<'a> Lookahead<'a> {
         Self { unscanned: requests, batch: SmallVec::new(), step_bytes: usize::MAX }
     }
 
-    /// Called before each request. It acts at the start of each burst.
+    /// Called before each burst. `transition` prefetches the values of the next one.
     #[inline(always)]
     pub fn prefetch_ahead(
         &mut self,
         connection: &Connection,
         delegations: &Delegations,
+        transition: &mut Transition,
         remaining_bytes: usize,
     ) {
         while remaining_bytes <= self.step_bytes {
-            self.take_step(connection, delegations);
+            transition.prefetch_during_writes(self.take_step(connection, delegations));
         }
     }
 
-    /// Prefetches each buffer of the next burst that it is likely to touch much of.
-    fn take_step(&mut self, connection: &Connection, delegations: &Delegations) {
+    /// Prefetches each buffer of the next burst that it is likely to touch much of, except the
+    /// values, which it returns.
+    fn take_step<'d>(&mut self, connection: &Connection, delegations: &'d Delegations) -> &'d [u8] {
         if self.batch.is_empty() {
             self.scan_batch(connection, delegations);
         }
         let burst = self.batch.pop();
         self.step_bytes = burst.as_ref().map_or(0, |burst| burst.remaining_bytes);
-        if let Some(Burst { delegation: Some(index), request_bytes, .. }) = burst
-            && let Some(Delegation { machine, .. }) = delegations.get(index)
-        {
-            prefetch_buffer(machine.get_version_buffer(), request_bytes * PREFETCH_RATIO);
-            prefetch_records(machine.get_records(), request_bytes * PREFETCH_RATIO);
-        }
+        let Some(Burst { delegation: Some(index), request_bytes, .. }) = burst else { return &[] };
+        let Some(Delegation { machine, .. }) = delegations.get(index) else { return &[] };
+        let ((spans, values), max_bytes) =
+            (machine.get_records().get_buffers(), request_bytes * PREFETCH_RATIO);
+        prefetch_buffer(machine.get_version_buffer(), max_bytes);
+        prefetch_buffer(spans, max_bytes);
+        if values.len() <= max_bytes { values } else { &[] }
     }
 
     /// Each loop is short and has independent loads, which lets the core overlap their misses.

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use leasehold_machine::{Applied, Submission, Transition};
 use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorRequest, ExecutorResponse, Open};
-use leasehold_protocol::{Error, Height, LeaseId, Sequence, Time};
+use leasehold_protocol::{Error, Height, LeaseId, Time};
 
 use super::Counters;
 use super::authorization::Proposal;
 use super::channels::Channels;
 use super::connection::{Channel, ChannelAddress, ConnectionId};
 use super::connections::Priority;
-use super::delegations::Delegations;
+use super::delegations::{DelegationWriter, Delegations};
 use super::loader::Loader;
 use super::lookahead::Lookahead;
 use super::opening::Opening;
@@ -35,15 +35,6 @@ pub(super) struct Turn<'a> {
     pub counters: &'a mut Counters,
 }
 
-/// Consecutive acknowledgements that have not been sent yet. Nothing else applies during a turn,
-/// so one channel's sequences are consecutive.
-struct Run {
-    channel: ChannelId,
-    number: u64,
-    sequence: Sequence,
-    length: u32,
-}
-
 pub(super) fn find_refusal(is_suspended: bool, queue_delay: Duration) -> Option<Error> {
     if is_suspended {
         return Some(Error::Suspended);
@@ -57,7 +48,7 @@ pub(super) fn find_refusal(is_suspended: bool, queue_delay: Duration) -> Option<
 impl Turn<'_> {
     /// Returns the requests that must wait for a later turn.
     pub fn handle_requests(mut self, mut requests: &[u8]) -> &[u8] {
-        let (mut work_bytes, mut run) = (0, None);
+        let mut work_bytes = 0;
         // A refusal touches no record, and must be cheaper than the work that it sheds.
         let mut lookahead = Lookahead::new(if self.refusal.is_none() { requests } else { &[] });
         while !requests.is_empty() && work_bytes < TURN_BYTES {
@@ -65,27 +56,30 @@ impl Turn<'_> {
             if connection.is_disconnecting || connection.is_output_full() {
                 break;
             }
-            lookahead.prefetch_ahead(connection, self.delegations, requests.len());
+            lookahead.prefetch_ahead(connection, self.delegations, self.transition, requests.len());
             match ExecutorRequest::decode(requests) {
                 Ok((request, rest)) => {
                     work_bytes += requests.len() - rest.len();
-                    requests = rest;
-                    work_bytes += self.handle_request(request, &mut run);
+                    requests = self.handle_request(request, rest, &mut work_bytes);
                 }
                 Err(error) => {
-                    self.flush_run(&mut run);
                     self.channels.disconnect_client(self.delegations, self.connection, error);
                 }
             }
         }
-        self.flush_run(&mut run);
         self.channels.close_slow_consumers(self.delegations);
         if self.channels.connections[self.connection].is_disconnecting { &[] } else { requests }
     }
 
-    /// Returns the work that the request caused beyond its own size, in bytes.
+    /// Returns the requests of `rest` that it did not handle too. Adds to `work_bytes` the work
+    /// beyond the size of `request`.
     #[inline(always)]
-    fn handle_request(&mut self, request: ExecutorRequest<'_>, run: &mut Option<Run>) -> usize {
+    fn handle_request<'a>(
+        &mut self,
+        request: ExecutorRequest<'a>,
+        rest: &'a [u8],
+        work_bytes: &mut usize,
+    ) -> &'a [u8] {
         let (channel, submission) = match request {
             ExecutorRequest::Apply { channel, number, operations } => {
                 (channel, Submission { number, operations, result: None })
@@ -94,15 +88,11 @@ impl Turn<'_> {
                 (channel, Submission { number, operations, result: Some(result) })
             }
             request => {
-                self.flush_run(run);
-                return self.handle_control_request(request);
+                *work_bytes += self.handle_control_request(request);
+                return rest;
             }
         };
-        self.apply_submission(channel, &submission, run).unwrap_or_else(|error| {
-            self.flush_run(run);
-            self.reject_submission(channel, submission.number, error);
-            0
-        })
+        self.apply_burst(channel, submission, rest, work_bytes)
     }
 
     #[inline(never)]
@@ -134,58 +124,70 @@ impl Turn<'_> {
         self.channels.connections[self.connection].get_channel(channel)
     }
 
+    /// Applies `submission`, and the transactions on the same channel with which `rest` starts,
+    /// until one fails. They share their lookups and one acknowledgement.
     #[inline(always)]
-    fn apply_submission(
+    fn apply_burst<'a>(
         &mut self,
         id: ChannelId,
-        submission: &Submission<'_>,
-        run: &mut Option<Run>,
-    ) -> Result<usize, Error> {
-        let Channels { connections, tokens, .. } = self.channels;
-        let Some(channel) = connections[self.connection].get_channel(id) else { return Ok(0) };
+        mut submission: Submission<'a>,
+        mut rest: &'a [u8],
+        work_bytes: &mut usize,
+    ) -> &'a [u8] {
+        let Some(channel) = self.get_channel(id) else { return rest };
         let (index, Some(slot)) = (channel.delegation, channel.slot) else {
-            return Err(Error::Unauthorized("the channel is an observer".to_owned()));
+            let error = Error::Unauthorized("the channel is an observer".to_owned());
+            self.reject_submission(id, submission.number, error);
+            return rest;
         };
-        if self.refusal.is_some() || !channel.authorization.is_owner() {
-            // A client resends its pipeline after `OutOfOrder`, so that takes precedence.
-            let machine = &self.delegations[index].machine;
-            machine.check_order(slot, submission.number)?;
-            self.refusal.clone().map_or(Ok(()), Err)?;
-            let proposal = Proposal {
-                operations: submission.operations,
-                is_finish: submission.result.is_some(),
-                records: machine.get_records(),
-                keys: machine.get_keys().get_keys(),
-                max_value_bytes: self.delegations.get_budget().get_max_delegation_bytes(),
-            };
-            channel.authorization.admit_transaction(&mut tokens.limiter, &proposal, self.now)?;
+        let needs_admission = self.refusal.is_some() || !channel.authorization.is_owner();
+        let (address, first_number) = (self.get_address(id), submission.number);
+        let mut writer = self.delegations.borrow_for_writing(index);
+        let (mut run_length, mut update_count) = (0, 0);
+        let failure = loop {
+            if needs_admission
+                && let Err(error) = admit_submission(
+                    self.channels,
+                    address,
+                    &writer,
+                    &submission,
+                    &self.refusal,
+                    self.now,
+                )
+            {
+                break Some(error);
+            }
+            let Applied { entry, write_count } =
+                match writer.apply_transaction(self.transition, slot, &submission, self.now) {
+                    Ok(applied) => applied,
+                    Err(error) => break Some(error),
+                };
+            (run_length, update_count) = (run_length + 1, update_count + write_count as u64);
+            if !writer.delegation.subscribers.is_empty() {
+                *work_bytes += self.channels.publish_update(writer.delegation, &entry);
+            }
+            match ExecutorRequest::decode_apply(rest) {
+                Some((ExecutorRequest::Apply { channel, number, operations }, next))
+                    if channel == id && *work_bytes < TURN_BYTES =>
+                {
+                    *work_bytes += rest.len() - next.len();
+                    (submission, rest) = (Submission { number, operations, result: None }, next);
+                }
+                _ => break None,
+            }
+        };
+        if run_length > 0 {
+            self.counters.applied_transactions += u64::from(run_length);
+            self.counters.applied_updates += update_count;
+            let number = first_number + u64::from(run_length - 1);
+            let sequence = writer.delegation.machine.get_sequence();
+            let applied = ExecutorResponse::Applied { channel: id, number, sequence, run_length };
+            self.channels.send_message(address, &applied);
         }
-        let Applied { entry, write_count } = self.delegations.apply_transaction(
-            self.transition,
-            (index, slot),
-            submission,
-            self.now,
-        )?;
-        self.counters.applied_transactions += 1;
-        self.counters.applied_updates += write_count as u64;
-
-        let delegation = &self.delegations[index];
-        let (sequence, work_bytes) =
-            (entry.sequence, delegation.subscribers.len() * entry.writes.len());
-        // A subscribed writer gets each transaction's update before its acknowledgement.
-        let has_subscribers = !delegation.subscribers.is_empty();
-        let previous = run.take_if(|run| run.channel != id || has_subscribers);
-        send_acknowledgements(self.channels, self.connection, previous);
-        if has_subscribers {
-            self.channels.publish_update(delegation, &entry);
+        if let Some(error) = failure {
+            self.reject_submission(id, submission.number, error);
         }
-        let length = run.as_ref().map_or(0, |run| run.length) + 1;
-        *run = Some(Run { channel: id, number: submission.number, sequence, length });
-        Ok(work_bytes)
-    }
-
-    fn flush_run(&mut self, run: &mut Option<Run>) {
-        send_acknowledgements(self.channels, self.connection, run.take());
+        rest
     }
 
     #[cold]
@@ -257,10 +259,26 @@ impl Turn<'_> {
     }
 }
 
-#[inline]
-fn send_acknowledgements(channels: &mut Channels, connection: ConnectionId, run: Option<Run>) {
-    if let Some(Run { channel, number, sequence, length }) = run {
-        let applied = ExecutorResponse::Applied { channel, number, sequence, run_length: length };
-        channels.send_message(ChannelAddress { connection, channel }, &applied);
-    }
+/// Applies the turn's `refusal`, and the limits of the channel's token.
+#[inline(never)]
+fn admit_submission(
+    Channels { connections, tokens, .. }: &mut Channels,
+    address: ChannelAddress,
+    writer: &DelegationWriter<'_>,
+    submission: &Submission<'_>,
+    refusal: &Option<Error>,
+    now: Time,
+) -> Result<(), Error> {
+    let (channel, machine) = (connections.get_channel(address), &writer.delegation.machine);
+    // A client resends its pipeline after `OutOfOrder`, so that takes precedence.
+    channel.slot.map_or(Ok(()), |slot| machine.check_order(slot, submission.number))?;
+    refusal.clone().map_or(Ok(()), Err)?;
+    let proposal = Proposal {
+        operations: submission.operations,
+        is_finish: submission.result.is_some(),
+        records: machine.get_records(),
+        keys: machine.get_keys().get_keys(),
+        max_value_bytes: writer.budget.get_max_delegation_bytes(),
+    };
+    channel.authorization.admit_transaction(&mut tokens.limiter, &proposal, now)
 }
