@@ -9,18 +9,14 @@ use std::time::Duration;
 
 use leasehold_protocol::{NodeIndex, Time};
 
-use crate::{Body, Consensus, LogIndex, RaftMessage};
+use crate::local::LocalNode;
+use crate::peers::Peers;
+use crate::{LogIndex, RaftMessage};
 
 /// What a slow or failed node can add to a commit. It then lags, and is no longer waited for.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(80);
 
-impl Consensus {
-    pub(crate) fn report_executed(&mut self, index: LogIndex) {
-        if let Some(leader) = self.get_leader().filter(|_| !self.is_leader()) {
-            self.send(leader, Body::Executed { index });
-        }
-    }
-
+impl Peers {
     pub(crate) fn handle_executed(&mut self, from: NodeIndex, index: LogIndex) {
         self.peers.entry(from).and_modify(|peer| peer.executed_index = index);
     }
@@ -29,25 +25,26 @@ impl Consensus {
     /// process, and is dropped with it.
     pub(crate) fn hold_append_response(
         &mut self,
+        local: &mut LocalNode,
         from: NodeIndex,
         response: RaftMessage,
     ) -> Option<RaftMessage> {
-        let advances_commit = self.is_leader()
-            && response.term == self.raft.term
+        let advances_commit = local.is_leader()
+            && response.term == local.raft.term
             && !response.is_rejection
-            && response.index > self.raft.raft_log.committed;
+            && response.index > local.raft.raft_log.committed;
         let Some(peer) = self.peers.get_mut(&from).filter(|_| advances_commit) else {
             return Some(response);
         };
-        self.commit_deadline = self.commit_deadline.min(self.now + MAX_COMMIT_DELAY);
+        self.commit_deadline = self.commit_deadline.min(local.now + MAX_COMMIT_DELAY);
         peer.held_response.replace(response)
     }
 
-    pub(crate) fn release_append_responses(&mut self) {
+    pub(crate) fn release_append_responses(&mut self, local: &mut LocalNode) {
         let held = self.peers.values().filter_map(|peer| peer.held_response.as_ref());
         let held_index = held.map(|response| response.index).min().unwrap_or(0);
-        let executing = self.raft.raft_log.committed..held_index;
-        if self.now < self.commit_deadline
+        let executing = local.raft.raft_log.committed..held_index;
+        if local.now < self.commit_deadline
             && self.peers.values().any(|peer| executing.contains(&peer.executed_index))
         {
             return;
@@ -55,9 +52,9 @@ impl Consensus {
         self.commit_deadline = Time::MAX;
         let responses: Vec<_> = (self.peers.iter_mut())
             .filter_map(|(node, peer)| {
-                Some(peer.held_response.take()?.into_raft(*node, self.config.node))
+                Some(peer.held_response.take()?.into_raft(*node, local.config.node))
             })
             .collect();
-        responses.into_iter().for_each(|response| self.step_raft(response));
+        responses.into_iter().for_each(|response| local.step_raft(response));
     }
 }

@@ -7,11 +7,12 @@
 mod commit_delay;
 mod delivery;
 mod election;
-mod leader;
+mod local;
 mod log;
 mod memory_disk;
 mod message;
 mod node;
+mod peers;
 mod reads;
 mod recovery;
 mod types;

@@ -8,8 +8,8 @@ use leasehold_protocol::NodeIndex;
 use raft::eraftpb::{self, ConfState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use crate::local::{is_voter, list_voters};
 use crate::message::to_raft_id;
-use crate::node::{is_voter, list_voters};
 use crate::{Entry, EntryMetadata, LogIndex, LogPosition, SnapshotMetadata, StoredState, Term};
 
 /// The size of one append message or disk read, unless a single entry is larger.

@@ -4,59 +4,42 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::{NodeIndex, Time, limits::VOTER_COUNT};
-use raft::eraftpb::{self, MessageType};
+use leasehold_protocol::{NodeIndex, Time};
+use raft::eraftpb;
 use raft::{Raft, StateRole};
 
 use crate::delivery::Delivery;
-use crate::election::{LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS};
-use crate::leader::{MAX_INFLIGHT_APPENDS, Peer};
+use crate::election::{Election, LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS};
+use crate::local::{LocalNode, is_voter};
 use crate::log::{BATCH_BYTES, Log, build_snapshot};
 use crate::message::{from_raft_id, to_raft_id};
-use crate::reads::{ReadClient, ReadServer};
+use crate::peers::{MAX_INFLIGHT_APPENDS, Peers, resume_appends};
+use crate::reads::Reads;
 use crate::recovery::{Answer, Recovery};
 use crate::writes::Writes;
 use crate::{
-    Action, Body, Config, Entry, LogIndex, LogPosition, Message, RaftKind, RaftMessage, Role,
-    SnapshotMetadata, Status, StoredState, Term,
+    Action, Body, Config, Entry, LogIndex, LogPosition, Message, RaftKind, RaftMessage, ReadId,
+    Role, SnapshotMetadata, Status, StoredState, Term, WriteId,
 };
 
 const TICK: Duration = Duration::from_millis(50);
 const HEARTBEAT_TICKS: usize = 2;
-pub(crate) const QUORUM: usize = VOTER_COUNT / 2 + 1;
-
-pub(crate) fn is_voter(node: NodeIndex) -> bool {
-    usize::from(node) < VOTER_COUNT
-}
-
-pub(crate) fn list_voters() -> impl Iterator<Item = NodeIndex> {
-    0..VOTER_COUNT as NodeIndex
-}
+const MAX_CAMPAIGN_LAG_ENTRIES: u64 = 8;
 
 /// After any input, the driver calls `poll_action` until it returns `None`, and `handle_timeout`
 /// at `get_deadline`.
 pub struct Consensus {
-    pub(crate) config: Config,
-    pub(crate) raft: Raft<Log>,
-    /// The time of the latest input that had one.
-    pub(crate) now: Time,
+    local: LocalNode,
     next_tick: Time,
-    /// When the held append responses are released at the latest. `Time::MAX` without any.
-    pub(crate) commit_deadline: Time,
-    pub(crate) peers: BTreeMap<NodeIndex, Peer>,
-    pub(crate) recovery: Recovery,
-    pub(crate) writes: Writes,
-    pub(crate) delivery: Delivery,
-    pub(crate) read_client: ReadClient,
-    pub(crate) read_server: ReadServer,
-    /// The term in which this node began to transfer its leadership. It proposes no more in it.
-    pub(crate) transfer_term: Option<Term>,
-    /// The last request for a vote or a pre-vote that raft-rs sent.
-    pub(crate) vote_request: eraftpb::Message,
+    peers: Peers,
+    election: Election,
+    recovery: Recovery,
+    writes: Writes,
+    delivery: Delivery,
+    reads: Reads,
     /// The first indexes of the unanswered `Action::Load`s.
     pending_loads: BTreeSet<LogIndex>,
     is_fetching_snapshot: bool,
-    pub(crate) actions: VecDeque<Action>,
 }
 
 impl Consensus {
@@ -85,81 +68,97 @@ impl Consensus {
             ..Default::default()
         });
         let mut consensus = Self {
-            config,
-            raft,
-            now,
+            local: LocalNode {
+                config,
+                raft,
+                now,
+                peer_processes: BTreeMap::new(),
+                transfer_term: None,
+                actions: VecDeque::new(),
+            },
             next_tick: now,
-            commit_deadline: Time::MAX,
-            peers: BTreeMap::new(),
+            peers: Peers::new(),
+            election: Election::default(),
             recovery: Recovery::new(stored),
             writes: Writes::new(stored.hard_state),
             delivery: Delivery::new(first.index),
-            read_client: ReadClient::default(),
-            read_server: ReadServer::default(),
-            transfer_term: None,
-            vote_request: eraftpb::Message::default(),
+            reads: Reads::default(),
             pending_loads: BTreeSet::new(),
             is_fetching_snapshot: false,
-            actions: VecDeque::new(),
         };
-        consensus.advance();
+        consensus.emit_actions();
         consensus
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.actions.pop_front()
+        self.local.actions.pop_front()
     }
 
     pub fn get_deadline(&self) -> Time {
-        self.next_tick.min(self.get_read_deadline()).min(self.commit_deadline)
+        self.next_tick
+            .min(self.reads.get_read_deadline(&self.local))
+            .min(self.peers.commit_deadline)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        self.now = now;
+        self.local.now = now;
         if now >= self.next_tick {
             // A pause counts as one tick, so that a resumed follower first reads its heartbeats.
             self.next_tick = now + TICK;
-            self.tick_raft();
-            self.tick_recovery();
-            self.tick_leader();
+            let can_campaign = self.can_campaign();
+            self.election.tick_raft(&mut self.local, can_campaign);
+            self.recovery.tick_recovery(&mut self.local);
+            self.peers.tick_leader(&mut self.local, self.writes.is_backlogged());
         }
-        self.advance();
+        self.emit_actions();
     }
 
     pub fn handle_message(&mut self, now: Time, from: NodeIndex, message: Message) {
-        if from == self.config.node {
+        if from == self.local.config.node {
             return;
         }
-        self.now = now;
+        self.local.now = now;
         let process_id = message.sender_process;
-        self.observe_peer(from, process_id);
-        let is_for_this_process = message.receiver_process == Some(self.config.process_id);
+        self.peers.observe_peer(&mut self.local, from, process_id);
+        let is_for_this_process = message.receiver_process == Some(self.local.config.process_id);
         match message.body {
-            Body::Poll { round, needs_minimum } => self.handle_poll(from, round, needs_minimum),
+            Body::Poll { round, needs_minimum } => self.recovery.handle_poll(
+                &mut self.local,
+                &mut self.peers,
+                from,
+                round,
+                needs_minimum,
+            ),
             Body::PollAnswer { round, term, last_position, leads } if is_for_this_process => {
                 let answer = Answer { process_id, term, last_position, is_corrupt: false };
-                self.handle_poll_answer(from, round, answer, leads);
+                self.recovery.handle_poll_answer(&mut self.local, from, round, answer, leads);
             }
             Body::CorruptPollAnswer { round, term, last_position } if is_for_this_process => {
                 let answer = Answer { process_id, term, last_position, is_corrupt: true };
-                self.handle_poll_answer(from, round, answer, false);
+                self.recovery.handle_poll_answer(&mut self.local, from, round, answer, false);
             }
-            Body::Minimum(position) if is_for_this_process => self.handle_minimum(position),
+            Body::Minimum(position) if is_for_this_process => {
+                self.recovery.handle_minimum(&mut self.local, position)
+            }
             _ if !self.recovery.has_minimum() => {}
             Body::Raft(message) => self.handle_raft_message(from, message, is_for_this_process),
-            Body::ReadRequest { id } => self.handle_read_request(from, process_id, id),
+            Body::ReadRequest { id } => {
+                self.reads.handle_read_request(&mut self.local, from, process_id, id)
+            }
             Body::ReadResponse { id, committed } if is_for_this_process => {
-                self.handle_read_response(id, committed);
+                self.reads.handle_read_response(&mut self.local, id, committed);
             }
-            Body::ConfirmRequest { term, round } if term == self.raft.term => {
-                self.send(from, Body::ConfirmResponse { term, round });
+            Body::ConfirmRequest { term, round } if term == self.local.raft.term => {
+                self.local.send(from, Body::ConfirmResponse { term, round });
             }
-            Body::ConfirmResponse { term, round } => self.handle_confirmation(from, term, round),
-            Body::Executed { index } => self.handle_executed(from, index),
-            Body::Forwarded(data) => self.deliver_forwarded(from, data),
+            Body::ConfirmResponse { term, round } => {
+                self.reads.handle_confirmation(&mut self.local, from, term, round)
+            }
+            Body::Executed { index } => self.peers.handle_executed(from, index),
+            Body::Forwarded(data) => self.delivery.deliver_forwarded(&mut self.local, from, data),
             _ => {}
         }
-        self.advance();
+        self.emit_actions();
     }
 
     fn handle_raft_message(
@@ -184,9 +183,15 @@ impl Consensus {
                 }
                 true
             }
-            RaftKind::HeartbeatResponse => !self.absorb_heartbeat_response(from, message.term),
+            RaftKind::HeartbeatResponse => {
+                !self.peers.absorb_heartbeat_response(&mut self.local, from, message.term)
+            }
             RaftKind::AppendResponse => {
-                let Some(response) = self.hold_append_response(from, message) else { return };
+                let Some(response) =
+                    self.peers.hold_append_response(&mut self.local, from, message)
+                else {
+                    return;
+                };
                 message = response;
                 true
             }
@@ -196,54 +201,42 @@ impl Consensus {
             RaftKind::SnapshotOffer => {
                 let is_needed = self.needs_snapshot(position);
                 if is_needed && !std::mem::replace(&mut self.is_fetching_snapshot, true) {
-                    self.actions.push_back(Action::FetchSnapshot { from });
+                    self.local.actions.push_back(Action::FetchSnapshot { from });
                 }
                 !is_needed
             }
         };
         if is_accepted {
-            self.step_raft(message.into_raft(from, self.config.node));
+            self.local.step_raft(message.into_raft(from, self.local.config.node));
         }
-    }
-
-    pub(crate) fn step_raft(&mut self, message: eraftpb::Message) {
-        self.raft.step(message).expect("raft-rs refuses only proposals, which are checked first");
     }
 
     /// Appends `data` if this node still leads in `term`. See `Event::Leading`.
     pub fn propose(&mut self, now: Time, term: Term, data: Bytes) {
-        self.now = now;
-        if self.accepts_proposals() && self.raft.term == term {
-            self.append_entry(data);
-            self.advance();
+        self.local.now = now;
+        if self.local.accepts_proposals() && self.local.raft.term == term {
+            self.local.append_entry(data);
+            self.emit_actions();
         }
     }
 
     /// Sends `data` to the application of `to`. It may be lost, duplicated or reordered.
     pub fn forward(&mut self, to: NodeIndex, data: Bytes) {
-        self.send(to, Body::Forwarded(data));
-    }
-
-    pub(crate) fn append_entry(&mut self, data: Bytes) {
-        self.step_raft(eraftpb::Message {
-            msg_type: MessageType::MsgPropose,
-            entries: vec![eraftpb::Entry { data, ..Default::default() }].into(),
-            ..Default::default()
-        });
+        self.local.send(to, Body::Forwarded(data));
     }
 
     /// Answers the `Action::Load` that began at `first`.
     pub fn handle_loaded(&mut self, now: Time, first: LogIndex, entries: Vec<Entry>) {
-        self.now = now;
+        self.local.now = now;
         self.pending_loads.remove(&first);
-        entries.into_iter().for_each(|entry| self.raft.mut_store().insert_cached(entry));
-        self.resume_appends();
-        self.advance();
+        entries.into_iter().for_each(|entry| self.local.raft.mut_store().insert_cached(entry));
+        resume_appends(&mut self.local);
+        self.emit_actions();
     }
 
     fn needs_snapshot(&self, position: LogPosition) -> bool {
-        position.index > self.raft.raft_log.committed
-            && self.get_log().get_term(position.index) != Some(position.term)
+        position.index > self.local.raft.raft_log.committed
+            && self.local.get_log().get_term(position.index) != Some(position.term)
     }
 
     /// Answers `Action::FetchSnapshot`, with `None` if it failed. Returns whether the snapshot is
@@ -255,15 +248,17 @@ impl Consensus {
             return false;
         };
         let position = snapshot.position;
-        if self.raft.state != StateRole::Follower || self.raft.term < position.term {
-            self.raft.become_follower(self.raft.term.max(position.term), raft::INVALID_ID);
+        if self.local.raft.state != StateRole::Follower || self.local.raft.term < position.term {
+            self.local
+                .raft
+                .become_follower(self.local.raft.term.max(position.term), raft::INVALID_ID);
         }
-        assert!(self.raft.restore(build_snapshot(position, self.config.node)));
-        self.raft.raft_log.stable_snap(position.index);
-        self.raft.mut_store().reset(snapshot);
+        assert!(self.local.raft.restore(build_snapshot(position, self.local.config.node)));
+        self.local.raft.raft_log.stable_snap(position.index);
+        self.local.raft.mut_store().reset(snapshot);
         self.writes.stage_restart_point(position, true);
-        self.deliver_restore(position);
-        self.advance();
+        self.delivery.deliver_restore(&mut self.local, position);
+        self.emit_actions();
         true
     }
 
@@ -271,45 +266,90 @@ impl Consensus {
     /// effect, if it is not newer than the current one.
     pub fn set_restart_point(&mut self, snapshot: SnapshotMetadata) -> bool {
         let LogPosition { term, index } = snapshot.position;
-        if index <= self.get_log().restart_point.position.index {
+        if index <= self.local.get_log().restart_point.position.index {
             return false;
         }
         assert!(
-            index <= self.delivery.commit_index && self.get_log().get_term(index) == Some(term),
+            index <= self.delivery.commit_index
+                && self.local.get_log().get_term(index) == Some(term),
             "the snapshot's position (term {term}, index {index}) is not a committed entry"
         );
-        self.raft.mut_store().restart_point = snapshot;
+        self.local.raft.mut_store().restart_point = snapshot;
         self.writes.stage_restart_point(snapshot.position, false);
-        self.advance();
+        self.emit_actions();
         true
     }
 
+    /// Hands the leadership to `target`, or to the best voter. Returns false, and has no effect,
+    /// if this node does not lead or the target is not current. If the target does not take over
+    /// within an election timeout, this node steps down.
+    pub fn transfer_leadership(&mut self, now: Time, target: Option<NodeIndex>) -> bool {
+        self.local.now = now;
+        let has_started = self.peers.start_transfer(&mut self.local, target);
+        if has_started {
+            self.emit_actions();
+        }
+        has_started
+    }
+
+    /// Starts a linearizable read, which `Action::ReadReady` completes. It is retried until then.
+    pub fn request_read(&mut self, now: Time) -> ReadId {
+        self.local.now = now;
+        let id = self.reads.add_read();
+        self.emit_actions();
+        id
+    }
+
+    /// Reports that the writes up to `id` are synced.
+    pub fn handle_persisted(&mut self, now: Time, id: WriteId) {
+        self.local.now = now;
+        self.writes.complete_writes(&mut self.local, id);
+        self.emit_actions();
+    }
+
+    /// Reports that the application has handled one more `Event::Appended`.
+    pub fn handle_delivered(&mut self) {
+        if let Some(index) = self.delivery.mark_handled()
+            && let Some(leader) = self.local.get_leader().filter(|_| !self.local.is_leader())
+        {
+            self.local.send(leader, Body::Executed { index });
+        }
+        self.emit_actions();
+    }
+
+    /// A leader builds no block until its application has caught up, so another voter should win.
+    fn can_campaign(&self) -> bool {
+        is_voter(self.local.config.node)
+            && self.recovery.is_complete()
+            && self.delivery.count_application_lag(&self.local) <= MAX_CAMPAIGN_LAG_ENTRIES
+    }
+
     /// Turns the effects of one input into actions.
-    pub(crate) fn advance(&mut self) {
-        self.release_append_responses();
+    fn emit_actions(&mut self) {
+        self.peers.release_append_responses(&mut self.local);
         // Only the scan for membership changes reads this. `Delivery` tracks the application.
-        self.raft.raft_log.applied = self.raft.raft_log.committed;
-        self.flush_writes();
+        self.local.raft.raft_log.applied = self.local.raft.raft_log.committed;
+        self.writes.flush_writes(&mut self.local, &mut self.delivery, self.recovery.is_complete());
         self.flush_raft_messages();
-        self.recovery.observe_log(self.raft.store().get_last_position());
-        self.answer_barriers();
-        self.advance_reads();
-        self.deliver_events();
-        while let Some((first, last)) = self.raft.mut_store().pop_cache_miss() {
+        self.recovery.observe_log(self.local.raft.store().get_last_position());
+        self.peers.answer_barriers(&mut self.local);
+        self.reads.advance_reads(&mut self.local);
+        self.delivery.deliver_events(&mut self.local, self.recovery.completion_index);
+        while let Some((first, last)) = self.local.raft.mut_store().pop_cache_miss() {
             if self.pending_loads.insert(first) {
-                self.actions.push_back(Action::Load { first, last });
+                self.local.actions.push_back(Action::Load { first, last });
             }
         }
         let first_unsynced_index = self.writes.get_first_unsynced_index();
-        self.raft.mut_store().evict(self.config.cache_bytes, first_unsynced_index);
+        self.local.raft.mut_store().evict(self.local.config.cache_bytes, first_unsynced_index);
     }
 
     fn flush_raft_messages(&mut self) {
-        for message in std::mem::take(&mut self.raft.msgs) {
+        for message in std::mem::take(&mut self.local.raft.msgs) {
             let to = from_raft_id(message.to).expect("raft-rs addresses only known peers");
-            self.observe_vote_request(&message);
+            self.election.observe_vote_request(&message);
             let message = RaftMessage::from_raft(message);
-            self.observe_sent(to, &message);
+            self.peers.observe_sent(&mut self.local, to, &message);
             // These state something about this node's term, vote or log, which must be on disk.
             let needs_sync = matches!(
                 message.kind,
@@ -319,72 +359,36 @@ impl Consensus {
                     | RaftKind::Vote
                     | RaftKind::VoteResponse
             );
-            let action = self.build_send(to, Body::Raft(message));
+            let action = self.local.build_send(to, Body::Raft(message));
             if needs_sync {
-                self.emit_after_sync(action);
+                self.writes.emit_after_sync(&mut self.local, action);
             } else {
-                self.actions.push_back(action);
+                self.local.actions.push_back(action);
             }
         }
-    }
-
-    fn build_send(&self, to: NodeIndex, body: Body) -> Action {
-        let receiver_process = self.peers.get(&to).map(|peer| peer.process_id);
-        let message = Message { sender_process: self.config.process_id, receiver_process, body };
-        Action::Send { to, message }
-    }
-
-    pub(crate) fn send(&mut self, to: NodeIndex, body: Body) {
-        self.actions.push_back(self.build_send(to, body));
-    }
-
-    pub(crate) fn send_to_voters(&mut self, body: &Body) {
-        self.list_other_voters().for_each(|voter| self.send(voter, body.clone()));
-    }
-
-    pub(crate) fn list_other_voters(&self) -> impl Iterator<Item = NodeIndex> + use<> {
-        let node = self.config.node;
-        list_voters().filter(move |voter| *voter != node)
-    }
-
-    pub(crate) fn get_log(&self) -> &Log {
-        self.raft.store()
-    }
-
-    pub(crate) fn is_leader(&self) -> bool {
-        self.raft.state == StateRole::Leader
-    }
-
-    pub(crate) fn get_leader(&self) -> Option<NodeIndex> {
-        from_raft_id(self.raft.leader_id)
-    }
-
-    pub(crate) fn get_commit_position(&self) -> LogPosition {
-        let (index, term) = self.raft.raft_log.commit_info();
-        LogPosition { term, index }
     }
 
     pub fn get_status(&self) -> Status {
         let role = if !self.delivery.has_announced_recovery {
             Role::Recovering
-        } else if self.is_leader() {
+        } else if self.local.is_leader() {
             Role::Leader
-        } else if is_voter(self.config.node) {
+        } else if is_voter(self.local.config.node) {
             Role::Follower
         } else {
             Role::Replica
         };
         Status {
             role,
-            term: self.raft.term,
-            leader: self.get_leader(),
-            commit_index: self.raft.raft_log.committed,
-            last_index: self.get_log().get_last_index(),
-            restart_point: self.get_log().restart_point,
-            log_bytes: self.get_log().count_all_bytes(),
-            silent_voters: self.list_silent_voters(),
-            corrupt_voters: self.list_corrupt_voters(),
-            peers: self.list_peers(),
+            term: self.local.raft.term,
+            leader: self.local.get_leader(),
+            commit_index: self.local.raft.raft_log.committed,
+            last_index: self.local.get_log().get_last_index(),
+            restart_point: self.local.get_log().restart_point,
+            log_bytes: self.local.get_log().count_all_bytes(),
+            silent_voters: self.recovery.list_silent_voters(&self.local, &self.peers),
+            corrupt_voters: self.recovery.list_corrupt_voters(&self.local),
+            peers: self.peers.list_peers(&self.local),
         }
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use leasehold_protocol::{NodeIndex, Time, limits::VOTER_COUNT};
 
-use crate::node::QUORUM;
-use crate::{Action, Body, Consensus, LogPosition, ProcessId, ReadId, Term};
+use crate::local::{LocalNode, QUORUM};
+use crate::{Action, Body, LogPosition, ProcessId, ReadId, Term};
 
 /// The least time between two requests of a node, or two rounds of a leader. It bounds the message
 /// rate under load, and does not delay a read on an idle node.
@@ -29,7 +29,7 @@ fn compute_batch_interval(unanswered_count: u64) -> Duration {
 
 /// The requesting side. A request covers every read with the same or a lower ID.
 #[derive(Default)]
-pub(crate) struct ReadClient {
+struct ReadClient {
     has_unsent_reads: bool,
     sent_id: ReadId,
     sent_time: Time,
@@ -48,7 +48,7 @@ struct Round {
 
 /// The leader's side, for one term.
 #[derive(Default)]
-pub(crate) struct ReadServer {
+struct ReadServer {
     term: Term,
     waiting_requests: Requests,
     rounds: VecDeque<Round>,
@@ -57,23 +57,26 @@ pub(crate) struct ReadServer {
     confirmed_rounds: [u64; VOTER_COUNT],
 }
 
-impl Consensus {
-    /// Starts a linearizable read, which `Action::ReadReady` completes. It is retried until then.
-    pub fn request_read(&mut self, now: Time) -> ReadId {
-        self.now = now;
-        self.read_client.has_unsent_reads = true;
-        let id = self.read_client.sent_id + 1;
-        self.advance();
-        id
+#[derive(Default)]
+pub(crate) struct Reads {
+    client: ReadClient,
+    server: ReadServer,
+}
+
+impl Reads {
+    /// Returns the ID of the request that will cover the new read.
+    pub(crate) fn add_read(&mut self) -> ReadId {
+        self.client.has_unsent_reads = true;
+        self.client.sent_id + 1
     }
 
-    fn get_request_time(&self) -> Time {
-        let client = &self.read_client;
-        let leader = self.get_leader();
+    fn get_request_time(&self, local: &LocalNode) -> Time {
+        let client = &self.client;
+        let leader = local.get_leader();
         let is_unanswered = client.answered_id < client.sent_id;
         if leader.is_none() || !(client.has_unsent_reads || is_unanswered) {
             Time::MAX
-        } else if leader != client.sent_to || (client.has_unsent_reads && self.is_leader()) {
+        } else if leader != client.sent_to || (client.has_unsent_reads && local.is_leader()) {
             Time::ZERO
         } else if client.has_unsent_reads {
             client.sent_time
@@ -83,12 +86,12 @@ impl Consensus {
         }
     }
 
-    fn get_round_time(&self) -> Time {
+    fn get_round_time(&self, local: &LocalNode) -> Time {
         // Before an entry of its term commits, a leader's commit index may be behind.
-        let can_start = !self.read_server.waiting_requests.is_empty()
-            && self.is_leader()
-            && self.raft.commit_to_current_term();
-        let server = &self.read_server;
+        let can_start = !self.server.waiting_requests.is_empty()
+            && local.is_leader()
+            && local.raft.commit_to_current_term();
+        let server = &self.server;
         match server.last_round_time {
             _ if !can_start => Time::MAX,
             Some(time) => time + compute_batch_interval(server.rounds.len() as u64),
@@ -96,65 +99,77 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn get_read_deadline(&self) -> Time {
-        self.get_request_time().min(self.get_round_time())
+    pub(crate) fn get_read_deadline(&self, local: &LocalNode) -> Time {
+        self.get_request_time(local).min(self.get_round_time(local))
     }
 
-    pub(crate) fn advance_reads(&mut self) {
-        if self.read_server.term != self.raft.term {
-            self.read_server = ReadServer { term: self.raft.term, ..Default::default() };
+    pub(crate) fn advance_reads(&mut self, local: &mut LocalNode) {
+        if self.server.term != local.raft.term {
+            self.server = ReadServer { term: local.raft.term, ..Default::default() };
         }
-        if self.now >= self.get_request_time() {
-            self.send_read_request();
+        if local.now >= self.get_request_time(local) {
+            self.send_read_request(local);
         }
-        if self.now >= self.get_round_time() {
-            self.start_read_round();
+        if local.now >= self.get_round_time(local) {
+            self.start_read_round(local);
         }
     }
 
-    fn send_read_request(&mut self) {
-        let Some(leader) = self.get_leader() else { return };
-        let id = self.read_client.sent_id + 1;
-        self.read_client = ReadClient {
+    fn send_read_request(&mut self, local: &mut LocalNode) {
+        let Some(leader) = local.get_leader() else { return };
+        let id = self.client.sent_id + 1;
+        self.client = ReadClient {
             has_unsent_reads: false,
             sent_id: id,
-            sent_time: self.now,
+            sent_time: local.now,
             sent_to: Some(leader),
-            answered_id: self.read_client.answered_id,
+            answered_id: self.client.answered_id,
         };
-        if self.is_leader() {
-            self.handle_read_request(leader, self.config.process_id, id);
+        if local.is_leader() {
+            self.handle_read_request(local, leader, local.config.process_id, id);
         } else {
-            self.send(leader, Body::ReadRequest { id });
+            local.send(leader, Body::ReadRequest { id });
         }
     }
 
-    pub(crate) fn handle_read_request(&mut self, from: NodeIndex, process: ProcessId, id: ReadId) {
-        if self.is_leader() {
-            let request = self.read_server.waiting_requests.entry(from).or_insert((process, id));
+    pub(crate) fn handle_read_request(
+        &mut self,
+        local: &mut LocalNode,
+        from: NodeIndex,
+        process: ProcessId,
+        id: ReadId,
+    ) {
+        if local.is_leader() {
+            let request = self.server.waiting_requests.entry(from).or_insert((process, id));
             if request.0 != process || request.1 < id {
                 *request = (process, id);
             }
         }
     }
 
-    fn start_read_round(&mut self) {
-        let committed = self.get_commit_position();
-        let server = &mut self.read_server;
+    fn start_read_round(&mut self, local: &mut LocalNode) {
+        let committed = local.get_commit_position();
+        let server = &mut self.server;
         server.last_round += 1;
-        server.last_round_time = Some(self.now);
+        server.last_round_time = Some(local.now);
         let number = server.last_round;
-        server.confirmed_rounds[usize::from(self.config.node)] = number;
+        server.confirmed_rounds[usize::from(local.config.node)] = number;
         if server.rounds.len() == MAX_ROUNDS {
             server.rounds.pop_front();
         }
         let requests = std::mem::take(&mut server.waiting_requests);
         server.rounds.push_back(Round { number, committed, requests });
-        self.send_to_voters(&Body::ConfirmRequest { term: self.raft.term, round: number });
+        local.send_to_voters(&Body::ConfirmRequest { term: local.raft.term, round: number });
     }
 
-    pub(crate) fn handle_confirmation(&mut self, from: NodeIndex, term: Term, round: u64) {
-        let server = &mut self.read_server;
+    pub(crate) fn handle_confirmation(
+        &mut self,
+        local: &mut LocalNode,
+        from: NodeIndex,
+        term: Term,
+        round: u64,
+    ) {
+        let server = &mut self.server;
         let Some(confirmed) = server.confirmed_rounds.get_mut(usize::from(from)) else { return };
         if term != server.term {
             return;
@@ -164,26 +179,31 @@ impl Consensus {
         confirmed_rounds.sort_unstable();
         let quorum_round = confirmed_rounds[VOTER_COUNT - QUORUM];
         while let Some(Round { committed, requests, .. }) =
-            self.read_server.rounds.pop_front_if(|round| round.number <= quorum_round)
+            self.server.rounds.pop_front_if(|round| round.number <= quorum_round)
         {
             for (node, (process_id, id)) in requests {
-                if node == self.config.node {
-                    self.handle_read_response(id, committed);
-                } else if self.peers.get(&node).is_some_and(|peer| peer.process_id == process_id) {
-                    self.send(node, Body::ReadResponse { id, committed });
+                if node == local.config.node {
+                    self.handle_read_response(local, id, committed);
+                } else if local.peer_processes.get(&node) == Some(&process_id) {
+                    local.send(node, Body::ReadResponse { id, committed });
                 }
             }
         }
     }
 
-    pub(crate) fn handle_read_response(&mut self, id: ReadId, committed: LogPosition) {
+    pub(crate) fn handle_read_response(
+        &mut self,
+        local: &mut LocalNode,
+        id: ReadId,
+        committed: LogPosition,
+    ) {
         // This can precede the leader's own notice, which queues behind bulk data.
-        if !self.is_leader() {
-            self.raft.raft_log.maybe_commit(committed.index, committed.term);
+        if !local.is_leader() {
+            local.raft.raft_log.maybe_commit(committed.index, committed.term);
         }
-        if id > self.read_client.answered_id {
-            self.read_client.answered_id = id;
-            self.actions.push_back(Action::ReadReady { id, index: committed.index });
+        if id > self.client.answered_id {
+            self.client.answered_id = id;
+            local.actions.push_back(Action::ReadReady { id, index: committed.index });
         }
     }
 }

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 
 use leasehold_protocol::{NodeIndex, limits::VOTER_COUNT};
 
+use crate::local::{LocalNode, QUORUM, is_voter, list_voters};
 use crate::message::to_raft_id;
-use crate::node::{QUORUM, is_voter, list_voters};
-use crate::{Body, Consensus, LogIndex, LogPosition, ProcessId, StoredState, Term};
+use crate::peers::{Peers, add_replica};
+use crate::{Body, LogIndex, LogPosition, ProcessId, StoredState, Term};
 
 const POLL_TICKS: u64 = 2;
 /// With a lowered `required_poll_answers`, a round still waits this long for all peers.
@@ -82,137 +83,139 @@ impl Recovery {
         self.answers.clear();
         self.previous_answers = previous_answers;
     }
-}
 
-impl Consensus {
     /// A voter below its minimum polls again while it has no leader, because the minimum may name
     /// an unsynced entry that a crash has since removed from every log.
-    fn is_polling(&self) -> bool {
-        let may_need_peers = !self.recovery.is_complete() || !is_voter(self.config.node);
-        !self.recovery.has_minimum() || (may_need_peers && self.get_leader().is_none())
+    fn is_polling(&self, local: &LocalNode) -> bool {
+        let may_need_peers = !self.is_complete() || !is_voter(local.config.node);
+        !self.has_minimum() || (may_need_peers && local.get_leader().is_none())
     }
 
-    pub(crate) fn tick_recovery(&mut self) {
-        if !self.is_polling() {
-            self.recovery.start_round(BTreeMap::new());
+    pub(crate) fn tick_recovery(&mut self, local: &mut LocalNode) {
+        if !self.is_polling(local) {
+            self.start_round(BTreeMap::new());
             return;
         }
-        if self.recovery.tick_count.is_multiple_of(POLL_TICKS) {
-            self.send_polls();
+        if self.tick_count.is_multiple_of(POLL_TICKS) {
+            self.send_polls(local);
         }
-        self.recovery.tick_count += 1;
-        self.recovery.round_ticks += 1;
-        self.finish_round_if_complete();
+        self.tick_count += 1;
+        self.round_ticks += 1;
+        self.finish_round_if_complete(local);
     }
 
-    fn send_polls(&mut self) {
-        let needs_minimum = !self.recovery.has_minimum();
-        self.send_to_voters(&Body::Poll { round: self.recovery.round, needs_minimum });
+    fn send_polls(&mut self, local: &mut LocalNode) {
+        let needs_minimum = !self.has_minimum();
+        local.send_to_voters(&Body::Poll { round: self.round, needs_minimum });
     }
 
-    pub(crate) fn handle_poll(&mut self, from: NodeIndex, round: u64, needs_minimum: bool) {
-        let leads = self.is_leader();
+    pub(crate) fn handle_poll(
+        &mut self,
+        local: &mut LocalNode,
+        peers: &mut Peers,
+        from: NodeIndex,
+        round: u64,
+        needs_minimum: bool,
+    ) {
+        let leads = local.is_leader();
         if is_voter(from) {
-            let (term, last_position) = (self.raft.term, self.get_log().get_last_position());
-            let answer = if self.recovery.is_corrupt {
+            let (term, last_position) = (local.raft.term, local.get_log().get_last_position());
+            let answer = if self.is_corrupt {
                 Body::CorruptPollAnswer { round, term, last_position }
             } else {
                 Body::PollAnswer { round, term, last_position, leads }
             };
-            self.send(from, answer);
+            local.send(from, answer);
             if leads && needs_minimum {
-                self.request_barrier(from);
+                peers.request_barrier(local, from);
             }
-        } else if leads && self.raft.commit_to_current_term() {
-            self.send(from, Body::Minimum(self.get_commit_position()));
-            self.add_replica(from);
+        } else if leads && local.raft.commit_to_current_term() {
+            local.send(from, Body::Minimum(local.get_commit_position()));
+            add_replica(local, from);
         }
     }
 
     pub(crate) fn handle_poll_answer(
         &mut self,
+        local: &mut LocalNode,
         from: NodeIndex,
         round: u64,
         answer: Answer,
         leads: bool,
     ) {
-        if round != self.recovery.round || !self.is_polling() || !is_voter(from) {
+        if round != self.round || !self.is_polling(local) || !is_voter(from) {
             return;
         }
         if leads {
-            self.recovery.start_round(BTreeMap::new());
+            self.start_round(BTreeMap::new());
         } else {
-            self.recovery.answers.insert(from, answer);
-            self.finish_round_if_complete();
+            self.answers.insert(from, answer);
+            self.finish_round_if_complete(local);
         }
     }
 
-    fn finish_round_if_complete(&mut self) {
-        let recovery = &mut self.recovery;
-        let required_count = if recovery.round_ticks < INCOMPLETE_ROUND_TICKS {
+    fn finish_round_if_complete(&mut self, local: &mut LocalNode) {
+        let required_count = if self.round_ticks < INCOMPLETE_ROUND_TICKS {
             VOTER_COUNT - 1
         } else {
-            self.config.required_poll_answers
+            local.config.required_poll_answers
         };
-        if recovery.answers.len() < required_count || !recovery.has_intact_quorum() {
+        if self.answers.len() < required_count || !self.has_intact_quorum() {
             return;
         }
-        let answers = std::mem::take(&mut recovery.answers);
+        let answers = std::mem::take(&mut self.answers);
         let repeated_count = answers
             .iter()
             .filter(|(node, answer)| {
-                let previous = recovery.previous_answers.get(node);
+                let previous = self.previous_answers.get(node);
                 previous.is_some_and(|previous| previous.process_id == answer.process_id)
             })
             .count();
-        if repeated_count < self.config.required_poll_answers {
-            recovery.start_round(answers);
-            self.send_polls();
+        if repeated_count < local.config.required_poll_answers {
+            self.start_round(answers);
+            self.send_polls(local);
         } else {
-            recovery.start_round(BTreeMap::new());
-            self.adopt_answers(&answers);
+            self.start_round(BTreeMap::new());
+            self.adopt_answers(local, &answers);
         }
     }
 
-    fn adopt_answers(&mut self, answers: &BTreeMap<NodeIndex, Answer>) {
-        if !self.recovery.has_minimum() {
+    fn adopt_answers(&mut self, local: &mut LocalNode, answers: &BTreeMap<NodeIndex, Answer>) {
+        if !self.has_minimum() {
             // The lost state may include a vote in any term up to this one.
-            let term = answers.values().map(|answer| answer.term).fold(self.raft.term, Term::max);
-            self.raft.become_follower(term + 1, raft::INVALID_ID);
-            self.raft.vote = to_raft_id(self.config.node);
+            let term = answers.values().map(|answer| answer.term).fold(local.raft.term, Term::max);
+            local.raft.become_follower(term + 1, raft::INVALID_ID);
+            local.raft.vote = to_raft_id(local.config.node);
         }
-        self.recovery.minimum = answers.values().map(|answer| answer.last_position).max();
+        self.minimum = answers.values().map(|answer| answer.last_position).max();
     }
 
-    pub(crate) fn handle_minimum(&mut self, position: LogPosition) {
-        if self.recovery.has_minimum() {
+    pub(crate) fn handle_minimum(&mut self, local: &mut LocalNode, position: LogPosition) {
+        if self.has_minimum() {
             return;
         }
-        if self.raft.term < position.term {
-            self.raft.become_follower(position.term, raft::INVALID_ID);
+        if local.raft.term < position.term {
+            local.raft.become_follower(position.term, raft::INVALID_ID);
         }
-        self.recovery.minimum = Some(position);
-        self.recovery.start_round(BTreeMap::new());
+        self.minimum = Some(position);
+        self.start_round(BTreeMap::new());
     }
 
-    pub(crate) fn list_corrupt_voters(&self) -> Vec<NodeIndex> {
-        let recovery = &self.recovery;
-        if recovery.answers.len() < self.config.required_poll_answers
-            || recovery.has_intact_quorum()
-        {
+    pub(crate) fn list_corrupt_voters(&self, local: &LocalNode) -> Vec<NodeIndex> {
+        if self.answers.len() < local.config.required_poll_answers || self.has_intact_quorum() {
             return Vec::new();
         }
-        let is_corrupt = |voter: &NodeIndex| match recovery.answers.get(voter) {
+        let is_corrupt = |voter: &NodeIndex| match self.answers.get(voter) {
             Some(answer) => answer.is_corrupt,
-            None => *voter == self.config.node && recovery.is_corrupt,
+            None => *voter == local.config.node && self.is_corrupt,
         };
         list_voters().filter(is_corrupt).collect()
     }
 
-    pub(crate) fn list_silent_voters(&self) -> Vec<NodeIndex> {
-        if self.recovery.has_minimum() || !is_voter(self.config.node) {
+    pub(crate) fn list_silent_voters(&self, local: &LocalNode, peers: &Peers) -> Vec<NodeIndex> {
+        if self.has_minimum() || !is_voter(local.config.node) {
             return Vec::new();
         }
-        self.list_other_voters().filter(|voter| !self.is_responsive(*voter)).collect()
+        local.list_other_voters().filter(|voter| !peers.is_responsive(local, *voter)).collect()
     }
 }

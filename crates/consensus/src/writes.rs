@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use leasehold_protocol::Time;
-
+use crate::delivery::Delivery;
+use crate::local::LocalNode;
 use crate::log::get_charged_bytes;
 use crate::message::from_raft_id;
-use crate::{Action, Consensus, Entry, HardState, LogIndex, LogPosition, LogWrite, WriteId};
+use crate::{Action, Entry, HardState, LogIndex, LogPosition, LogWrite, WriteId};
 
 /// With more unsynced bytes, a follower drops appends and a leader steps down.
 const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
@@ -47,17 +47,20 @@ impl Writes {
     pub(crate) fn get_first_unsynced_index(&self) -> LogIndex {
         self.pending.iter().filter_map(|write| write.first_index).min().unwrap_or(LogIndex::MAX)
     }
-}
 
-impl Consensus {
-    pub(crate) fn flush_writes(&mut self) {
+    pub(crate) fn flush_writes(
+        &mut self,
+        local: &mut LocalNode,
+        delivery: &mut Delivery,
+        is_recovered: bool,
+    ) {
         let hard_state = HardState {
-            term: self.raft.term,
-            vote: from_raft_id(self.raft.vote),
-            commit_index: self.raft.raft_log.committed,
+            term: local.raft.term,
+            vote: from_raft_id(local.raft.vote),
+            commit_index: local.raft.raft_log.committed,
         };
-        let staged = &self.writes.staged;
-        let unstable_entries = self.raft.raft_log.unstable_entries();
+        let staged = &self.staged;
+        let unstable_entries = local.raft.raft_log.unstable_entries();
         // The commit index is only a hint, so it waits for the next write.
         if unstable_entries.is_empty()
             && staged.restart_point.is_none()
@@ -70,16 +73,16 @@ impl Consensus {
         let first_index = entries.first().map(|entry| entry.position.index);
         let last_position = entries.last().map(|entry| entry.position);
         if let (Some(first_index), Some(last)) = (first_index, last_position) {
-            entries.iter().for_each(|entry| self.raft.mut_store().append(entry));
-            self.raft.raft_log.stable_entries(last.index, last.term);
-            self.deliver_truncation(first_index);
+            entries.iter().for_each(|entry| local.raft.mut_store().append(entry));
+            local.raft.raft_log.stable_entries(last.index, last.term);
+            delivery.deliver_truncation(local, first_index);
         }
-        let id = self.writes.staged.id;
+        let id = self.staged.id;
         let next = LogWrite { id: id + 1, hard_state, ..Default::default() };
-        let staged = std::mem::replace(&mut self.writes.staged, next);
+        let staged = std::mem::replace(&mut self.staged, next);
         let byte_count = entries.iter().map(|entry| get_charged_bytes(entry.data.len())).sum();
-        self.writes.unsynced_bytes += byte_count;
-        self.writes.pending.push_back(PendingWrite {
+        self.unsynced_bytes += byte_count;
+        self.pending.push_back(PendingWrite {
             id,
             restored_index: staged.restart_point.filter(|_| staged.clear_log).map(|at| at.index),
             first_index,
@@ -87,15 +90,14 @@ impl Consensus {
             byte_count,
             waiting_sends: Vec::new(),
         });
-        let compact_through = self.raft.mut_store().compact(self.config.retained_log_bytes);
-        let is_recovered = self.recovery.is_complete();
+        let compact_through = local.raft.mut_store().compact(local.config.retained_log_bytes);
         let write = LogWrite { compact_through, is_recovered, entries, hard_state, ..staged };
-        self.actions.push_back(Action::Write(write));
+        local.actions.push_back(Action::Write(write));
     }
 
-    pub(crate) fn emit_after_sync(&mut self, action: Action) {
-        match self.writes.pending.back_mut() {
-            None => self.actions.push_back(action),
+    pub(crate) fn emit_after_sync(&mut self, local: &mut LocalNode, action: Action) {
+        match self.pending.back_mut() {
+            None => local.actions.push_back(action),
             Some(write) if write.waiting_sends.len() < MAX_MESSAGES_PER_WRITE => {
                 write.waiting_sends.push(action);
             }
@@ -103,19 +105,16 @@ impl Consensus {
         }
     }
 
-    /// Reports that the writes up to `id` are synced.
-    pub fn handle_persisted(&mut self, now: Time, id: WriteId) {
-        self.now = now;
-        while let Some(write) = self.writes.pending.pop_front_if(|write| write.id <= id) {
-            self.writes.unsynced_bytes -= write.byte_count;
+    pub(crate) fn complete_writes(&mut self, local: &mut LocalNode, id: WriteId) {
+        while let Some(write) = self.pending.pop_front_if(|write| write.id <= id) {
+            self.unsynced_bytes -= write.byte_count;
             if let Some(index) = write.restored_index {
-                self.raft.on_persist_snap(index);
+                local.raft.on_persist_snap(index);
             }
             if let Some(last) = write.last_position {
-                self.raft.on_persist_entries(last.index, last.term);
+                local.raft.on_persist_entries(last.index, last.term);
             }
-            self.actions.extend(write.waiting_sends);
+            local.actions.extend(write.waiting_sends);
         }
-        self.advance();
     }
 }

@@ -1,0 +1,247 @@
+//! What a node knows of its peers, and a leader does for them: barriers, subscriptions and pacing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_protocol::{NodeIndex, Time};
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
+use raft::{Progress, StateRole};
+
+use crate::local::{LocalNode, QUORUM, is_voter};
+use crate::message::to_raft_id;
+use crate::{Body, LogIndex, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term};
+
+pub(crate) const MAX_INFLIGHT_APPENDS: usize = 8;
+/// raft-rs repeats an unanswered append after every heartbeat, which is too often for megabytes.
+const APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer that lacks more committed entries is not reported as current.
+const MAX_CURRENT_LAG_ENTRIES: u64 = 3;
+
+/// Describes the process of a peer from which this node last heard.
+pub(crate) struct Peer {
+    last_heard: Time,
+    append_retry_time: Time,
+    /// Appended after the first poll of this process arrived, and so after it started.
+    barrier: Option<LogPosition>,
+    awaits_barrier: bool,
+    pub(crate) executed_index: LogIndex,
+    pub(crate) held_response: Option<RaftMessage>,
+}
+
+pub(crate) struct Peers {
+    pub(crate) peers: BTreeMap<NodeIndex, Peer>,
+    /// When the held append responses are released at the latest. `Time::MAX` without any.
+    pub(crate) commit_deadline: Time,
+}
+
+impl Peers {
+    pub(crate) fn new() -> Self {
+        Self { peers: BTreeMap::new(), commit_deadline: Time::MAX }
+    }
+
+    /// A new process may have lost entries that the old one acknowledged. A delayed message of the
+    /// old process also resets the progress, which only costs a probe.
+    pub(crate) fn observe_peer(
+        &mut self,
+        local: &mut LocalNode,
+        node: NodeIndex,
+        process_id: ProcessId,
+    ) {
+        let is_known = local.peer_processes.insert(node, process_id) == Some(process_id);
+        if let Some(peer) = self.peers.get_mut(&node).filter(|_| is_known) {
+            peer.last_heard = local.now;
+            return;
+        }
+        let peer = Peer {
+            last_heard: local.now,
+            append_retry_time: Time::ZERO,
+            barrier: None,
+            awaits_barrier: false,
+            executed_index: 0,
+            held_response: None,
+        };
+        if self.peers.insert(node, peer).is_some() {
+            reset_progress(local, node);
+        }
+    }
+
+    pub(crate) fn is_responsive(&self, local: &LocalNode, node: NodeIndex) -> bool {
+        self.peers.get(&node).is_some_and(|peer| local.now - peer.last_heard < RESPONSE_TIMEOUT)
+    }
+
+    pub(crate) fn request_barrier(&mut self, local: &mut LocalNode, node: NodeIndex) {
+        let term = local.raft.term;
+        let position = LogPosition { term, index: local.get_log().get_last_index() + 1 };
+        let accepts_proposals = local.accepts_proposals();
+        let Some(peer) = self.peers.get_mut(&node).filter(|_| accepts_proposals) else { return };
+        peer.awaits_barrier = true;
+        if peer.barrier.is_none_or(|barrier| barrier.term != term) {
+            peer.barrier = Some(position);
+            local.append_entry(Bytes::new());
+        }
+    }
+
+    pub(crate) fn answer_barriers(&mut self, local: &mut LocalNode) {
+        if !local.is_leader() {
+            return;
+        }
+        for node in local.list_other_voters() {
+            let Some(Peer { barrier: Some(barrier), awaits_barrier: true, .. }) =
+                self.peers.get(&node)
+            else {
+                continue;
+            };
+            let barrier = *barrier;
+            let has_stored = |voter| {
+                get_progress(local, voter).is_some_and(|progress| progress.matched >= barrier.index)
+            };
+            let others = local.list_other_voters().filter(|voter| *voter != node);
+            if barrier.term == local.raft.term
+                && has_stored(local.config.node)
+                && others.filter(|voter| has_stored(*voter)).count() + 1 >= QUORUM
+            {
+                self.peers.entry(node).and_modify(|peer| {
+                    peer.awaits_barrier = false;
+                    peer.append_retry_time = Time::ZERO;
+                });
+                local.send(node, Body::Minimum(barrier));
+            }
+        }
+    }
+
+    pub(crate) fn tick_leader(&mut self, local: &mut LocalNode, is_disk_backlogged: bool) {
+        while let Some((&node, _)) = self
+            .peers
+            .iter()
+            .find(|(node, peer)| !is_voter(**node) && local.now - peer.last_heard > REPLICA_TIMEOUT)
+        {
+            self.peers.remove(&node);
+            local.peer_processes.remove(&node);
+            change_learner(local, node, ConfChangeType::RemoveNode);
+        }
+        let has_failed_transfer =
+            !local.accepts_proposals() && local.raft.lead_transferee.is_none();
+        if local.is_leader() && (has_failed_transfer || is_disk_backlogged) {
+            local.raft.become_follower(local.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    pub(crate) fn observe_sent(
+        &mut self,
+        local: &mut LocalNode,
+        to: NodeIndex,
+        message: &RaftMessage,
+    ) {
+        if !message.entries.is_empty()
+            && let Some(peer) = self.peers.get_mut(&to)
+        {
+            peer.append_retry_time = local.now + APPEND_RETRY_INTERVAL;
+        }
+        // The follower drives the transfer, and acknowledges the first offer that it can match.
+        if message.kind == RaftKind::SnapshotOffer
+            && let Some(progress) = local.raft.mut_prs().get_mut(to_raft_id(to))
+        {
+            progress.snapshot_failure();
+            progress.become_probe();
+            progress.pause();
+        }
+    }
+
+    /// Counts the response for the quorum check alone if raft-rs would repeat an append too early.
+    pub(crate) fn absorb_heartbeat_response(
+        &mut self,
+        local: &mut LocalNode,
+        from: NodeIndex,
+        term: Term,
+    ) -> bool {
+        let is_early = local.raft.state == StateRole::Leader
+            && local.raft.term == term
+            && self.peers.get(&from).is_some_and(|peer| local.now < peer.append_retry_time);
+        match local.raft.mut_prs().get_mut(to_raft_id(from)) {
+            Some(progress) if is_early && progress.is_paused() => {
+                progress.recent_active = true;
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns false if this node does not lead or `target` is not current.
+    pub(crate) fn start_transfer(
+        &mut self,
+        local: &mut LocalNode,
+        target: Option<NodeIndex>,
+    ) -> bool {
+        let successor = (self.list_peers(local).into_iter())
+            .filter(|peer| is_voter(peer.node) && peer.is_current)
+            .filter(|peer| target.is_none_or(|target| target == peer.node))
+            .max_by_key(|peer| peer.matched_index);
+        let Some(successor) = successor.filter(|_| local.accepts_proposals()) else { return false };
+        local.transfer_term = Some(local.raft.term);
+        local.step_raft(eraftpb::Message {
+            msg_type: MessageType::MsgTransferLeader,
+            from: to_raft_id(successor.node),
+            ..Default::default()
+        });
+        true
+    }
+
+    pub(crate) fn list_peers(&self, local: &LocalNode) -> Vec<PeerStatus> {
+        if !local.is_leader() {
+            return Vec::new();
+        }
+        let replicas = self.peers.keys().copied().filter(|node| !is_voter(*node));
+        let min_index =
+            local.raft.raft_log.committed.saturating_sub(MAX_CURRENT_LAG_ENTRIES).max(1);
+        let describe_peer = |node| {
+            let matched_index = get_progress(local, node)?.matched;
+            let barrier = self.peers.get(&node).and_then(|peer| peer.barrier);
+            let is_current = self.is_responsive(local, node)
+                && matched_index >= min_index
+                && barrier.is_none_or(|at| at.term != local.raft.term || matched_index >= at.index);
+            Some(PeerStatus { node, matched_index, is_current })
+        };
+        local.list_other_voters().chain(replicas).filter_map(describe_peer).collect()
+    }
+}
+
+fn reset_progress(local: &mut LocalNode, node: NodeIndex) {
+    let next_index = local.get_log().get_last_index() + 1;
+    if let Some(progress) = local.raft.mut_prs().get_mut(to_raft_id(node)) {
+        *progress = Progress::new(next_index, MAX_INFLIGHT_APPENDS);
+    }
+}
+
+fn get_progress(local: &LocalNode, node: NodeIndex) -> Option<&Progress> {
+    local.raft.prs().get(to_raft_id(node))
+}
+
+pub(crate) fn add_replica(local: &mut LocalNode, node: NodeIndex) {
+    if get_progress(local, node).is_none() {
+        change_learner(local, node, ConfChangeType::AddLearnerNode);
+    }
+}
+
+fn change_learner(local: &mut LocalNode, node: NodeIndex, change_type: ConfChangeType) {
+    let change = ConfChangeSingle { change_type, node_id: to_raft_id(node), ..Default::default() };
+    local
+        .raft
+        .apply_conf_change(&ConfChangeV2 { changes: vec![change].into(), ..Default::default() })
+        .expect("a change of one learner is valid");
+}
+
+/// Continues the appends that waited for a disk read.
+pub(crate) fn resume_appends(local: &mut LocalNode) {
+    if !local.is_leader() {
+        return;
+    }
+    let last_index = local.get_log().get_last_index();
+    let lagging_ids: Vec<u64> = (local.raft.prs().iter())
+        .filter(|(id, progress)| **id != local.raft.id && progress.next_idx <= last_index)
+        .map(|(id, _)| *id)
+        .collect();
+    lagging_ids.into_iter().for_each(|id| local.raft.send_append(id));
+}
