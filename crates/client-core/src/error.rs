@@ -10,7 +10,7 @@ use crate::{Conflict, Rollback};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// After `OutcomeUnknown`, `Incomplete` and `Timeout` the request may have taken effect.
+/// After `OutcomeUnknown`, `Incomplete`, `Interrupted` and `Timeout` the request may have taken effect.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The ledger, an executor or the SDK's own validation refused the request.
@@ -26,6 +26,9 @@ pub enum Error {
     /// same name repeats neither.
     #[error("delegation {delegation} was granted, but the call did not complete: {cause}")]
     Incomplete { delegation: DelegationNumber, cause: protocol::Error },
+    /// The ledger has another chain or protocol version now, so the outcome cannot be determined.
+    #[error("the outcome cannot be determined: {0}")]
+    Interrupted(protocol::Error),
     #[error("timed out: {0}")]
     Timeout(String),
     #[error("delegation {} was rolled back to sequence {}", .0.delegation, .0.state.sequence)]
@@ -54,9 +57,10 @@ impl Error {
     pub fn get_code(&self) -> &'static str {
         match self {
             Self::Refused(error) => error.get_code(),
-            Self::OutcomeUnknown { .. } | Self::Incomplete { .. } | Self::Timeout(_) => {
-                "outcome_unknown"
-            }
+            Self::OutcomeUnknown { .. }
+            | Self::Incomplete { .. }
+            | Self::Interrupted(_)
+            | Self::Timeout(_) => "outcome_unknown",
             Self::RolledBack(_) | Self::CheckpointExpired { .. } => "rolled_back",
             Self::Ended(_) => "stale_delegation",
             Self::Conflict(_) => "resume_conflict",

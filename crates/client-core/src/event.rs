@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_protocol::{Assignment, DelegationInfo, DelegationNumber, Height, Sequence};
+use leasehold_protocol::{
+    Assignment, DelegationInfo, DelegationNumber, Height, KeyTable, Sequence, SlotIndex,
+    decode_operations,
+};
 
 use crate::{Error, State};
 
@@ -48,10 +51,24 @@ pub enum Event {
     UpdatesDropped,
     /// The answer to a read of the applied state.
     Snapshot(Arc<State>),
+    /// The connection state changed. A handle that has opened starts as `Connected`.
+    Connection(ConnectionState),
     /// The delegation of the last `Started` ended. Its `end` is present.
     Ended(Arc<DelegationInfo>),
     /// The last event. After a finish or a timeout of the delegation the reason is `Error::Ended`.
     Closed(Box<Error>),
+}
+
+/// Whether a handle's transactions are being applied, or wait in the handle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectionState {
+    Connected,
+    /// The connection ended or is stalled, or the delegation waits for a successor.
+    Reconnecting,
+    /// The executor is connected, but applies nothing until the ledger confirms its lease.
+    Suspended,
+    /// The handle has left its slot, or waits for the application to resume the delegation.
+    Disconnected,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,11 +85,32 @@ pub struct Committed {
     pub height: Height,
 }
 
+/// What one transaction changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Update {
     pub sequence: Sequence,
-    /// Encoded as [`leasehold_protocol::decode_operations`] expects.
+    /// The slot that submitted the transaction, or `None` if no writer did.
+    pub writer: Option<SlotIndex>,
+    /// The table in which `operations` name their records.
+    pub keys: Arc<KeyTable>,
+    /// The write set, for [`decode_operations`]: only `Put`, `Patch` and `Delete`.
     pub operations: Bytes,
+}
+
+impl Update {
+    /// Returns each key that the transaction wrote once, in the order of the delegation's keys.
+    pub fn list_changed_keys(&self) -> Vec<&str> {
+        let keys = self.keys.get_keys();
+        let mut is_changed = vec![false; keys.len()];
+        let ids = decode_operations(&self.operations).flatten().map(|write| write.get_header().1);
+        for index in ids.filter_map(|id| self.keys.find_index(id)) {
+            is_changed[usize::from(index)] = true;
+        }
+        keys.iter()
+            .zip(is_changed)
+            .filter_map(|(key, is_changed)| is_changed.then_some(key))
+            .collect()
+    }
 }
 
 #[derive(Debug)]

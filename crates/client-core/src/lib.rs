@@ -1,17 +1,29 @@
 //! The protocol logic of every Leasehold SDK. It has no I/O, clock or entropy of its own, so it
 //! also builds for WebAssembly and runs in the simulator. [`Core`] describes how a driver calls it.
 
+mod backoff;
+mod batches;
 mod core;
+mod environment;
 mod error;
 mod event;
+mod executors;
+mod handle;
+mod input;
+mod ledger;
+mod network;
 mod options;
+mod owner_tokens;
 mod state;
 mod transaction;
 
 pub use error::*;
 pub use event::*;
+pub use handle::{Credential, Target};
+pub use ledger::{Reply, Submitted};
+pub use network::{Action, ConnectionId, Peer};
 pub use options::*;
 pub use state::*;
 pub use transaction::*;
 
-pub use self::core::*;
+pub use self::core::{Core, CoreConfig, HandleId};

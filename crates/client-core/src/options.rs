@@ -62,6 +62,7 @@ pub struct HandleOptions {
     pub replays: bool,
     pub replay_timeout: Duration,
     pub buffer_bytes: usize,
+    pub transaction_overhead_bytes: usize,
     pub resume_placement: Placement,
     pub request: RequestOptions,
 }
@@ -78,6 +79,7 @@ impl Default for HandleOptions {
             replays: false,
             replay_timeout: Duration::from_secs(60),
             buffer_bytes: 4 * 1024 * 1024,
+            transaction_overhead_bytes: 0,
             resume_placement: Placement::default(),
             request: RequestOptions::default(),
         }

@@ -1,7 +1,9 @@
 //! Record values, as the ledger and executors return them.
 
+use std::sync::Arc;
+
 use leasehold_protocol::{
-    self as protocol, DelegationNumber, Height, KeyList, KeyTable, RecordIndex, RecordSet,
+    self as protocol, CommittedState, DelegationNumber, Height, KeyList, RecordIndex, RecordSet,
     Sequence, Version, apply_write_set,
 };
 
@@ -68,6 +70,12 @@ pub struct State {
 }
 
 impl State {
+    pub fn from_checkpoint(delegation: DelegationNumber, checkpoint: CommittedState) -> Self {
+        let CommittedState { sequence, keys, records } = checkpoint;
+        let values = Arc::unwrap_or_clone(records);
+        Self { delegation, sequence, is_committed: true, keys, values, versions: Vec::new() }
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, Option<&[u8]>)> {
         self.keys.iter().zip(self.values.iter())
     }
@@ -97,8 +105,7 @@ impl State {
             return Err(Error::Refused(protocol::Error::Gap { oldest: update.sequence.0 }));
         }
         let version = Version::Executor { delegation: self.delegation, sequence: update.sequence };
-        let keys = KeyTable::new(self.keys.clone());
-        apply_write_set(&mut self.values, &keys, &update.operations, |index| {
+        apply_write_set(&mut self.values, &update.keys, &update.operations, |index| {
             if let Some(entry) = self.versions.get_mut(usize::from(index)) {
                 *entry = version;
             }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use leasehold_client::protocol::{Operation, RecordIndex, Version, decode_operations};
 use leasehold_client::{
-    self as client, Delegation, Error, Result, State, TransactionBuffer, TransactionNumber, Update,
+    self as client, ConnectionState, Delegation, Error, Result, State, TransactionBuffer,
+    TransactionNumber, Update,
 };
 use rustc_hash::FxHashMap;
 
@@ -112,6 +113,15 @@ impl Handle {
             client::Event::Replayed { first, last, delegation } => {
                 map! { type: "replayed", first, last, delegation }
             }
+            client::Event::Connection(state) => {
+                let state = match state {
+                    ConnectionState::Connected => "connected",
+                    ConnectionState::Reconnecting => "reconnecting",
+                    ConnectionState::Suspended => "suspended",
+                    ConnectionState::Disconnected => "disconnected",
+                };
+                map! { type: "connection", state }
+            }
             client::Event::Ended(delegation) => map! { type: "ended", delegation },
             client::Event::Closed(reason) => map! { type: "closed", reason: &*reason },
         };
@@ -153,6 +163,7 @@ impl Handle {
         Some(map! {
             type: "update",
             sequence: update.sequence,
+            writer: update.writer,
             version: Version::Executor { delegation: state.delegation, sequence: update.sequence },
             changed_keys: to_items(records().map(|(key, _)| key)),
             values: to_items(records().map(|(_, value)| value)),

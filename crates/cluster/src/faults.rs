@@ -110,6 +110,11 @@ impl Cluster {
         self.partition(&[node.into()], &[Endpoint::Clients])
     }
 
+    /// Returns the controls of the link between the clients and `node`.
+    pub fn get_client_link(&self, node: NodeId) -> Result<std::sync::Arc<crate::LinkFaults>> {
+        self.network.get_link_faults((Endpoint::Clients, node.into()))
+    }
+
     fn send_signal(&self, node: NodeId, signal: Signal) -> Result<()> {
         ensure!(self.lock_process(node).send_signal(signal), "{node} is not running");
         Ok(())

@@ -13,4 +13,4 @@ mod runtime;
 pub use cluster::*;
 pub use options::*;
 pub use process::ResourceUsage;
-pub use proxy::{Endpoint, Partition};
+pub use proxy::{Endpoint, LinkFaults, Partition};

@@ -1,24 +1,27 @@
-//! TCP proxies that partition the network silently.
+//! TCP proxies that partition the network silently, or degrade one link.
 //!
 //! A blocked direction forwards nothing, not even the end of the connection. What was sent
 //! meanwhile arrives after the partition heals, as it would by retransmission.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::NodeId;
 
 const BUFFER_BYTES: usize = 32 * 1024;
+/// What a link with limited bandwidth delivers at a time.
+const SEGMENT_BYTES: usize = 1460;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Endpoint {
@@ -56,9 +59,65 @@ impl Drop for Partition {
     }
 }
 
+/// The faults of one proxied link, other than partitions.
+#[derive(Debug, Default)]
+pub struct LinkFaults(Mutex<LinkState>);
+
+#[derive(Debug, Default)]
+struct LinkState {
+    bytes_per_s: Option<u64>,
+    /// When the segments that are queued in each direction have been delivered.
+    busy_until: HashMap<Direction, Instant>,
+    connection_count: u64,
+    /// The connections up to this number deliver nothing.
+    dropped_count: u64,
+    drops_new_connections: bool,
+}
+
+impl LinkFaults {
+    /// Limits each direction, for all connections together.
+    pub fn set_bandwidth(&self, bytes_per_s: Option<u64>) {
+        self.lock_state().bytes_per_s = bytes_per_s;
+    }
+
+    /// Makes the open connections silent permanently, as a middlebox does that forgets them.
+    pub fn drop_open_connections(&self) {
+        let mut state = self.lock_state();
+        state.dropped_count = state.connection_count;
+    }
+
+    /// Makes new connections silent, while the open ones continue.
+    pub fn set_drops_new_connections(&self, is_enabled: bool) {
+        self.lock_state().drops_new_connections = is_enabled;
+    }
+
+    /// Returns the number of a new connection, which is 0 if it is silent from the start.
+    fn add_connection(&self) -> u64 {
+        let mut state = self.lock_state();
+        state.connection_count += 1;
+        if state.drops_new_connections { 0 } else { state.connection_count }
+    }
+
+    /// Returns how many of `byte_count` bytes to deliver next, and when.
+    fn reserve_segment(&self, direction: Direction, byte_count: usize) -> Option<(usize, Instant)> {
+        let mut state = self.lock_state();
+        let (rate, length, now) =
+            (state.bytes_per_s?, byte_count.min(SEGMENT_BYTES), Instant::now());
+        let busy_until = state.busy_until.entry(direction).or_insert(now);
+        // The timer is late by up to a millisecond, which must not lower the rate.
+        let start = (*busy_until).max(now - Duration::from_millis(2));
+        *busy_until = start + Duration::from_secs_f64(length as f64 / rate as f64);
+        Some((length, *busy_until))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, LinkState> {
+        self.0.lock().expect("never poisoned")
+    }
+}
+
 pub struct ProxyNetwork {
     runtime: Handle,
-    proxied_directions: Mutex<HashSet<Direction>>,
+    proxied_directions: Mutex<HashMap<Direction, Arc<LinkFaults>>>,
     block_counts: watch::Sender<BlockCounts>,
 }
 
@@ -73,25 +132,37 @@ impl ProxyNetwork {
         let socket = leasehold_net::bind_socket((Ipv4Addr::LOCALHOST, 0).into(), false)?;
         let listener = TcpListener::from_std(socket)?;
         let address = listener.local_addr()?;
-        let gate = Gate { direction: link, block_counts: self.block_counts.subscribe() };
+        let mut proxied = self.proxied_directions.lock().expect("never poisoned");
+        let faults = proxied.entry(link).or_default().clone();
+        proxied.entry((link.1, link.0)).or_insert_with(|| faults.clone());
+        let block_counts = self.block_counts.subscribe();
+        let gate = Gate { direction: link, block_counts, faults, connection_number: 0 };
         tokio::spawn(async move {
             loop {
                 match listener.accept().await {
                     Ok((source, _)) => {
-                        tokio::spawn(forward_connection(source, target_address, gate.clone()));
+                        let gate = Gate {
+                            connection_number: gate.faults.add_connection(),
+                            ..gate.clone()
+                        };
+                        tokio::spawn(forward_connection(source, target_address, gate));
                     }
                     Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
                 }
             }
         });
-        self.proxied_directions.lock().expect("never poisoned").extend([link, (link.1, link.0)]);
         Ok(address)
+    }
+
+    pub fn get_link_faults(&self, link: Direction) -> Result<Arc<LinkFaults>> {
+        let proxied = self.proxied_directions.lock().expect("never poisoned");
+        proxied.get(&link).cloned().with_context(|| format!("`proxies` puts no proxy on {link:?}"))
     }
 
     pub fn block_directions(&self, directions: Vec<Direction>) -> Result<Partition> {
         let proxied = self.proxied_directions.lock().expect("never poisoned");
         for direction in &directions {
-            ensure!(proxied.contains(direction), "`proxies` puts no proxy on {direction:?}");
+            ensure!(proxied.contains_key(direction), "`proxies` puts no proxy on {direction:?}");
         }
         self.block_counts.send_modify(|counts| {
             directions.iter().for_each(|direction| *counts.entry(*direction).or_default() += 1);
@@ -104,6 +175,8 @@ impl ProxyNetwork {
 struct Gate {
     direction: Direction,
     block_counts: watch::Receiver<BlockCounts>,
+    faults: Arc<LinkFaults>,
+    connection_number: u64,
 }
 
 impl Gate {
@@ -116,6 +189,20 @@ impl Gate {
             |counts: &BlockCounts| counts.get(&self.direction).is_none_or(|&count| count == 0);
         // An error means that the cluster was dropped.
         drop(self.block_counts.wait_for(is_open).await);
+        if self.connection_number <= self.faults.lock_state().dropped_count {
+            std::future::pending::<()>().await;
+        }
+    }
+
+    async fn write_bytes(&self, output: &mut WriteHalf<'_>, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty()
+            && let Some((length, time)) = self.faults.reserve_segment(self.direction, bytes.len())
+        {
+            tokio::time::sleep_until(time).await;
+            output.write_all(&bytes[..length]).await?;
+            bytes = &bytes[length..];
+        }
+        output.write_all(bytes).await
     }
 }
 
@@ -161,7 +248,7 @@ async fn forward_bytes(
         buffer.clear();
         let byte_count = input.read_buf(&mut buffer).await.unwrap_or(0);
         gate.wait_until_open().await;
-        if byte_count == 0 || output.write_all(&buffer).await.is_err() {
+        if byte_count == 0 || gate.write_bytes(&mut output, &buffer).await.is_err() {
             drop(output.shutdown().await);
             return;
         }

@@ -46,6 +46,15 @@ impl Budget {
         capacity.saturating_sub(MAX_CHECKPOINT_OVERHEAD_BYTES).min(MAX_DELEGATION_BYTES)
     }
 
+    /// Returns whether lists can name fewer delegations per second than under the default budget.
+    pub fn has_slow_lists(&self) -> bool {
+        let compute_rate = |budget: &Self| {
+            u64::from(budget.writes_per_s)
+                * u64::from(budget.max_delegations_per_write.min(ITEMS_PER_WRITE))
+        };
+        compute_rate(self) < compute_rate(&Self::default())
+    }
+
     pub fn count_writes(&self, footprint: Footprint) -> u32 {
         let by_bytes = footprint.bytes.div_ceil(self.max_write_bytes);
         let by_items = footprint.items.div_ceil(ITEMS_PER_WRITE);

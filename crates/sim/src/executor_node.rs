@@ -90,6 +90,9 @@ impl ExecutorNode {
                 self.engine.record_input(client, frame.len(), now);
                 self.engine.handle_client_payload(client, &frame, queue_delay, now);
             }
+            (Payload::Segment(bytes), _, Some(client)) => {
+                self.engine.record_input(client, bytes.len(), now)
+            }
             (Payload::Close, _, Some(client)) => {
                 self.clients.remove(&connection);
                 self.engine.close_connection(client);

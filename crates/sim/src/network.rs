@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
 use crate::bandwidth::Bandwidth;
-use crate::context::{Context, Input, PROCESS_COUNT, ProcessIndex};
+use crate::context::{Context, EXECUTORS, Input, PROCESS_COUNT, ProcessIndex};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -69,6 +69,8 @@ pub struct Network {
     pub loss_fault_count: u32,
     /// The number of faults that delay the connections of each process.
     pub delay_fault_counts: [u32; PROCESS_COUNT],
+    /// The number of faults that congest each client's connections to the executors.
+    pub congestion_fault_counts: [u32; PROCESS_COUNT],
     /// The number of faults that drop the credits for each executor.
     pub credit_fault_counts: [u32; PROCESS_COUNT],
     pub bandwidth: Bandwidth,
@@ -84,6 +86,7 @@ impl Network {
             latency_us,
             loss_fault_count: 0,
             delay_fault_counts: Default::default(),
+            congestion_fault_counts: Default::default(),
             credit_fault_counts: Default::default(),
             bandwidth: Bandwidth::default(),
             connections: BTreeMap::new(),
@@ -136,6 +139,12 @@ impl Context {
 
     fn draw_latency(&mut self) -> Duration {
         self.draw_duration(self.network.latency_us.clone())
+    }
+
+    /// A queueing delay, and a retransmission timeout that doubles with each loss.
+    fn draw_congestion_delay(&mut self) -> Duration {
+        let loss_count = (0..5).take_while(|_| self.rng.random_ratio(1, 6)).count();
+        self.draw_duration(50_000..250_000) + Duration::from_millis(400) * ((1 << loss_count) - 1)
     }
 
     pub fn send_datagram(&mut self, from: ProcessIndex, to: ProcessIndex, message: Message) {
@@ -198,7 +207,11 @@ impl Context {
         };
         let delay_fault_counts = &self.network.delay_fault_counts;
         let is_delayed = connection.endpoints.iter().any(|end| delay_fault_counts[end.process] > 0);
+        let [client, server] = connection.endpoints.each_ref().map(|end| end.process);
         let mut time = self.now + self.draw_latency();
+        if self.network.congestion_fault_counts[client] > 0 && EXECUTORS.contains(&server) {
+            time += self.draw_congestion_delay();
+        }
         if is_delayed && !matches!(payload, Payload::Segment(_)) && self.rng.random_ratio(1, 4) {
             self.increment_counter("network.stream_delay");
             time += self.draw_duration(0..2_500_000);
@@ -248,6 +261,15 @@ impl Context {
     pub fn close_all_connections(&mut self, process: ProcessIndex) {
         for (id, side) in self.network.list_endpoints(process) {
             self.close_connection(id, side);
+        }
+    }
+
+    /// Makes the open connections of `process` deliver nothing more, not even their end.
+    pub fn drop_connections(&mut self, process: ProcessIndex) {
+        for (id, _) in self.network.list_endpoints(process) {
+            let connection = self.network.connections.get_mut(&id).expect("it was just listed");
+            connection.is_reset = true;
+            connection.endpoints.iter_mut().for_each(|endpoint| endpoint.inbox.clear());
         }
     }
 

@@ -65,7 +65,29 @@ impl Run {
         self.world.run_for(duration);
         let now = self.world.context.now;
         self.check_deadlines();
+        self.record_path_faults();
         self.faults.end_faults(&mut self.world, now);
+    }
+
+    /// A slow link and a dropped connection are no path fault, and congestion is no outage.
+    fn record_path_faults(&mut self) {
+        let World { context, processes, .. } = &mut self.world;
+        let (network, height) = (&context.network, context.checker.get_height());
+        for (client, executor) in CLIENTS.flat_map(|client| EXECUTORS.map(move |it| (client, it))) {
+            let ends = [client, executor];
+            let is_cut = !network.are_connected(client, executor)
+                || ends.iter().any(|&index| !processes[index].is_running());
+            let is_delayed = network.congestion_fault_counts[client] > 0
+                || ends.iter().any(|&index| network.delay_fault_counts[index] > 0);
+            if is_cut || is_delayed {
+                context.checker.revokes.record_path_fault(client, executor);
+            }
+            let cannot_commit = network.credit_fault_counts[executor] > 0
+                || VOTERS.into_iter().any(|voter| !network.are_connected(executor, voter));
+            if is_cut || cannot_commit || network.delay_fault_counts[executor] > 0 {
+                context.checker.revokes.record_outage(executor, height);
+            }
+        }
     }
 
     fn is_ledger_available(&self) -> bool {

@@ -33,6 +33,7 @@ const RARE_PATHS: &[&str] = &[
     "delegation.moved_without_successor",
     "delegation.revoked_and_returned",
     "delegation.revoked_and_reverted",
+    "delegation.revoked_as_unreachable",
     "delegation.successor",
     "delegation.timed_out",
     "executor.commit_expired",

@@ -125,7 +125,7 @@ async fn run_in_slot<T>(
     loop {
         let builder = match &writer.token {
             Some(token) => client.join(token),
-            None => client.attach_by_number(writer.number).slot(writer.slot),
+            None => client.attach_exactly(writer.number).slot(writer.slot),
         };
         // That this machine cannot reach an executor is no reason to interrupt a running match.
         let result = match builder.auto_revoke(false).vacancy_timeout(vacancy_timeout).await {

@@ -190,7 +190,9 @@ async fn extends_revokes_resumes_closes_and_times_out() -> Result<()> {
 
     assert_eq!(game.resume().await?.get_integer("count"), Some(1));
     assert_ne!(game.get_number(), first.assignment.number);
-    assert_error_code(client.attach_by_number(first.assignment.number).await, "stale_delegation");
+    assert_error_code(client.attach_exactly(first.assignment.number).await, "stale_delegation");
+    let observer = client.attach_by_number(first.assignment.number).read_only().await?;
+    assert_eq!(observer.get_number(), game.get_number());
     game.apply(create_increment("count")).await?;
     game.close().await?;
     assert!(matches!(with_timeout(game.wait_until_closed()).await, Error::Ended(_)));
@@ -238,7 +240,7 @@ async fn moves_off_a_cordoned_and_drained_executor_without_a_rollback() -> Resul
                 assert_eq!(last_sequence, applied_count);
             }
             Event::Committed { through, .. } => committed_through = through,
-            Event::Started(_) | Event::Opened(_) | Event::Ended(_) => {}
+            Event::Started(_) | Event::Opened(_) | Event::Ended(_) | Event::Connection(_) => {}
             Event::Closed(_) => return Some(()),
             event => panic!("a move reported {event:?}"),
         }

@@ -5,4 +5,5 @@ mod documentation;
 mod fixture;
 mod handles;
 mod ledger;
+mod links;
 mod recovery;

@@ -155,7 +155,7 @@ async fn bounds_the_replay_buffer_and_rolls_back_when_a_replay_is_impossible() -
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn revokes_and_resumes_elsewhere_when_an_executor_is_cut_off_from_its_clients() -> Result<()>
 {
-    // More than one write's worth, so that the whole lease is revoked.
+    // More than one write's worth, so that the report needs several transactions.
     const MATCH_COUNT: u64 = 100;
     let fixture = Fixture::start(|options| options.proxies.client_to_executor = true)?;
     let (client, stream) = (&fixture.client, fixture.client.create_event_stream());

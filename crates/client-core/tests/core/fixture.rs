@@ -12,8 +12,9 @@ use leasehold_protocol::wire::{
     append_frame, append_value, decode_messages, take_frame,
 };
 use leasehold_protocol::{
-    Answer, ChainId, Consistency, DelegationInfo, Height, LeaseId, LeaseInfo, NodeIndex, NodeRole,
-    NodeStatus, Parameters, Query, SignedTransaction, SigningKey, StateHash, Time,
+    Answer, ChainId, CommittedState, Consistency, DelegationInfo, Height, LeaseId, LeaseInfo,
+    NodeIndex, NodeRole, NodeStatus, Parameters, Query, Sequence, SignedTransaction, SigningKey,
+    StateHash, Time,
 };
 
 const CHAIN_ID: ChainId = ChainId([1; 8]);
@@ -35,13 +36,27 @@ pub struct Fixture {
     pub renewal_height: Option<Height>,
     pub parameters: Parameters,
     pub silent_nodes: BTreeSet<NodeIndex>,
+    /// No connection to the executor delivers anything, in either direction.
     pub is_executor_silent: bool,
+    /// The same, for single connections.
+    pub silent_connections: BTreeSet<ConnectionId>,
+    /// The executor's heartbeats arrive, but no request reaches it.
+    pub drops_requests: bool,
+    /// Every new connection ends at once.
+    pub resets_connections: bool,
+    /// The chain that the ledger nodes name in their handshake.
+    pub ledger_chain_id: ChainId,
+    pub connect_count: usize,
+    pub has_checkpoints: bool,
     pub query_count: usize,
     pub submissions: VecDeque<Submission>,
     /// Encoded requests to the executor.
     executor_input: Vec<u8>,
-    pub executor: Option<(ConnectionId, LeaseId)>,
-    peers: BTreeMap<ConnectionId, Peer>,
+    /// The connection of the latest request to the executor.
+    pub executor: Option<ConnectionId>,
+    /// The open connections.
+    pub peers: BTreeMap<ConnectionId, Peer>,
+    received_bytes: BTreeMap<ConnectionId, u64>,
     established: BTreeSet<ConnectionId>,
     requests: Vec<(ConnectionId, NodeIndex, LedgerRequest)>,
 }
@@ -64,6 +79,13 @@ impl Fixture {
             parameters: Parameters::default(),
             silent_nodes: BTreeSet::new(),
             is_executor_silent: false,
+            silent_connections: BTreeSet::new(),
+            drops_requests: false,
+            resets_connections: false,
+            ledger_chain_id: CHAIN_ID,
+            connect_count: 0,
+            has_checkpoints: true,
+            received_bytes: BTreeMap::new(),
             query_count: 0,
             submissions: VecDeque::new(),
             executor_input: Vec::new(),
@@ -82,21 +104,61 @@ impl Fixture {
         for _ in 0..duration.as_millis() / STEP.as_millis() {
             self.now += STEP;
             self.core.handle_timeout(self.now);
-            if let Some((_, lease)) = self.executor.filter(|_| !self.is_executor_silent) {
-                let height = self.get_height();
-                self.send_from_executor(ExecutorResponse::Heartbeat {
-                    received_bytes: 0,
-                    lease: Some(lease),
-                    height,
-                    is_suspended: false,
-                });
+            for (connection, peer) in self.peers.clone() {
+                if let Peer::Executor { lease, .. } = peer {
+                    self.send_heartbeat(connection, lease);
+                }
             }
             self.exchange_messages();
         }
     }
 
+    /// Delivers `message` in parts of `step_bytes`, one per step, and nothing else meanwhile.
+    pub fn send_slowly(
+        &mut self,
+        connection: ConnectionId,
+        message: &impl serde::Serialize,
+        step_bytes: usize,
+    ) {
+        self.silent_connections.insert(connection);
+        for part in encode_frame(message).chunks(step_bytes) {
+            self.advance_time(STEP);
+            self.core.handle_input(self.now, connection, part);
+        }
+        self.silent_connections.remove(&connection);
+        self.exchange_messages();
+    }
+
+    pub fn count_ledger_connections(&self) -> usize {
+        self.peers.values().filter(|peer| matches!(peer, Peer::Ledger(_))).count()
+    }
+
+    /// Returns the connection and the ID of the first query that no node has answered.
+    pub fn find_pending_query(&self) -> Option<(ConnectionId, RequestId)> {
+        self.requests.iter().find_map(|(connection, _, request)| match request {
+            LedgerRequest::Query { id, .. } => Some((*connection, *id)),
+            _ => None,
+        })
+    }
+
+    fn is_silent(&self, connection: ConnectionId) -> bool {
+        self.is_executor_silent || self.silent_connections.contains(&connection)
+    }
+
+    fn send_heartbeat(&mut self, connection: ConnectionId, lease: LeaseId) {
+        let heartbeat = ExecutorResponse::Heartbeat {
+            lease: Some(lease),
+            height: self.get_height(),
+            is_suspended: false,
+            received_bytes: self.received_bytes.get(&connection).copied().unwrap_or(0),
+        };
+        if !self.is_silent(connection) && self.established.contains(&connection) {
+            self.send_message(connection, &heartbeat);
+        }
+    }
+
     pub fn send_from_executor(&mut self, response: ExecutorResponse<'_>) {
-        self.send_message(self.executor.expect("the core has connected").0, &response);
+        self.send_message(self.executor.expect("the core has connected"), &response);
         self.exchange_messages();
     }
 
@@ -106,7 +168,7 @@ impl Fixture {
     }
 
     pub fn disconnect_executor(&mut self) {
-        let (connection, _) = self.executor.take().expect("the core has connected");
+        let connection = self.executor.take().expect("the core has connected");
         self.executor_input.clear();
         self.core.handle_disconnect(self.now, connection, "reset".to_owned());
         self.exchange_messages();
@@ -145,13 +207,15 @@ impl Fixture {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Connect(connection, peer) => {
-                if let Peer::Executor { lease, .. } = peer {
-                    self.executor = Some((connection, lease));
-                }
+                self.connect_count += 1;
                 self.peers.insert(connection, peer);
+                if self.resets_connections {
+                    self.core.handle_disconnect(self.now, connection, "reset".to_owned());
+                }
             }
             Action::Disconnect(connection) => {
-                self.executor.take_if(|executor| executor.0 == connection);
+                self.peers.remove(&connection);
+                self.executor.take_if(|executor| *executor == connection);
             }
             Action::Transmit(connection) => self.receive_output(connection),
         }
@@ -163,17 +227,25 @@ impl Fixture {
         let mut rest = &output[..];
         while let Some(payload) = take_frame(&mut rest, usize::MAX).unwrap() {
             match self.peers[&connection] {
-                _ if self.established.insert(connection) => {
-                    let mut hello = Vec::new();
-                    append_frame(&mut hello, |frame| {
-                        frame.extend(Hello::decode(payload, CHAIN_ID).unwrap().encode())
-                    });
+                Peer::Executor { .. } if self.is_silent(connection) => {}
+                ref peer if self.established.insert(connection) => {
+                    let mut hello = Hello::decode(payload, CHAIN_ID).unwrap();
+                    if let Peer::Ledger(_) = peer {
+                        hello.chain_id = self.ledger_chain_id;
+                    }
+                    let mut frame = Vec::new();
+                    append_frame(&mut frame, |output| output.extend(hello.encode()));
                     // Byte by byte, because a driver may split its input anywhere.
-                    hello
+                    frame
                         .chunks(1)
                         .for_each(|byte| self.core.handle_input(self.now, connection, byte));
                 }
-                Peer::Executor { .. } => self.executor_input.extend(payload),
+                Peer::Executor { .. } if self.drops_requests => {}
+                Peer::Executor { .. } => {
+                    self.executor = Some(connection);
+                    *self.received_bytes.entry(connection).or_default() += payload.len() as u64;
+                    self.executor_input.extend(payload);
+                }
                 Peer::Ledger(node) => {
                     self.requests.extend(
                         decode_messages(payload)
@@ -206,6 +278,7 @@ impl Fixture {
                 let signed = SignedTransaction::decode(transaction).unwrap();
                 return self.submissions.push_back(Submission { connection, id, signed });
             }
+            LedgerRequest::Watch { .. } | LedgerRequest::Cancel { .. } => return,
             request => panic!("unexpected request {request:?}"),
         };
         self.send_message(connection, &response);
@@ -238,7 +311,13 @@ impl Fixture {
                     self.delegations.values().rfind(|info| info.assignment.origin == origin);
                 Answer::Delegations(vec![latest.cloned()])
             }
-            Query::Checkpoint(_) => Answer::Checkpoint(None),
+            Query::Checkpoint(_) => {
+                Answer::Checkpoint(self.has_checkpoints.then(|| CommittedState {
+                    sequence: Sequence(0),
+                    keys: Default::default(),
+                    records: Default::default(),
+                }))
+            }
             Query::Receipt(_) => Answer::Receipt(None),
             Query::Parameters => Answer::Parameters(self.parameters),
             query => panic!("unexpected query {query:?}"),
@@ -246,8 +325,12 @@ impl Fixture {
     }
 
     fn send_message(&mut self, connection: ConnectionId, message: &impl serde::Serialize) {
-        let mut frame = Vec::new();
-        append_frame(&mut frame, |payload| append_value(payload, message));
-        self.core.handle_input(self.now, connection, &frame);
+        self.core.handle_input(self.now, connection, &encode_frame(message));
     }
+}
+
+fn encode_frame(message: &impl serde::Serialize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    append_frame(&mut frame, |payload| append_value(payload, message));
+    frame
 }

@@ -2,184 +2,19 @@
 
 use std::time::Duration;
 
-use leasehold_client_core::{Credential, HandleId, Target};
+use leasehold_client_core::{ConnectionState, Credential, Target};
 use leasehold_client_core::{Event, HandleOptions, TransactionBuffer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{
-    CloseReason, ExecutorRequest, ExecutorResponse, LedgerResponse, Open, Opened, SlotGrant,
-    Snapshot, Watermark,
+    CloseReason, ExecutorRequest, ExecutorResponse, LedgerResponse, Snapshot,
 };
 use leasehold_protocol::{
-    AbandonCause, Assignment, Body, Budget, Continuation, DelegationInfo, DelegationNumber, Effect,
-    End, EndReason, Error, Height, HolderRank, KeyList, LeaseId, Outcome, PrincipalId, Receipt,
-    Sequence, SlotState, Terms, Version,
+    AbandonCause, Body, Continuation, DelegationNumber, Effect, Error, Origin, Outcome, Sequence,
+    SlotState,
 };
 
 use crate::fixture::Fixture;
-
-const RANK: HolderRank = HolderRank { delegation: DelegationNumber(1), epoch: 0 };
-
-fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assignment {
-    let (id, lease) = (DelegationNumber(number), LeaseId(lease));
-    let assignment =
-        Assignment { number: id, origin: id, lease, start_height: fixture.get_height() };
-    let info = DelegationInfo {
-        assignment,
-        name: String::new(),
-        owner: PrincipalId(0),
-        executor: "executor".to_owned(),
-        terms: Terms {
-            end_height: Height(u64::MAX),
-            checkpoint_interval_ms: 1000,
-            weight: 1,
-            closed_slots: 0,
-            has_standby: false,
-            reassigns: false,
-        },
-        revoke_height: None,
-        committed_sequence: Sequence(0),
-        committed_height: Height(0),
-        slots: Vec::new(),
-        end: None,
-        keys: None,
-        group: None,
-        is_reserved: false,
-        standby: None,
-    };
-    fixture.delegations.insert(number, info);
-    assignment
-}
-
-fn take_opens(fixture: &mut Fixture) -> Vec<Open> {
-    fixture.take_executor_requests(|request| match request {
-        ExecutorRequest::Open(open) => Some(*open),
-        _ => None,
-    })
-}
-
-/// Grants the pending opens at `sequence`, which is also the slot's count. Returns their number.
-fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
-    let opens = take_opens(fixture);
-    for open in &opens {
-        let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
-        let opened = Opened {
-            keys: leasehold_protocol::KeyTable::new(KeyList::new(["count"]).unwrap()),
-            snapshot: Snapshot {
-                sequence,
-                records: [Some([0; 8])].into_iter().collect(),
-                versions,
-            },
-            watermark: Watermark { sequence: Sequence(0), height: Height(0), count: 0 },
-            writer: open.writer.map(|_| SlotGrant {
-                epoch: 0,
-                rank: RANK,
-                count: sequence.0,
-                last_sequence: sequence,
-            }),
-        };
-        fixture.send_from_executor(ExecutorResponse::Opened {
-            channel: open.channel,
-            opened: Box::new(opened),
-        });
-    }
-    opens.len()
-}
-
-/// Opens `handle_count` handles, and submits `transaction_count` transactions on each.
-fn open_handles(
-    handle_count: u64,
-    transaction_count: u64,
-    replays: bool,
-) -> (Fixture, Vec<HandleId>) {
-    let mut fixture = Fixture::new();
-    let options =
-        HandleOptions { replays, resumes_automatically: true, ..HandleOptions::default() };
-    let open_handle = |number| {
-        let target = Target::Exact(create_delegation(&mut fixture, number, 1).number);
-        fixture.core.open_handle(
-            fixture.now,
-            target,
-            Credential::Owner(fixture.key.clone()),
-            options.clone(),
-        )
-    };
-    let handles: Vec<_> = (1..=handle_count).map(open_handle).collect();
-    grant_opens(&mut fixture, Sequence(0));
-    for &handle in &handles {
-        for _ in 0..transaction_count {
-            fixture
-                .core
-                .submit_transaction(handle, TransactionBuffer::new().add(0, 1), None)
-                .unwrap();
-        }
-    }
-    take_slot_numbers(&mut fixture);
-    take_outcomes(&mut fixture);
-    (fixture, handles)
-}
-
-fn take_slot_numbers(fixture: &mut Fixture) -> Vec<u64> {
-    fixture.take_executor_requests(|request| match request {
-        ExecutorRequest::Apply { number, .. } => Some(number),
-        _ => None,
-    })
-}
-
-fn take_outcomes(fixture: &mut Fixture) -> Vec<String> {
-    let describe_event = |(_, event)| match event {
-        Event::Applied { first, count, .. } => {
-            Some(format!("applied {first}..={}", first + u64::from(count) - 1))
-        }
-        Event::Committed { through, .. } => Some(format!("committed ..={through}")),
-        Event::Rejected { number, error } => {
-            Some(format!("rejected {number}: {}", error.get_code()))
-        }
-        Event::RolledBack { first, last, .. } => Some(format!("rolled back {first}..={last}")),
-        Event::Replayed { first, last, .. } => Some(format!("replayed {first}..={last}")),
-        Event::Closed(reason) => Some(format!("closed: {}", reason.get_code())),
-        _ => None,
-    };
-    fixture.core.drain_events().filter_map(describe_event).collect()
-}
-
-fn acknowledge_run(fixture: &mut Fixture, channel: u32, number: u64, run_length: u32) {
-    fixture.send_from_executor(ExecutorResponse::Applied {
-        channel,
-        number,
-        sequence: Sequence(number),
-        run_length,
-    });
-}
-
-fn revert_delegations(fixture: &mut Fixture, continuation: Continuation) {
-    let (height, reason) = (fixture.get_height(), EndReason::LeaseExpired);
-    let end = End { height, is_reverted: true, reason, continuation };
-    fixture.delegations.values_mut().for_each(|info| info.end = Some(end.clone()));
-    fixture.disconnect_executor();
-    fixture.disconnect_executor();
-}
-
-/// Reverts every delegation, and grants the resumes. Returns the number of resume transactions.
-fn revert_and_resume(fixture: &mut Fixture) -> usize {
-    let (height, delegation_count) = (fixture.get_height(), fixture.delegations.len() as u64);
-    revert_delegations(fixture, Continuation::Resumable);
-    let submissions = std::mem::take(&mut fixture.submissions);
-    for submission in &submissions {
-        let Body::Resume { delegations, .. } = &submission.signed.transaction.body else {
-            panic!("expected a resume, received {:?}", submission.signed.transaction.body);
-        };
-        let successors = delegations
-            .iter()
-            .map(|number| Ok(create_delegation(fixture, number.0 + delegation_count, 2)));
-        let receipt =
-            Receipt { height, index: 0, result: Ok(Effect::Resumed(successors.collect())) };
-        fixture.send_from_ledger(
-            submission.connection,
-            LedgerResponse::Receipt { id: submission.id, receipt },
-        );
-    }
-    submissions.len()
-}
+use crate::steps::*;
 
 #[test]
 fn resends_only_what_the_executor_did_not_apply_before_a_connection_ended() {
@@ -233,6 +68,7 @@ fn reports_no_state_for_a_rollback_whose_checkpoint_the_ledger_has_dropped() {
     let info = fixture.delegations.get_mut(&1).unwrap();
     info.committed_sequence = Sequence(1);
     info.slots = vec![SlotState { slot: 0, count: 1, epoch_starts: vec![0], rank: RANK }];
+    fixture.has_checkpoints = false;
     let outcome = Outcome::Abandoned(AbandonCause::NotResumed);
     revert_delegations(&mut fixture, Continuation::Terminal(outcome));
     let expected = [
@@ -321,9 +157,13 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
     };
     let error = Box::new(Error::Suspended);
     fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 1, error });
-    send_snapshot(&mut fixture, Sequence(0));
     fixture.advance_time(BLOCK_TIME);
-    assert_eq!(take_slot_numbers(&mut fixture), [1, 1]);
+    let is_apply_or_read = |request: ExecutorRequest<'_>| match request {
+        ExecutorRequest::Apply { .. } => Some("apply"),
+        ExecutorRequest::Read { .. } => Some("read"),
+        _ => None,
+    };
+    assert_eq!(fixture.take_executor_requests(is_apply_or_read), ["apply", "apply"]);
     acknowledge_run(&mut fixture, 0, 1, 1);
     let is_read =
         |request: ExecutorRequest<'_>| Some(request == ExecutorRequest::Read { channel: 0 });
@@ -337,16 +177,22 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
 }
 
 #[test]
-fn paces_a_backlog_and_widens_its_window_until_all_of_it_is_sent() {
+fn paces_a_backlog_and_widens_its_window_only_after_acknowledgements() {
     let (mut fixture, _) = open_handles(1, 1000, true);
     revert_and_resume(&mut fixture);
     grant_opens(&mut fixture, Sequence(0));
-    let first_count = take_slot_numbers(&mut fixture).len();
+    let first_count = take_slot_numbers(&mut fixture).len() as u64;
     assert!((1..100).contains(&first_count), "{first_count} transactions were sent at once");
-    acknowledge_run(&mut fixture, 0, 1, 1);
-    assert_eq!(take_slot_numbers(&mut fixture).len(), 1);
-    fixture.advance_time(Duration::from_millis(1200));
-    assert_eq!(take_slot_numbers(&mut fixture).last(), Some(&1000));
+    fixture.advance_time(Duration::from_secs(5));
+    assert_eq!(take_slot_numbers(&mut fixture), [0; 0], "the executor has answered nothing");
+    let (mut sent_count, mut round_count) = (first_count, 0);
+    while sent_count < 1000 {
+        acknowledge_run(&mut fixture, 0, sent_count, 1);
+        fixture.advance_time(Duration::from_millis(200));
+        sent_count = *take_slot_numbers(&mut fixture).last().unwrap();
+        round_count += 1;
+    }
+    assert!(round_count <= 6, "the backlog took {round_count} round trips");
 }
 
 #[test]
@@ -360,49 +206,84 @@ fn resumes_5000_handles_in_full_batches_without_waiting_for_a_timer() {
 }
 
 #[test]
-fn revokes_only_a_silent_executor_that_renews_while_the_client_is_running() {
-    let (mut fixture, _) = open_handles(1, 0, false);
-    fixture.now += Duration::from_secs(30);
-    fixture.advance_time(Duration::from_secs(10));
-    assert_eq!(fixture.submissions.len(), 0, "the client was paused");
+fn completes_a_revoke_only_after_the_successor_of_a_pending_resume_has_ended() {
+    let (mut fixture, handles) = open_handles(1, 0, true);
+    revert_delegations(&mut fixture, Continuation::Resumable);
+    let resume = fixture.submissions.pop_front().unwrap();
+    fixture.core.request_revoke(fixture.now, handles[0]);
+    fixture.advance_time(3 * BLOCK_TIME);
+    assert!(fixture.core.poll_revoke_result().is_none());
 
-    (fixture.is_executor_silent, fixture.renewal_height) = (true, Some(fixture.get_height()));
-    fixture.advance_time(Duration::from_secs(10));
-    assert_eq!(fixture.submissions.len(), 0, "the executor is dead");
+    let successor = create_delegation(&mut fixture, 2, 2);
+    send_receipt(&mut fixture, &resume, Effect::Resumed(vec![Ok(successor)]));
+    fixture.advance_time(3 * BLOCK_TIME);
+    assert_eq!(take_bodies(&mut fixture), [Body::Revoke(vec![successor.number])]);
+    assert!(fixture.core.poll_revoke_result().is_none());
 
-    fixture.renewal_height = None;
-    fixture.advance_time(Duration::from_secs(1));
-    let bodies: Vec<_> =
-        fixture.submissions.iter().map(|entry| &entry.signed.transaction.body).collect();
-    assert_eq!(bodies, [&Body::Revoke(vec![DelegationNumber(1)])]);
-}
-
-/// Returns the submissions of `handle_count` handles whose executor renews but is silent.
-fn list_automatic_revokes(handle_count: u64, budget: Budget) -> Vec<Body> {
-    let (mut fixture, _) = open_handles(handle_count, 0, false);
-    (fixture.parameters.budget, fixture.is_executor_silent) = (budget, true);
-    fixture.advance_time(Duration::from_millis(3500));
-    fixture.submissions.into_iter().map(|entry| entry.signed.transaction.body).collect()
+    revert_delegations(&mut fixture, Continuation::Resumable);
+    fixture.advance_time(5 * BLOCK_TIME);
+    assert!(matches!(fixture.core.poll_revoke_result(), Some((_, Ok(())))));
+    assert_eq!(take_bodies(&mut fixture), []);
 }
 
 #[test]
-fn revokes_only_its_own_delegations_under_the_default_budget() {
-    let bodies = list_automatic_revokes(5000, Budget::default());
-    let list_numbers = |body: &Body| match body {
-        Body::Revoke(numbers) => numbers.clone(),
-        other => panic!("{other:?} is not a revoke by number"),
-    };
-    let mut numbers: Vec<_> = bodies.iter().flat_map(list_numbers).collect();
-    numbers.sort_unstable();
-    assert_eq!(numbers, (1..=5000).map(DelegationNumber).collect::<Vec<_>>());
-    assert_eq!(bodies.len(), 5000_usize.div_ceil(64));
-}
-
-#[test]
-fn revokes_the_whole_lease_only_for_many_handles_under_a_lower_budget() {
-    let strict = Budget { max_delegations_per_write: 1, ..Budget::default() };
-    for budget in [strict, Budget { writes_per_s: 100, ..Budget::default() }] {
-        assert!(matches!(list_automatic_revokes(64, budget)[..], [Body::Revoke(_)]));
-        assert!(matches!(list_automatic_revokes(65, budget)[..], [Body::RevokeLease(_)]));
+fn retries_refused_resumes_together_with_a_growing_delay() {
+    let (mut fixture, handles) = open_handles(640, 0, false);
+    revert_delegations(&mut fixture, Continuation::Resumable);
+    let mut round_count = 0;
+    for _ in 0..200 {
+        let submissions = std::mem::take(&mut fixture.submissions);
+        assert!(matches!(submissions.len(), 0 | 10), "{} batches", submissions.len());
+        round_count += submissions.len() / 10;
+        for submission in submissions {
+            let error = Error::Overloaded { reason: String::new(), retry_after_ms: 400 };
+            let refusal = LedgerResponse::Refused { id: submission.id, error };
+            fixture.send_from_ledger(submission.connection, refusal);
+        }
+        fixture.advance_time(Duration::from_millis(50));
     }
+    assert!((5..=9).contains(&round_count), "{round_count} rounds in 10 s");
+    assert_eq!(fixture.core.get_connection_state(handles[0]), ConnectionState::Reconnecting);
+}
+
+#[test]
+fn reports_the_outcomes_of_sent_transactions_after_detaching() {
+    let (mut fixture, handles) = open_handles(1, 3, false);
+    fixture.core.detach_handle(fixture.now, handles[0]);
+    assert!(fixture.core.submit_transaction(handles[0], &TransactionBuffer::new(), None).is_err());
+    fixture.disconnect_executor();
+    grant_opens(&mut fixture, Sequence(2));
+    acknowledge_run(&mut fixture, 0, 3, 1);
+    let info = fixture.delegations.get_mut(&1).unwrap();
+    info.committed_sequence = Sequence(3);
+    info.slots = vec![SlotState { slot: 0, count: 3, epoch_starts: vec![0], rank: RANK }];
+    fixture.advance_time(2 * BLOCK_TIME);
+    let expected = ["applied 1..=2", "applied 3..=3", "committed ..=3", "closed: invalid"];
+    assert_eq!(take_outcomes(&mut fixture), expected);
+}
+
+#[test]
+fn names_the_writer_and_the_changed_keys_of_an_update() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    let mut writes = TransactionBuffer::new();
+    writes.patch(0, 0, &[1]).patch(0, 1, &[2]);
+    fixture.send_from_executor(ExecutorResponse::Update {
+        channel: 0,
+        sequence: Sequence(1),
+        origin: Origin::Slot { slot: 5, number: 1 },
+        writes: writes.as_bytes(),
+    });
+    let Some((_, Event::Update(update))) = fixture.core.drain_events().next() else {
+        panic!("the first event is not an update");
+    };
+    assert_eq!((update.writer, update.list_changed_keys()), (Some(5), vec!["count"]));
+}
+
+#[test]
+fn estimates_the_height_after_a_pause_of_the_process() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.advance_time(Duration::from_secs(15));
+    assert_eq!(fixture.core.estimate_height(fixture.now), fixture.get_height());
+    fixture.now += Duration::from_secs(20);
+    assert_eq!(fixture.core.estimate_height(fixture.now), fixture.get_height());
 }

@@ -2,4 +2,6 @@
 
 mod fixture;
 mod handles;
+mod reachability;
 mod requests;
+mod steps;

@@ -5,7 +5,9 @@ use std::time::Duration;
 use leasehold_client_core::{NodeChoice, ReadOptions, RequestOptions};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
-use leasehold_protocol::{Body, DelegationNumber, Error, Query};
+use leasehold_protocol::{
+    Answer, Body, ChainId, DelegationNumber, Error, Query, Records, WatchFilter,
+};
 
 use crate::fixture::{Fixture, Submission};
 
@@ -95,5 +97,93 @@ fn moves_a_read_off_a_silent_node_and_then_skips_that_node() {
         fixture.exchange_messages();
         fixture.advance_time(Duration::from_millis(delay_ms));
         assert!(fixture.core.poll_reply().is_some_and(|(_, reply)| reply.is_ok()));
+    }
+}
+
+fn start_query(fixture: &mut Fixture, query: Query, timeout: Duration) {
+    let options = RequestOptions { timeout, ..RequestOptions::default() };
+    fixture.core.start_query(fixture.now, query, ReadOptions::default(), options);
+    fixture.exchange_messages();
+}
+
+fn start_watch(fixture: &mut Fixture, prefix: String) -> u64 {
+    fixture.core.start_watch(fixture.now, WatchFilter::Prefix(prefix), fixture.get_height())
+}
+
+fn take_error_codes(fixture: &mut Fixture) -> Vec<&'static str> {
+    let replies = std::iter::from_fn(|| fixture.core.poll_reply());
+    replies.map(|(_, reply)| reply.unwrap_err().get_code()).collect()
+}
+
+#[test]
+fn neither_repeats_nor_fails_a_read_whose_answer_is_arriving() {
+    let mut fixture = Fixture::new();
+    fixture.silent_nodes = (0..5).collect();
+    start_query(&mut fixture, Query::Parameters, Duration::from_secs(1));
+    let (connection, id) = fixture.find_pending_query().unwrap();
+    let records =
+        Records { values: [Some(vec![1; 60_000])].into_iter().collect(), metadata: vec![] };
+    let answer = Answer::Records(records);
+    let response = LedgerResponse::Answer { id, height: fixture.get_height(), answer };
+    fixture.send_slowly(connection, &response, 200);
+    assert!(fixture.core.poll_reply().unwrap().1.is_ok());
+    assert_eq!(fixture.connect_count, 1);
+}
+
+#[test]
+fn shares_one_backoff_among_watches_whose_connections_are_reset() {
+    let mut fixture = Fixture::new();
+    fixture.resets_connections = true;
+    for index in 0..20 {
+        start_watch(&mut fixture, index.to_string());
+    }
+    fixture.advance_time(Duration::from_secs(5));
+    fixture.connect_count = 0;
+    fixture.advance_time(Duration::from_secs(10));
+    assert!((20..=42).contains(&fixture.connect_count), "{} attempts", fixture.connect_count);
+}
+
+#[test]
+fn gives_watches_their_own_connections_and_closes_them_with_the_last_watch() {
+    let mut fixture = Fixture::new();
+    (0..5).for_each(|_| start_query(&mut fixture, Query::Parameters, BLOCK_TIME));
+    let watch = start_watch(&mut fixture, String::new());
+    fixture.advance_time(BLOCK_TIME);
+    assert_eq!(fixture.count_ledger_connections(), 6);
+    fixture.core.stop_watch(watch);
+    fixture.advance_time(BLOCK_TIME);
+    assert_eq!(fixture.count_ledger_connections(), 5);
+    fixture.advance_time(Duration::from_secs(10));
+    assert_eq!(fixture.count_ledger_connections(), 0);
+}
+
+#[test]
+fn refuses_a_query_or_a_watch_that_exceeds_a_frame() {
+    let mut fixture = Fixture::new();
+    let prefix = "a".repeat(2_000_000);
+    start_watch(&mut fixture, prefix.clone());
+    start_query(&mut fixture, Query::ListRecords { prefix, after: None, limit: 1 }, BLOCK_TIME);
+    assert_eq!((take_error_codes(&mut fixture), fixture.connect_count), (vec!["too_large"; 2], 0));
+}
+
+#[test]
+fn fails_every_kind_of_request_when_most_voters_have_another_chain() {
+    let mut fixture = Fixture::new();
+    fixture.ledger_chain_id = ChainId([9; 8]);
+    let starts: [fn(&mut Fixture); 3] = [
+        |fixture| start_query(fixture, Query::Parameters, Duration::from_secs(30)),
+        |fixture| {
+            start_watch(fixture, String::new());
+        },
+        |fixture| {
+            let (key, body) = (fixture.key.clone(), Body::Revoke(Vec::new()));
+            fixture.core.start_submission(fixture.now, key, body, RequestOptions::default());
+        },
+    ];
+    for start in starts {
+        start(&mut fixture);
+        fixture.advance_time(Duration::from_secs(1));
+        let message = fixture.core.poll_reply().unwrap().1.unwrap_err().to_string();
+        assert!(message.contains("0909090909090909"), "{message}");
     }
 }

@@ -36,10 +36,10 @@ pub fn create_client_call(
         }
         "wait_until_writable" => {
             let keys: KeyList = arguments.take("keys")?;
-            let _timeout: Option<std::time::Duration> = arguments.take("timeout_ms")?;
-            to_call(
-                async move { client.wait_until_writable(keys.iter().collect::<Vec<_>>()).await },
-            )
+            let timeout = arguments.take_or("timeout_ms", std::time::Duration::MAX)?;
+            to_call(async move {
+                client.wait_until_writable_for(keys.iter().collect::<Vec<_>>(), timeout).await
+            })
         }
         "get_delegation" => match arguments.take("delegation")? {
             NameOrNumber::Name(name) => {

@@ -34,7 +34,10 @@ pub fn create_handle_call(
         "acknowledge_rollback" => to_call(async move {
             Ok(handle.acknowledge_rollback().map(|rollback| rollback.state.to_value()))
         }),
-        "close" => to_call(async move { handle.release_slot() }),
+        "close" => to_call(async move {
+            handle.detach();
+            Ok(())
+        }),
         "issue_token" => {
             let slot = arguments.take("slot")?;
             let options = read_token_options(arguments)?;

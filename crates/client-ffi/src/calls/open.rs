@@ -91,6 +91,7 @@ where
         "auto_revoke" => auto_revoke,
         "replay_timeout_ms" => replay_timeout,
         "buffer_bytes" => buffer_bytes,
+        "transaction_overhead_bytes" => transaction_overhead_bytes,
     });
     let opening = builder.into_future();
     Ok(Box::pin(async move { opening.await.map(Output::Handle) }))

@@ -40,6 +40,7 @@ pub struct NewDelegation {
 pub enum ExistingDelegation {
     Name(String),
     Number(DelegationNumber),
+    ExactNumber(DelegationNumber),
     Token(Vec<u8>),
 }
 
@@ -64,9 +65,15 @@ impl Client {
         self.create_builder(ExistingDelegation::Name(name.into()))
     }
 
-    /// As [`attach`](Self::attach), but fails with `Error::Ended` if `number` has a successor.
+    /// As [`attach`](Self::attach), for the delegation with `number` or its latest successor.
     pub fn attach_by_number(&self, number: DelegationNumber) -> HandleBuilder<ExistingDelegation> {
         self.create_builder(ExistingDelegation::Number(number))
+    }
+
+    /// As [`attach_by_number`](Self::attach_by_number), but fails with `Error::Ended` if `number`
+    /// has a successor.
+    pub fn attach_exactly(&self, number: DelegationNumber) -> HandleBuilder<ExistingDelegation> {
+        self.create_builder(ExistingDelegation::ExactNumber(number))
     }
 
     /// Opens the slot that a token names, or observes with an observer's token. It needs no key.
@@ -124,8 +131,9 @@ impl<T> HandleBuilder<T> {
         self
     }
 
-    /// Revokes the delegation if its executor renews its lease but is silent to this client for
-    /// 3 s. Enabled by default for the owner.
+    /// Asks for the records back if the executor renews its lease but serves no connection of this
+    /// client for 3 s. It returns them only if no other writer reaches it. Enabled by default for
+    /// the owner.
     pub fn auto_revoke(mut self, is_enabled: bool) -> Self {
         self.options.revokes_automatically = is_enabled;
         self
@@ -149,6 +157,14 @@ impl<T> HandleBuilder<T> {
     /// it, new transactions fail with [`Error::BufferFull`]. The default is 4 MiB.
     pub fn buffer_bytes(mut self, limit: usize) -> Self {
         self.options.buffer_bytes = limit;
+        self
+    }
+
+    /// Makes [`buffer_bytes`](Self::buffer_bytes) limit the uncommitted transactions also without
+    /// replay, and adds `byte_count` to the size of each. It is for callers that keep memory of their
+    /// own per transaction.
+    pub fn transaction_overhead_bytes(mut self, byte_count: usize) -> Self {
+        self.options.transaction_overhead_bytes = byte_count;
         self
     }
 
@@ -238,13 +254,19 @@ impl NewDelegation {
     fn to_body(&self) -> Result<Delegate> {
         let keys = self.keys.clone()?;
         let interval_ms = self.checkpoint_interval.as_millis();
+        let checkpoint_interval_ms = u32::try_from(interval_ms).map_err(|_| {
+            let limit = u32::MAX;
+            Error::invalid(format!(
+                "the checkpoint interval of {interval_ms} ms is above {limit} ms"
+            ))
+        })?;
         Ok(Delegate {
             name: self.name.clone(),
             operations: Bytes::copy_from_slice(self.transaction.resolve_keys(&keys)?.as_bytes()),
             keys,
             placement: self.placement.clone(),
             duration_blocks: count_blocks(self.duration),
-            checkpoint_interval_ms: u32::try_from(interval_ms).unwrap_or(u32::MAX),
+            checkpoint_interval_ms,
             weight: self.weight,
             has_standby: false,
             reassigns: false,
@@ -279,6 +301,9 @@ impl IntoFuture for HandleBuilder<ExistingDelegation> {
                     (Target::Latest(number), Credential::Owner(self.client.get_key()?))
                 }
                 ExistingDelegation::Number(number) => {
+                    (Target::Latest(*number), Credential::Owner(self.client.get_key()?))
+                }
+                ExistingDelegation::ExactNumber(number) => {
                     (Target::Exact(*number), Credential::Owner(self.client.get_key()?))
                 }
                 ExistingDelegation::Token(token) => {

@@ -1,6 +1,7 @@
 //! The handle of a delegation and its successors.
 
 use std::future::Future;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +14,14 @@ use tokio::sync::oneshot;
 
 use crate::driver::{Driver, StreamId, receive_result};
 use crate::{
-    Client, Committed, Error, HandleOptions, Result, Rollback, Started, State, Transaction,
-    TransactionBuffer, TransactionNumber,
+    Client, Committed, ConnectionState, Error, HandleOptions, Result, Rollback, Started, State,
+    Transaction, TransactionBuffer, TransactionNumber,
 };
 use leasehold_client_core::find_key;
 use leasehold_client_core::{Credential, HandleId, Target};
+
+/// A timeout that ends during a download is extended in steps of this length.
+const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One writer slot, or an observer, of a delegation. It reconnects and follows successors.
 ///
@@ -152,6 +156,17 @@ impl Delegation {
         self.get_driver().update_core(|core, now| core.release_slot(now, self.get_id()))
     }
 
+    /// As [`release_slot`](Self::release_slot), but never fails: the slot is released once the
+    /// executor has answered the transactions that it was sent. The others are rejected.
+    pub fn detach(&self) {
+        self.get_driver().update_core(|core, now| core.detach_handle(now, self.get_id()));
+    }
+
+    /// [`Event::Connection`](crate::Event::Connection) reports its changes.
+    pub fn get_connection_state(&self) -> ConnectionState {
+        self.get_driver().update_core(|core, _| core.get_connection_state(self.get_id()))
+    }
+
     /// Reads the applied state, which includes every transaction that was acknowledged before.
     pub async fn read(&self) -> Result<Arc<State>> {
         self.wait_with_timeout("a snapshot", self.get_driver().read_state(self.get_id())).await
@@ -240,8 +255,9 @@ impl Delegation {
 
     fn sign_token(&self, access: Access, validity: Duration) -> Result<String> {
         let key = self.get_client().get_key()?;
-        let (chain_id, height) =
-            self.get_driver().update_core(|core, _| (core.get_chain_id(), core.get_height()));
+        let (chain_id, height) = self
+            .get_driver()
+            .update_core(|core, now| (core.get_chain_id(), core.estimate_height(now)));
         let valid_until_height = height.saturating_add(count_blocks(validity));
         let token = Token { chain_id, signer: key.get_public_key(), valid_until_height, access };
         let encoding = token.sign(&key);
@@ -272,11 +288,20 @@ impl Delegation {
         receiver: oneshot::Receiver<Result<T>>,
     ) -> Result<T> {
         let timeout = self.get_client().request.timeout;
-        let deadline = self.driver.read_clock() + timeout;
-        self.driver.run_until(deadline, receive_result(receiver)).await.unwrap_or_else(|| {
-            let number = self.get_number();
-            Err(Error::Timeout(format!("waited {timeout:?} for {subject} of delegation {number}")))
-        })
+        let (mut result, mut delay) = (pin!(receive_result(receiver)), timeout);
+        loop {
+            let deadline = self.driver.read_clock() + delay;
+            if let Some(result) = self.driver.run_until(deadline, &mut result).await {
+                return result;
+            }
+            if !self.driver.update_core(|core, _| core.is_downloading(self.id)) {
+                let (timeout_ms, number) = (timeout.as_millis(), self.get_number());
+                let message =
+                    format!("waited {timeout_ms} ms for {subject} of delegation {number}");
+                return Err(Error::Timeout(message));
+            }
+            delay = DOWNLOAD_CHECK_INTERVAL;
+        }
     }
 
     fn get_client(&self) -> &Client {

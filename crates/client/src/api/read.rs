@@ -1,12 +1,13 @@
 //! The client's ledger reads.
 
+use std::time::Duration;
+
 use leasehold_protocol::{
-    Answer, Consistency, DelegationInfo, DelegationNumber, Height, KeyList, LeaseInfo, NodeIndex,
-    NodeStatus, Parameters, PrincipalInfo, PublicKey, Query,
+    self as protocol, Answer, Consistency, DelegationInfo, DelegationNumber, Height, KeyList,
+    LeaseInfo, NodeIndex, NodeStatus, Parameters, PrincipalInfo, PublicKey, Query,
 };
 
 use crate::{Client, Error, ReadOptions, Records, Result, State};
-use leasehold_client_core::to_committed_state;
 
 const PAGE_LENGTH: u32 = 1024;
 
@@ -70,12 +71,24 @@ impl Client {
         &self,
         keys: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Records> {
-        let keys = KeyList::new(keys)?;
+        self.wait_until_writable_for(keys, Duration::MAX).await
+    }
+
+    /// As [`wait_until_writable`](Self::wait_until_writable), but fails with `Delegated` if a key is
+    /// still locked after `timeout`.
+    pub async fn wait_until_writable_for(
+        &self,
+        keys: impl IntoIterator<Item = impl AsRef<str>>,
+        timeout: Duration,
+    ) -> Result<Records> {
+        let (keys, deadline) = (KeyList::new(keys)?, self.driver.read_clock() + timeout);
         let mut options = ReadOptions::default();
         loop {
             let records = self.read_with_options(keys.clone(), options).await?;
-            if records.iter().all(|record| record.delegation.is_none()) {
-                return Ok(records);
+            let lock = records.iter().find_map(|record| Some((record.key, record.delegation?.0)));
+            let Some((key, delegation)) = lock else { return Ok(records) };
+            if self.driver.read_clock() >= deadline {
+                return Err(protocol::Error::Delegated { key: key.to_owned(), delegation }.into());
             }
             options.consistency = Consistency::MinHeight(records.height + 1);
         }
@@ -115,7 +128,7 @@ impl Client {
     /// Returns the last committed checkpoint of an active or recently reverted delegation.
     pub async fn get_checkpoint(&self, number: DelegationNumber) -> Result<State> {
         query!(self, Query::Checkpoint(number), (_, Answer::Checkpoint(state)) => state)
-            .map(|state| to_committed_state(number, state))
+            .map(|state| State::from_checkpoint(number, state))
             .ok_or_else(|| Error::not_found(format!("a checkpoint of delegation {number}")))
     }
 

@@ -4,7 +4,7 @@
 //! a delegation's state leaves through [`Channels::send_message`].
 
 use leasehold_protocol::wire::{CloseReason, ExecutorResponse, append_value, get_update_cost};
-use leasehold_protocol::{ChainId, Error, Height, PrincipalId, PublicKey, TransactionEntry};
+use leasehold_protocol::{ChainId, Error, Height, PrincipalId, PublicKey, Time, TransactionEntry};
 
 use super::connection::{Channel, ChannelAddress, ConnectionId, Overflow};
 use super::connections::{Connections, Priority};
@@ -32,6 +32,15 @@ impl Channels {
 
     pub fn count_slow_consumers(&self) -> u64 {
         self.slow_consumer_count
+    }
+
+    /// Returns when bytes last arrived from a writer of `delegation` that hears the executor.
+    pub fn get_writer_contact_time(&self, delegation: &Delegation) -> Time {
+        let writers = (delegation.channels.iter())
+            .filter(|&&address| self.connections.get_channel(address).slot.is_some());
+        writers
+            .filter_map(|address| self.connections[address.connection].contact_time)
+            .fold(delegation.former_writer_contact, Time::max)
     }
 
     pub fn bind_channel(
@@ -126,7 +135,7 @@ impl Channels {
     ) {
         let connection = &mut self.connections[address.connection];
         if let Some(channel) = connection.close_channel(address.channel, reason) {
-            unlist_channel(&mut delegations[channel.delegation], address);
+            unlist_channel(delegations, &channel, address, connection.contact_time);
             self.connections.queue_output(address.connection, Priority::Notice);
         }
     }
@@ -162,9 +171,10 @@ impl Channels {
     }
 
     fn unbind_connection(&mut self, delegations: &mut Delegations, connection: ConnectionId) {
+        let contact_time = self.connections[connection].contact_time;
         for (id, channel) in self.connections[connection].take_channels() {
             let address = ChannelAddress { connection, channel: id };
-            unlist_channel(&mut delegations[channel.delegation], address);
+            unlist_channel(delegations, &channel, address, contact_time);
         }
     }
 
@@ -213,7 +223,15 @@ impl Channels {
     }
 }
 
-fn unlist_channel(delegation: &mut Delegation, address: ChannelAddress) {
+fn unlist_channel(
+    delegations: &mut Delegations,
+    channel: &Channel,
+    address: ChannelAddress,
+    contact_time: Option<Time>,
+) {
+    let delegation = &mut delegations[channel.delegation];
+    let writer_contact = channel.slot.and(contact_time).unwrap_or_default();
+    delegation.former_writer_contact = delegation.former_writer_contact.max(writer_contact);
     delegation.channels.retain(|other| *other != address);
     delegation.subscribers.retain(|other| *other != address);
 }

@@ -2,7 +2,7 @@
 
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::prefetch_memory;
-use leasehold_protocol::{Assignment, Grant, PrincipalId, Terms};
+use leasehold_protocol::{Assignment, Grant, PrincipalId, Terms, Time};
 use smallvec::SmallVec;
 
 use super::capacity::Usage;
@@ -24,6 +24,8 @@ pub(super) struct Delegation {
     pub owner: PrincipalId,
     pub terms: Terms,
     pub granted_bytes: u32,
+    /// The last contact on a writer's channel that has since closed.
+    pub former_writer_contact: Time,
 }
 
 impl Delegation {
@@ -37,6 +39,7 @@ impl Delegation {
             assignment: grant.assignment,
             owner: grant.owner,
             terms,
+            former_writer_contact: Time::ZERO,
             granted_bytes: value_bytes as u32,
             committed: CommittedState::new(grant),
         }

@@ -1,6 +1,6 @@
 //! Routes the ledger's input to the engine's parts: responses, and the events of the lease's feed.
 
-use leasehold_protocol::wire::{CloseReason, LedgerResponse};
+use leasehold_protocol::wire::{CloseReason, LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
     TransactionId,
@@ -11,6 +11,7 @@ use super::delegations::DelegationIndex;
 use super::feed::{Feed, FeedItem};
 use super::loader::Loaded;
 use super::schedule::Urgency;
+use super::unreachable::sign_revoke;
 use super::{Engine, LedgerAction};
 
 /// The work of one call to `process_feed`, in bytes of granted records.
@@ -185,7 +186,7 @@ impl Engine {
             | LeaseEvent::Promoted { .. }
             | LeaseEvent::GroupEnded(_) => {}
             LeaseEvent::LeaseExpired => self.abandon_lease(),
-            LeaseEvent::ReportedUnreachable(_) => {}
+            LeaseEvent::ReportedUnreachable(number) => self.unreachable.add_report(number),
         }
         0
     }
@@ -220,6 +221,18 @@ impl Engine {
             );
             self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
             self.maintain_lease(now);
+            self.revoke_unreachable(height, now);
+        }
+    }
+
+    fn revoke_unreachable(&mut self, height: Height, now: Time) {
+        let Some(lease) = self.lease.get_id() else { return };
+        let Self { unreachable, delegations, channels, voters, config, .. } = self;
+        for revoke in unreachable.check_reports((lease, height), delegations, channels, now) {
+            tracing::warn!(owner = %revoke.owner, numbers = ?revoke.numbers, "no writer reaches these delegations");
+            let (id, transaction) =
+                (voters.allocate_request_id(), sign_revoke(config, revoke).encoding);
+            voters.send_to_leader(LedgerRequest::Submit { id, transaction });
         }
     }
 

@@ -6,6 +6,7 @@
 //! | Part | Owns |
 //! |---|---|
 //! | `Turn` | One connection's requests, while they are handled |
+//! | `UnreachableReports` | The delegations whose owner cannot reach this executor |
 //! | `Channels` | Client connections, their channels, and the tokens that opened them |
 //! | `Checkpointer` | Credits, and the commits in flight |
 //! | `LeaseKeeper` | The registration, the self-fence and the time of the next renewal |
@@ -38,6 +39,7 @@ mod schedule;
 mod status;
 mod tokens;
 mod turn;
+mod unreachable;
 mod uplink;
 mod upload;
 mod voters;
@@ -57,6 +59,7 @@ use self::lease::LeaseKeeper;
 pub use self::status::{Counters, EngineStatus};
 pub use self::turn::MAX_QUEUE_DELAY;
 use self::turn::Turn;
+use self::unreachable::UnreachableReports;
 use self::voters::Voters;
 
 #[derive(Clone, Debug)]
@@ -100,6 +103,7 @@ pub struct Engine {
     delegations: Delegations,
     checkpointer: Checkpointer,
     channels: Channels,
+    unreachable: UnreachableReports,
     transition: Transition,
     counters: Counters,
 }
@@ -113,6 +117,7 @@ impl Engine {
             delegations: Delegations::new(config.capacity_bytes),
             checkpointer: Checkpointer::default(),
             channels: Channels::new(config.chain_id),
+            unreachable: UnreachableReports::default(),
             transition: Transition::default(),
             counters: Counters::default(),
             config,

@@ -4,6 +4,7 @@
 mod leases;
 mod log;
 mod model;
+mod revokes;
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ pub struct Checker {
     blocks: Vec<Arc<BlockRecord>>,
     log: log::LogHistory,
     leases: leases::LeaseHistory,
+    pub revokes: revokes::RevokeHistory,
     pub model: Model,
 }
 
@@ -31,6 +33,7 @@ impl Checker {
             blocks: Vec::new(),
             log: Default::default(),
             leases: Default::default(),
+            revokes: Default::default(),
             model: Model::new(),
         }
     }
@@ -60,6 +63,7 @@ impl Checker {
             self.blocks.push(block.clone());
             self.check_budget(&block);
             self.check_seal_time(&block);
+            self.check_automatic_revokes(counters);
             self.check_delegations(now, counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
             self.model.check_block(&previous_state, &block);

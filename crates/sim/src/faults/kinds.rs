@@ -17,6 +17,8 @@ const MAX_LOST_DISKS: usize = 2;
 /// A drain is killed after this long, as a service manager does.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
+const MIN_DROP_INTERVAL: Duration = Duration::from_secs(3);
+
 /// An executor is still healthy after one such pause, counting the harness's own granularity.
 const MAX_HEALTHY_PAUSE: Duration = Duration::from_millis(2_800);
 const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
@@ -24,7 +26,7 @@ const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 28] = [
+pub const FAULTS: [(&str, StartFault); 32] = [
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
@@ -52,6 +54,10 @@ pub const FAULTS: [(&str, StartFault); 28] = [
     ("fault.client_kill", |faults, world| faults.kill(pick_running(CLIENTS, world)?, world)),
     ("fault.client_pause", |faults, world| faults.pause(pick_running(CLIENTS, world)?, world)),
     ("fault.client_cut_from_ledger", |faults, world| faults.cut(CLIENTS, LEDGER_NODES, world)),
+    ("fault.client_cut_from_executors", |faults, world| faults.cut(CLIENTS, EXECUTORS, world)),
+    ("fault.client_slow_link", Faults::limit_client_bandwidth),
+    ("fault.client_congested_link", Faults::congest_client_link),
+    ("fault.client_connections_dropped", Faults::drop_client_connections),
     ("fault.connection_delay", Faults::delay_connections),
     ("fault.connection_reset", Faults::reset_connections),
     ("fault.random_links", Faults::block_random_links),
@@ -298,6 +304,33 @@ impl Faults {
         world.context.write_trace(index, format_args!("limit to {bytes_per_s} B/s"));
         let links = world.context.limit_bandwidth(index, VOTERS, bytes_per_s);
         self.add_undo(Undo::RestoreBandwidth(links))
+    }
+
+    fn limit_client_bandwidth(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(CLIENTS, world)?;
+        let bytes_per_s = [4_000, 8_000, 96_000][world.context.rng.random_range(0..3)];
+        world.context.write_trace(index, format_args!("limit to {bytes_per_s} B/s"));
+        let links = world.context.limit_bandwidth(index, 0..EXECUTORS.end, bytes_per_s);
+        self.add_undo(Undo::RestoreBandwidth(links))
+    }
+
+    fn congest_client_link(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(CLIENTS, world)?;
+        world.context.write_trace(index, format_args!("congest connections"));
+        world.context.network.congestion_fault_counts[index] += 1;
+        self.add_undo(Undo::EndCongestion(index))
+    }
+
+    /// New connections work, so the fault does not repeat before the client could open one.
+    fn drop_client_connections(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(CLIENTS, world)?;
+        if self.undos.iter().any(|(_, undo)| matches!(undo, Undo::AllowDrop(it) if *it == index)) {
+            return None;
+        }
+        world.context.write_trace(index, format_args!("drop connections"));
+        world.context.drop_connections(index);
+        self.end_time = world.context.now + MIN_DROP_INTERVAL;
+        self.add_undo(Undo::AllowDrop(index))
     }
 
     fn delay_connections(&mut self, world: &mut World) -> Option<()> {

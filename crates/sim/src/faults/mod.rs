@@ -27,6 +27,8 @@ enum Undo {
     RestoreDatagrams,
     RestoreConnections(ProcessIndex),
     RestoreCredits(ProcessIndex),
+    EndCongestion(ProcessIndex),
+    AllowDrop(ProcessIndex),
     RestoreBandwidth([LinkId; 2]),
     EndExecutorFault(ProcessIndex),
     KillDraining(ProcessIndex),
@@ -137,7 +139,8 @@ impl Faults {
             Undo::RestoreConnections(index) => context.network.delay_fault_counts[index] -= 1,
             Undo::RestoreCredits(index) => context.network.credit_fault_counts[index] -= 1,
             Undo::RestoreBandwidth(links) => context.lift_bandwidth_limit(links),
-            Undo::EndExecutorFault(_) => {}
+            Undo::EndCongestion(index) => context.network.congestion_fault_counts[index] -= 1,
+            Undo::EndExecutorFault(_) | Undo::AllowDrop(_) => {}
             Undo::KillDraining(index) => {
                 context.checker.record_executor_fault(index);
                 world.stop_process(index);

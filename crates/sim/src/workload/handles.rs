@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_client_core::{Credential, HandleId, Target};
 use leasehold_client_core::{
-    Error, Event, HandleOptions, Rollback, State, Transaction, TransactionNumber,
+    ConnectionState, Error, Event, HandleOptions, Rollback, State, Transaction, TransactionNumber,
 };
+use leasehold_client_core::{Credential, HandleId, Target};
 use leasehold_protocol::{
     Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, KeyList, KeySet,
     Placement, Query, Rule, Scope, Time, Token, TokenOptions,
@@ -219,9 +219,7 @@ impl Workload {
                 610..620 => self.core.request_checkpoint(id),
                 620..630 => drop(self.core.request_read(id)),
                 603..605 if !self.handles[&id].is_last_match => {
-                    if self.core.release_slot(now, id).is_err() {
-                        continue;
-                    }
+                    self.core.detach_handle(now, id);
                     self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
                     context.write_trace(self.process, format_args!("{id:?} releases its slot"));
                     context.increment_counter("client.released");
@@ -229,6 +227,7 @@ impl Workload {
                 630..632 if is_owner => {
                     self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
                     context.write_trace(self.process, format_args!("{id:?} revokes"));
+                    context.checker.revokes.record_explicit_revoke(started.assignment.origin);
                     self.core.request_revoke(now, id);
                 }
                 640..660 if is_owner => self.core.request_resume(now, id),
@@ -316,6 +315,9 @@ impl Workload {
         let handle = self.handles.get_mut(&id).expect("P1: a handle has an event after `Closed`");
         let counter = match event {
             Event::Opened(state) => {
+                if handle.is_writer {
+                    context.checker.record_writer(self.process, id, state.delegation);
+                }
                 handle.state = handle.is_subscribed.then(|| Arc::unwrap_or_clone(state));
                 handle.has_opened = true;
                 "client.opened"
@@ -361,6 +363,7 @@ impl Workload {
                 assert!(numbers.is_empty(), "P1: transactions {numbers:?} never get an outcome");
                 self.handles.remove(&id);
                 self.core.release_handle(id);
+                context.checker.revokes.remove_writer(self.process, id);
                 match *reason {
                     Error::Conflict(_) => "client.resume_conflict",
                     Error::Refused(leasehold_protocol::Error::Displaced) => "client.displaced",
@@ -381,6 +384,10 @@ impl Workload {
                 );
                 "client.snapshot"
             }
+            Event::Connection(ConnectionState::Disconnected) => {
+                return context.checker.revokes.remove_writer(self.process, id);
+            }
+            Event::Connection(_) => "client.connection_state",
             Event::Started(_) | Event::UpdatesDropped => return,
         };
         context.increment_counter(counter);

@@ -1,10 +1,11 @@
-//! The connections' handshake, framing and output buffers.
+//! The connections' handshake, framing and buffers.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{FRAME_HEADER_BYTES, Hello, append_frame, append_value, take_frame};
-use leasehold_protocol::{ChainId, Error, LeaseId, NodeIndex};
+use leasehold_protocol::{ChainId, Error, LeaseId, NodeIndex, Time};
 use serde::Serialize;
 use slotmap::SlotMap;
 
@@ -12,6 +13,13 @@ use slotmap::SlotMap;
 const FRAME_TARGET_BYTES: usize = 16 * 1024;
 /// A buffer that a burst enlarged beyond this size is freed.
 const RETAINED_BUFFER_BYTES: usize = 1024 * 1024;
+const MAX_HELLO_BYTES: usize = 1024;
+/// An incomplete frame of this size is a download. A smaller one may be a heartbeat in two parts.
+const MIN_DOWNLOAD_BYTES: u32 = 1024;
+/// A download counts once it has lasted this long, so that those of a fast link never do.
+const MIN_DOWNLOAD_TIME: Duration = Duration::from_millis(40);
+/// A download without new bytes for this long makes no progress.
+const MAX_DOWNLOAD_GAP: Duration = Duration::from_millis(500);
 
 slotmap::new_key_type! {
     /// Identifies one byte stream. It is never reused.
@@ -35,6 +43,19 @@ pub enum Action {
     Disconnect(ConnectionId),
 }
 
+pub(crate) enum Frame<'a> {
+    /// The peer's first frame. An error means that it has another chain or protocol version.
+    Hello(Result<(), Error>),
+    Messages(&'a [u8]),
+}
+
+/// A period in which every input ended inside a large frame.
+#[derive(Clone, Copy)]
+struct Download {
+    start_time: Time,
+    input_time: Time,
+}
+
 struct Connection {
     /// `None` for an executor.
     node: Option<NodeIndex>,
@@ -44,9 +65,10 @@ struct Connection {
     open_frame: Option<usize>,
     /// An incomplete frame.
     input: Vec<u8>,
+    download: Option<Download>,
 }
 
-pub(super) struct Network {
+pub(crate) struct Network {
     pub chain_id: ChainId,
     connections: SlotMap<ConnectionId, Connection>,
     pub actions: VecDeque<Action>,
@@ -66,9 +88,14 @@ impl Network {
             Peer::Ledger(node) => Some(node),
             Peer::Executor { .. } => None,
         };
-        let connection =
-            Connection { node, has_hello: false, output, open_frame: None, input: Vec::new() };
-        let id = self.connections.insert(connection);
+        let id = self.connections.insert(Connection {
+            node,
+            has_hello: false,
+            output,
+            open_frame: None,
+            input: Vec::new(),
+            download: None,
+        });
         self.actions.extend([Action::Connect(id, peer), Action::Transmit(id)]);
         id
     }
@@ -87,8 +114,27 @@ impl Network {
         self.connections.get(id).is_some_and(|connection| connection.has_hello)
     }
 
+    /// Returns whether large frames are arriving slowly but steadily. Responses wait behind them,
+    /// so that time counts toward no timeout.
+    pub fn is_downloading(&self, id: ConnectionId, now: Time) -> bool {
+        self.connections.get(id).and_then(|connection| connection.download).is_some_and(
+            |Download { start_time, input_time }| {
+                input_time - start_time >= MIN_DOWNLOAD_TIME && now - input_time < MAX_DOWNLOAD_GAP
+            },
+        )
+    }
+
     #[inline]
     pub fn send(&mut self, id: ConnectionId, message: &impl Serialize) {
+        self.append_message(id, |output| append_value(output, message));
+    }
+
+    pub fn send_encoded(&mut self, id: ConnectionId, message: &[u8]) {
+        self.append_message(id, |output| output.extend_from_slice(message));
+    }
+
+    #[inline]
+    fn append_message(&mut self, id: ConnectionId, encode: impl FnOnce(&mut Vec<u8>)) {
         let Some(Connection { output, open_frame, .. }) = self.connections.get_mut(id) else {
             return;
         };
@@ -100,7 +146,7 @@ impl Network {
             output.len() - FRAME_HEADER_BYTES
         });
         let message_start = output.len();
-        append_value(output, message);
+        encode(output);
         let payload_start = frame_start + FRAME_HEADER_BYTES;
         if message_start > payload_start && output.len() - message_start > FRAME_TARGET_BYTES {
             // A message of the maximum size fits the frame limit only by itself.
@@ -131,32 +177,40 @@ impl Network {
         self.connections.get_mut(id).map(|connection| std::mem::take(&mut connection.input))
     }
 
-    pub fn restore_input(&mut self, id: ConnectionId, input: Vec<u8>) {
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.input = input;
+    /// Stores the incomplete frame that remains after an input at `now`. Returns whether it is
+    /// large.
+    pub fn restore_input(&mut self, id: ConnectionId, mut input: Vec<u8>, now: Time) -> bool {
+        let Some(connection) = self.connections.get_mut(id) else { return false };
+        let frame_bytes = input.first_chunk().map_or(0, |header| u32::from_le_bytes(*header));
+        let start_time = connection.download.map_or(now, |download| download.start_time);
+        connection.download =
+            (frame_bytes >= MIN_DOWNLOAD_BYTES).then_some(Download { start_time, input_time: now });
+        if input.is_empty() {
+            clear_buffer(&mut input);
         }
+        connection.input = input;
+        connection.download.is_some()
     }
 
-    /// Removes the next complete frame from `input`. The `Hello` yields an empty payload.
-    pub fn take_payload<'a>(
+    /// Removes the next complete frame from `input`.
+    pub fn take_frame<'a>(
         &mut self,
         id: ConnectionId,
         input: &mut &'a [u8],
-    ) -> Result<Option<&'a [u8]>, Error> {
+    ) -> Result<Option<Frame<'a>>, Error> {
         let Some(connection) = self.connections.get_mut(id) else { return Ok(None) };
-        let max_bytes = if connection.has_hello { MAX_RESPONSE_FRAME_BYTES } else { 1024 };
-        match take_frame(input, max_bytes)? {
-            Some(payload) if !connection.has_hello => {
-                Hello::decode(payload, self.chain_id)?;
-                connection.has_hello = true;
-                Ok(Some(&[]))
-            }
-            payload => Ok(payload),
+        if connection.has_hello {
+            return Ok(take_frame(input, MAX_RESPONSE_FRAME_BYTES)?.map(Frame::Messages));
         }
+        Ok(take_frame(input, MAX_HELLO_BYTES)?.map(|payload| {
+            let result = Hello::decode(payload, self.chain_id).map(drop);
+            connection.has_hello = result.is_ok();
+            Frame::Hello(result)
+        }))
     }
 }
 
-pub(super) fn clear_buffer(buffer: &mut Vec<u8>) {
+fn clear_buffer(buffer: &mut Vec<u8>) {
     buffer.clear();
     if buffer.capacity() > RETAINED_BUFFER_BYTES {
         *buffer = Vec::new();

@@ -10,7 +10,7 @@ const VALIDITY_BLOCKS: u64 = 1500;
 
 /// One token per key and lease, so that an executor verifies it once per connection.
 #[derive(Default)]
-pub(super) struct OwnerTokens {
+pub(crate) struct OwnerTokens {
     /// Each with the height from which it is replaced.
     tokens: BTreeMap<(PublicKey, LeaseId), (Height, Bytes)>,
 }

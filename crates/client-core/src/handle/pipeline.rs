@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::TransactionNumber;
+use crate::{Error, HandleOptions, Result, TransactionBuffer, TransactionNumber};
 
 /// The transaction number, the length of the operations, and the length of the result.
 const HEADER_BYTES: usize = 16;
@@ -67,8 +67,14 @@ pub(super) struct Pipeline {
     /// Limits `in_flight_count`. A rejection resends the rest, so it halves the window, which keeps
     /// the work linear when every transaction is rejected.
     window: u32,
-    /// Limits the bytes in flight, which one transaction may exceed.
-    pub window_bytes: usize,
+    /// The last transaction is a finish that has not been rejected or rolled back.
+    has_finish: bool,
+    has_version_guards: bool,
+    is_checkpoint_requested: bool,
+    /// The limit of `get_buffered_bytes`, and what that adds for each entry of `log`.
+    limit_bytes: usize,
+    overhead_bytes: usize,
+    unapplied_count: usize,
     /// The slot number of the last applied transaction.
     slot_count: u64,
     /// The applied transactions that are not committed. Rejections split the ranges.
@@ -81,16 +87,21 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(retains_applied: bool) -> Self {
+    pub fn new(options: &HandleOptions) -> Self {
         Self {
             log: Vec::new(),
             head: 0,
             unapplied: 0,
             unsent: 0,
-            retains_applied,
+            retains_applied: options.replays || options.transaction_overhead_bytes > 0,
             in_flight_count: 0,
             window: u32::MAX,
-            window_bytes: usize::MAX,
+            has_finish: false,
+            has_version_guards: false,
+            is_checkpoint_requested: false,
+            limit_bytes: options.buffer_bytes,
+            overhead_bytes: options.transaction_overhead_bytes,
+            unapplied_count: 0,
             slot_count: 0,
             applied: SmallVec::new(),
             applied_count: 0,
@@ -100,8 +111,46 @@ impl Pipeline {
         }
     }
 
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.log.len() - self.head
+    #[inline]
+    fn get_buffered_bytes(&self) -> usize {
+        let entry_count = self.unapplied_count + self.applied_count as usize;
+        self.log.len() - self.head + entry_count * self.overhead_bytes
+    }
+
+    /// Returns whether a transaction of `byte_count` bytes needs no call of `reserve_room`.
+    #[inline]
+    pub fn has_ample_room(&self, byte_count: usize) -> bool {
+        !self.has_finish && self.get_buffered_bytes() + byte_count <= self.limit_bytes / 2
+    }
+
+    pub fn reserve_room(&mut self, byte_count: usize) -> Result<()> {
+        let (buffered_bytes, limit) = (self.get_buffered_bytes(), self.limit_bytes);
+        // An empty buffer takes any transaction, so that a small limit cannot block a handle forever.
+        if buffered_bytes > 0 && buffered_bytes + byte_count > limit {
+            return Err(Error::BufferFull { buffered_bytes, limit });
+        }
+        // Only a checkpoint frees the applied transactions.
+        self.is_checkpoint_requested |=
+            self.retains_applied && buffered_bytes + byte_count > limit / 2;
+        Ok(())
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        self.is_checkpoint_requested = true;
+    }
+
+    /// Returns whether to send a requested checkpoint, which follows the queued transactions.
+    #[inline]
+    pub fn take_checkpoint_request(&mut self) -> bool {
+        !self.has_unsent() && std::mem::take(&mut self.is_checkpoint_requested)
+    }
+
+    pub fn has_finish(&self) -> bool {
+        self.has_finish
+    }
+
+    pub fn has_version_guards(&self) -> bool {
+        self.has_version_guards
     }
 
     pub fn get_slot_count(&self) -> u64 {
@@ -135,7 +184,15 @@ impl Pipeline {
     }
 
     #[inline]
-    pub fn push(&mut self, operations: &[u8], result: Option<&[u8]>) -> TransactionNumber {
+    pub fn push(
+        &mut self,
+        transaction: &TransactionBuffer,
+        result: Option<&[u8]>,
+    ) -> TransactionNumber {
+        let operations = transaction.as_bytes();
+        self.has_version_guards |= transaction.has_version_guard();
+        self.has_finish = result.is_some();
+        self.unapplied_count += 1;
         self.last_number += 1;
         if self.log.capacity() == 0 {
             self.log = Vec::with_capacity(INITIAL_CAPACITY);
@@ -145,11 +202,12 @@ impl Pipeline {
     }
 
     /// Returns the next transaction to send and its slot number, if the window allows one.
+    /// `window_bytes` limits the bytes in flight, which one transaction may exceed.
     #[inline]
-    pub fn take_unsent(&mut self) -> Option<(u64, Entry<'_>)> {
+    pub fn take_unsent(&mut self, window_bytes: usize) -> Option<(u64, Entry<'_>)> {
         if !self.has_unsent()
             || self.in_flight_count >= self.window
-            || self.unsent - self.unapplied >= self.window_bytes
+            || self.unsent - self.unapplied >= window_bytes
         {
             return None;
         }
@@ -179,6 +237,7 @@ impl Pipeline {
             _ => self.applied.push(numbers.clone()),
         }
         self.in_flight_count -= count;
+        self.unapplied_count -= count as usize;
         self.window = self.window.saturating_add(count);
         self.slot_count += u64::from(count);
         self.applied_count += u64::from(count);
@@ -227,8 +286,8 @@ impl Pipeline {
         (self.slot_count, self.window) = (slot_count, u32::MAX);
     }
 
-    /// Removes the first unapplied transaction, and rewinds the rest.
-    pub fn remove_first_unapplied(&mut self) -> Option<Entry<'_>> {
+    /// Removes the first unapplied transaction, and rewinds the rest. Returns its number.
+    pub fn remove_first_unapplied(&mut self) -> Option<TransactionNumber> {
         let length = self
             .get_first_unapplied()
             .map(|_| Entry::decode(&self.log[self.unapplied..]).get_length())?;
@@ -237,7 +296,10 @@ impl Pipeline {
         self.head += length;
         self.unapplied += length;
         self.rewind();
-        Some(Entry::decode(&self.log[self.head - length..]))
+        self.unapplied_count -= 1;
+        let entry = Entry::decode(&self.log[self.head - length..]);
+        self.has_finish &= entry.result.is_none();
+        Some(entry.number)
     }
 
     /// Makes the applied transactions unsent again, for a replay.
@@ -245,7 +307,7 @@ impl Pipeline {
         assert!(self.retains_applied, "a replay needs the applied transactions");
         self.unapplied = self.head;
         self.applied.clear();
-        self.applied_count = 0;
+        self.unapplied_count += std::mem::take(&mut self.applied_count) as usize;
         self.rewind();
     }
 
@@ -262,7 +324,10 @@ impl Pipeline {
         let first_applied =
             self.applied.first().filter(|_| includes_applied).map(|range| range.start);
         let first = first_applied.or(self.get_first_unapplied()).unwrap_or(self.last_number + 1);
+        // A finish is the last transaction, so it is lost if any is.
+        self.has_finish &= first > self.last_number;
         self.log.truncate(self.unapplied);
+        self.unapplied_count = 0;
         self.rewind();
         if includes_applied {
             self.take_uncommitted();

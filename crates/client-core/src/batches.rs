@@ -1,0 +1,387 @@
+//! The ledger requests that handles make. Those of one input are merged into batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE};
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{
+    self as protocol, Answer, Assignment, Body, Budget, Consistency, Delegate, DelegationInfo,
+    DelegationNumber, Effect, Height, LeaseId, Placement, PublicKey, Query, SigningKey, Time,
+    UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
+};
+
+use crate::backoff::{Backoff, Schedule};
+use crate::environment::Environment;
+use crate::executors::Executors;
+use crate::ledger::Ledger;
+use crate::{Error, HandleId, ReadOptions, Reply, RequestOptions, Result};
+
+/// Small enough that handling one answer does not delay other handles' acknowledgements.
+const POLL_BATCH_LENGTH: usize = 512;
+const RESUME_SCHEDULE: Schedule =
+    Schedule { initial: Duration::from_millis(200), max: Duration::from_millis(1600) };
+/// A placement's backoff is forgotten after this long without a refusal.
+const RESUME_BACKOFF_RETENTION: Duration = Duration::from_secs(5);
+
+/// A handle, and the delegation that it followed when it made the request.
+pub(crate) type Member = (HandleId, DelegationNumber);
+type SignedGroups<T> = BTreeMap<(PublicKey, T), (Arc<SigningKey>, Vec<Member>)>;
+
+/// Why the core sent a ledger request of its own.
+pub(crate) enum Purpose {
+    Delegate(Member),
+    Fetch(Member),
+    Poll(Vec<Member>),
+    Leases(Vec<LeaseId>),
+    Resume(Placement, Vec<Member>),
+    Revoke(Vec<Member>),
+    Report(Vec<Member>),
+    /// The budget decides how these handles' unreachable lease is reported.
+    Budget(Arc<SigningKey>, LeaseId, Vec<Member>),
+}
+
+/// One handle's share of a reply.
+pub(crate) enum Response {
+    Delegated(Result<Effect>),
+    /// `None` if the query failed.
+    Fetched(Option<(Height, Answer)>),
+    /// `None` if the query failed.
+    Polled(Option<(Height, Option<DelegationInfo>)>),
+    Resumed(Result<Assignment>),
+    RevokeFailed(Error),
+    /// The report named too many delegations for the budget. The next is shorter.
+    ReportTooLarge,
+}
+
+pub(crate) struct Batches {
+    purposes: BTreeMap<RequestId, Purpose>,
+    delegates: Vec<(Member, Arc<SigningKey>, Delegate, RequestOptions)>,
+    queries: Vec<(Query, Purpose)>,
+    /// By the least height of the answer, or `None` for a linearizable one.
+    polls: BTreeMap<Option<Height>, Vec<Member>>,
+    resumes: SignedGroups<Placement>,
+    resume_backoffs: BTreeMap<Placement, Backoff>,
+    revokes: SignedGroups<()>,
+    reports: SignedGroups<LeaseId>,
+    /// Reports leave once per block, so that those of many leases share writes.
+    report_at: Time,
+    /// Transactions that wait for the next flush.
+    transactions: Vec<(Arc<SigningKey>, Body, Purpose)>,
+    /// The delegations in one transaction: one write's worth, or fewer after a `TooLarge`.
+    transaction_length: usize,
+}
+
+impl Batches {
+    pub fn new() -> Self {
+        Self {
+            purposes: BTreeMap::new(),
+            delegates: Vec::new(),
+            queries: Vec::new(),
+            polls: BTreeMap::new(),
+            resumes: BTreeMap::new(),
+            resume_backoffs: BTreeMap::new(),
+            revokes: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            report_at: Time::ZERO,
+            transactions: Vec::new(),
+            transaction_length: ITEMS_PER_WRITE as usize,
+        }
+    }
+
+    pub fn queue_delegate(
+        &mut self,
+        member: Member,
+        key: Arc<SigningKey>,
+        delegate: Delegate,
+        options: RequestOptions,
+    ) {
+        self.delegates.push((member, key, delegate, options));
+    }
+
+    pub fn queue_fetch(&mut self, member: Member, query: Query) {
+        self.queries.push((query, Purpose::Fetch(member)));
+    }
+
+    pub fn queue_poll(&mut self, member: Member, min_height: Option<Height>) {
+        self.polls.entry(min_height).or_default().push(member);
+    }
+
+    /// Returns false while the ledger's last refusal delays all resumes with `placement`.
+    pub fn is_resume_due(&self, now: Time, placement: &Placement) -> bool {
+        self.resume_backoffs.get(placement).is_none_or(|backoff| backoff.is_due(now))
+    }
+
+    pub fn queue_resume(&mut self, member: Member, key: &Arc<SigningKey>, placement: &Placement) {
+        add_member(&mut self.resumes, key, placement.clone(), member);
+    }
+
+    pub fn queue_revoke(&mut self, member: Member, key: &Arc<SigningKey>) {
+        add_member(&mut self.revokes, key, (), member);
+    }
+
+    pub fn queue_report(&mut self, member: Member, key: &Arc<SigningKey>, lease: LeaseId) {
+        add_member(&mut self.reports, key, lease, member);
+    }
+
+    pub fn take_purpose(&mut self, id: RequestId) -> Option<Purpose> {
+        self.purposes.remove(&id)
+    }
+
+    /// Sends everything that is queued.
+    pub fn flush_requests(
+        &mut self,
+        environment: &mut Environment,
+        ledger: &mut Ledger,
+        executors: &mut Executors,
+    ) {
+        let now = environment.now;
+        self.group_transactions(now, executors);
+        for (member, key, mut delegate, options) in self.delegates.drain(..) {
+            delegate.placement.avoid.extend(executors.list_avoided_leases(now));
+            let id = ledger.start_submission(environment, key, Body::Delegate(delegate), options);
+            self.purposes.insert(id, Purpose::Delegate(member));
+        }
+        for (key, body, purpose) in self.transactions.drain(..) {
+            let mut options = RequestOptions::default();
+            match purpose {
+                // The retry is the handles' own, so that a revoke does not wait for it.
+                Purpose::Resume(..) => options.retries_overloaded = false,
+                Purpose::Report(_) => options.timeout = UNREACHABLE_REPORT_INTERVAL,
+                _ => {}
+            }
+            self.purposes.insert(ledger.start_submission(environment, key, body, options), purpose);
+        }
+        let known_height = ledger.nodes.get_height();
+        let mut start_query = |query, min_height: Option<Height>, purpose| {
+            let consistency = min_height.map_or(Consistency::Linearizable, Consistency::MinHeight);
+            let read = ReadOptions { consistency, ..ReadOptions::default() };
+            let id = ledger.start_query(environment, query, read, RequestOptions::default());
+            self.purposes.insert(id, purpose);
+        };
+        for (height, leases) in executors.take_requested_leases() {
+            start_query(Query::Leases(Some(leases.clone())), Some(height), Purpose::Leases(leases));
+        }
+        while let Some((height, members)) = self.polls.pop_first() {
+            for chunk in members.chunks(POLL_BATCH_LENGTH) {
+                let numbers = chunk.iter().map(|&(_, number)| number).collect();
+                let query = Query::Delegations { numbers, with_keys: false };
+                start_query(query, height, Purpose::Poll(chunk.to_vec()));
+            }
+        }
+        for (query, purpose) in self.queries.drain(..) {
+            start_query(query, Some(known_height), purpose);
+        }
+    }
+
+    /// Splits the reply to a request with `purpose` among its handles.
+    pub fn handle_reply(
+        &mut self,
+        environment: &mut Environment,
+        executors: &mut Executors,
+        purpose: Purpose,
+        reply: Result<Reply>,
+    ) -> Vec<(Member, Response)> {
+        let is_too_large = matches!(reply, Err(Error::Refused(protocol::Error::TooLarge { .. })));
+        if let Purpose::Resume(_, members) | Purpose::Revoke(members) | Purpose::Report(members) =
+            &purpose
+            && is_too_large
+        {
+            self.transaction_length = self.transaction_length.min(members.len().div_ceil(2));
+        }
+        match purpose {
+            Purpose::Delegate(member) => vec![(member, Response::Delegated(to_effect(reply)))],
+            Purpose::Fetch(member) => vec![(member, Response::Fetched(to_answer(reply)))],
+            Purpose::Poll(members) => split_polls(members, to_answer(reply)),
+            Purpose::Resume(placement, members) => {
+                let responses = split_resumes(members, to_effect(reply));
+                self.update_resume_backoff(environment, placement, &responses);
+                responses
+            }
+            Purpose::Revoke(members) => split_revoke_failures(members, to_effect(reply)),
+            Purpose::Report(members) if is_too_large => {
+                members.into_iter().map(|member| (member, Response::ReportTooLarge)).collect()
+            }
+            Purpose::Report(_) => Vec::new(),
+            Purpose::Leases(leases) => {
+                let answer = to_answer(reply);
+                for id in leases {
+                    let answer = match &answer {
+                        Some((height, Answer::Leases(live))) => {
+                            Some((*height, live.iter().find(|info| info.id == id)))
+                        }
+                        _ => None,
+                    };
+                    executors.complete_lease_query(environment, id, answer);
+                }
+                Vec::new()
+            }
+            Purpose::Budget(key, lease, members) => {
+                if let Some((_, Answer::Parameters(parameters))) = to_answer(reply) {
+                    self.report_lease(key, lease, members, parameters.budget);
+                }
+                Vec::new()
+            }
+        }
+    }
+
+    fn group_transactions(&mut self, now: Time, executors: &Executors) {
+        while let Some(((_, placement), (key, members))) = self.resumes.pop_first() {
+            let mut avoiding = placement.clone();
+            avoiding.avoid.extend(executors.list_avoided_leases(now));
+            self.queue_chunks(&key, &members, |delegations, chunk| {
+                let body = Body::Resume { delegations, placement: avoiding.clone() };
+                (body, Purpose::Resume(placement.clone(), chunk))
+            });
+        }
+        while let Some((_, (key, members))) = self.revokes.pop_first() {
+            self.queue_chunks(&key, &members, |numbers, chunk| {
+                (Body::Revoke(numbers), Purpose::Revoke(chunk))
+            });
+        }
+        if self.reports.is_empty() || now < self.report_at {
+            return;
+        }
+        self.report_at = now + BLOCK_TIME;
+        let mut short_lists = SignedGroups::new();
+        while let Some(((_, lease), (key, members))) = self.reports.pop_first() {
+            if members.len() > self.transaction_length {
+                self.queries.push((Query::Parameters, Purpose::Budget(key, lease, members)));
+            } else {
+                members
+                    .into_iter()
+                    .for_each(|member| add_member(&mut short_lists, &key, (), member));
+            }
+        }
+        short_lists.into_values().for_each(|(key, members)| self.report_numbers(&key, &members));
+    }
+
+    /// A report of the whole lease costs one write, but it also covers the owner's delegations that
+    /// have no writer. It is used only below the default budget, where a list could break P4's bound.
+    fn report_lease(
+        &mut self,
+        key: Arc<SigningKey>,
+        lease: LeaseId,
+        members: Vec<Member>,
+        budget: Budget,
+    ) {
+        if budget.has_slow_lists() {
+            let body = Body::ReportUnreachable(UnreachableReport::Lease(lease));
+            self.transactions.push((key, body, Purpose::Report(Vec::new())));
+        } else {
+            self.report_numbers(&key, &members);
+        }
+    }
+
+    fn report_numbers(&mut self, key: &Arc<SigningKey>, members: &[Member]) {
+        self.queue_chunks(key, members, |numbers, chunk| {
+            (
+                Body::ReportUnreachable(UnreachableReport::Delegations(numbers)),
+                Purpose::Report(chunk),
+            )
+        });
+    }
+
+    fn queue_chunks(
+        &mut self,
+        key: &Arc<SigningKey>,
+        members: &[Member],
+        create: impl Fn(Vec<DelegationNumber>, Vec<Member>) -> (Body, Purpose),
+    ) {
+        for chunk in members.chunks(self.transaction_length) {
+            let (body, purpose) = create(list_numbers(chunk), chunk.to_vec());
+            self.transactions.push((key.clone(), body, purpose));
+        }
+    }
+
+    /// All batches of one round are refused together, and count as one refusal.
+    fn update_resume_backoff(
+        &mut self,
+        environment: &mut Environment,
+        placement: Placement,
+        responses: &[(Member, Response)],
+    ) {
+        let now = environment.now;
+        self.resume_backoffs
+            .retain(|_, backoff| now - backoff.get_due_time() < RESUME_BACKOFF_RETENTION);
+        // A ledger that grants some resumes is pacing them, so the delay does not grow.
+        if responses.iter().any(|(_, response)| matches!(response, Response::Resumed(Ok(_)))) {
+            self.resume_backoffs.remove(&placement);
+        }
+        let retry_after_ms = responses.iter().find_map(|(_, response)| match response {
+            Response::Resumed(Err(Error::Refused(protocol::Error::Overloaded {
+                retry_after_ms,
+                ..
+            }))) => Some(*retry_after_ms),
+            _ => None,
+        });
+        if let Some(retry_after_ms) = retry_after_ms.filter(|_| self.is_resume_due(now, &placement))
+        {
+            let backoff = self.resume_backoffs.entry(placement).or_default();
+            backoff.start_delay(environment, RESUME_SCHEDULE, retry_after_ms);
+        }
+    }
+}
+
+fn add_member<T: Ord>(groups: &mut SignedGroups<T>, key: &Arc<SigningKey>, id: T, member: Member) {
+    let group = groups.entry((key.get_public_key(), id));
+    group.or_insert_with(|| (key.clone(), Vec::new())).1.push(member);
+}
+
+/// Several handles may share a delegation, and a transaction must not repeat one.
+fn list_numbers(members: &[Member]) -> Vec<DelegationNumber> {
+    let mut numbers: Vec<_> = members.iter().map(|&(_, number)| number).collect();
+    numbers.sort_unstable();
+    numbers.dedup();
+    numbers
+}
+
+fn split_polls(members: Vec<Member>, answer: Option<(Height, Answer)>) -> Vec<(Member, Response)> {
+    let (height, infos) = match answer {
+        Some((height, Answer::Delegations(infos))) => (height, infos),
+        _ => (Height::ZERO, Vec::new()),
+    };
+    let mut answers = infos.into_iter().map(|info| (height, info));
+    members.into_iter().map(|member| (member, Response::Polled(answers.next()))).collect()
+}
+
+fn split_resumes(members: Vec<Member>, effect: Result<Effect>) -> Vec<(Member, Response)> {
+    let numbers = list_numbers(&members);
+    let get_result = |number| match (&effect, numbers.binary_search(&number)) {
+        (Ok(Effect::Resumed(results)), Ok(index)) if index < results.len() => {
+            results[index].clone().map_err(Error::from)
+        }
+        (Ok(_), _) => Err(Error::unexpected_response()),
+        (Err(error), _) => Err(error.clone()),
+    };
+    members.into_iter().map(|member| (member, Response::Resumed(get_result(member.1)))).collect()
+}
+
+fn split_revoke_failures(members: Vec<Member>, effect: Result<Effect>) -> Vec<(Member, Response)> {
+    let find_failure = |number| match &effect {
+        Ok(Effect::Batch { failures }) => failures
+            .iter()
+            .find(|failure| failure.0 == number)
+            .map(|(_, error)| error.clone().into()),
+        Ok(_) => None,
+        Err(error) => Some(error.clone()),
+    };
+    let to_response =
+        |member: Member| Some((member, Response::RevokeFailed(find_failure(member.1)?)));
+    members.into_iter().filter_map(to_response).collect()
+}
+
+fn to_answer(reply: Result<Reply>) -> Option<(Height, Answer)> {
+    match reply {
+        Ok(Reply::Answer(height, answer)) => Some((height, answer)),
+        _ => None,
+    }
+}
+
+fn to_effect(reply: Result<Reply>) -> Result<Effect> {
+    match reply? {
+        Reply::Submitted(submitted) => Ok(submitted.effect),
+        _ => Err(Error::unexpected_response()),
+    }
+}

@@ -1,0 +1,383 @@
+//! The interface that drivers call.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{
+    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, Time, WatchFilter,
+};
+use slotmap::SlotMap;
+
+use crate::batches::Batches;
+use crate::environment::Environment;
+use crate::executors::Executors;
+use crate::handle::Handle;
+use crate::ledger::Ledger;
+use crate::owner_tokens::OwnerTokens;
+use crate::{
+    Action, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions, ReadOptions,
+    Reply, RequestOptions, Result, Rollback, Started, Target, TransactionBuffer, TransactionNumber,
+};
+
+/// The resolution of all timeouts. Normal progress never waits for a tick.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A tick that is this late shows that the process was paused or starved.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
+
+slotmap::new_key_type! {
+    /// Identifies a handle until it is released. It is never reused.
+    pub struct HandleId;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CoreConfig {
+    pub chain_id: ChainId,
+    /// The voters and read replicas. It must not be 0.
+    pub node_count: usize,
+    pub connections_per_executor: usize,
+    /// Must differ between clients, because transaction nonces and holder IDs derive from it.
+    pub seed: [u8; 32],
+}
+
+/// Everything that a handle can act on.
+pub(crate) struct Context {
+    pub environment: Environment,
+    pub ledger: Ledger,
+    pub executors: Executors,
+    pub batches: Batches,
+    pub owner_tokens: OwnerTokens,
+}
+
+/// One client's state.
+///
+/// A driver calls it with commands, with the bytes of its connections, and with
+/// [`handle_timeout`](Self::handle_timeout) at [`get_deadline`](Self::get_deadline). After each
+/// call it drains [`poll_action`](Self::poll_action), [`drain_events`](Self::drain_events),
+/// [`poll_reply`](Self::poll_reply) and [`poll_revoke_result`](Self::poll_revoke_result).
+///
+/// `now` never decreases. Equal seeds and inputs give equal outputs. A method that takes a
+/// [`HandleId`] ignores or refuses a released handle.
+pub struct Core {
+    pub(crate) context: Context,
+    pub(crate) handles: SlotMap<HandleId, Handle>,
+    /// The handles that have timers. A healthy one has none, and costs nothing per tick.
+    unsettled: BTreeSet<HandleId>,
+    replies: VecDeque<(RequestId, Result<Reply>)>,
+    next_tick: Time,
+}
+
+impl Core {
+    pub fn new(config: CoreConfig, now: Time) -> Self {
+        let mut environment = Environment::new(config.chain_id, config.seed, now);
+        let context = Context {
+            ledger: Ledger::new(&mut environment, config.node_count),
+            environment,
+            executors: Executors::new(config.connections_per_executor),
+            batches: Batches::new(),
+            owner_tokens: OwnerTokens::default(),
+        };
+        Self {
+            context,
+            handles: SlotMap::default(),
+            unsettled: BTreeSet::new(),
+            replies: VecDeque::new(),
+            next_tick: now + TICK_INTERVAL,
+        }
+    }
+
+    pub fn get_chain_id(&self) -> ChainId {
+        self.context.environment.network.chain_id
+    }
+
+    /// Returns the greatest known height, plus the blocks that were due since it was reported.
+    pub fn estimate_height(&self, now: Time) -> Height {
+        self.context.ledger.nodes.estimate_height(now)
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        self.next_tick
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if now < self.next_tick {
+            return;
+        }
+        let lateness = now - std::mem::replace(&mut self.next_tick, now + TICK_INTERVAL);
+        if lateness >= PAUSE_THRESHOLD {
+            self.context.executors.restart_timers(now);
+        }
+        let elapsed = TICK_INTERVAL + lateness;
+        self.run_at(now, |core| {
+            for &id in &core.unsettled {
+                if core.handles[id].is_downloading(&core.context) {
+                    core.handles[id].extend_timeouts(elapsed);
+                }
+            }
+            let Context { environment, ledger, executors, .. } = &mut core.context;
+            ledger.handle_tick(environment, elapsed);
+            environment.ready.extend(&core.unsettled);
+            executors.handle_tick(environment).into_iter().for_each(|id| core.close_link(id));
+        });
+    }
+
+    #[inline]
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.environment.network.actions.pop_front()
+    }
+
+    /// Replaces the contents of `buffer` with the bytes to write to `connection`.
+    pub fn take_output(&mut self, connection: ConnectionId, buffer: &mut Vec<u8>) {
+        self.context.environment.network.take_output(connection, buffer);
+    }
+
+    pub fn has_output(&self, connection: ConnectionId) -> bool {
+        self.context.environment.network.has_output(connection)
+    }
+
+    /// Reports that the output of `connection` was taken at `now`. Returns how long the driver
+    /// should let further output accumulate.
+    pub fn record_write(&mut self, now: Time, connection: ConnectionId) -> Option<Duration> {
+        self.context.executors.links.get_mut(connection)?.record_write(now)
+    }
+
+    pub fn drain_events(&mut self) -> impl Iterator<Item = (HandleId, Event)> {
+        self.context.environment.events.drain(..)
+    }
+
+    /// Returns the result of a query, status request, submission or watch.
+    pub fn poll_reply(&mut self) -> Option<(RequestId, Result<Reply>)> {
+        self.replies.pop_front()
+    }
+
+    /// Returns a handle whose records are writable after [`request_revoke`](Self::request_revoke).
+    pub fn poll_revoke_result(&mut self) -> Option<(HandleId, Result<()>)> {
+        self.context.environment.revoke_results.pop()
+    }
+
+    pub fn start_query(
+        &mut self,
+        now: Time,
+        query: Query,
+        read: ReadOptions,
+        options: RequestOptions,
+    ) -> RequestId {
+        self.context.ledger.observe_application_read(now);
+        self.use_ledger(now, |ledger, environment| {
+            ledger.start_query(environment, query, read, options)
+        })
+    }
+
+    pub fn start_status(
+        &mut self,
+        now: Time,
+        node: NodeIndex,
+        options: RequestOptions,
+    ) -> RequestId {
+        self.context.ledger.observe_application_read(now);
+        self.use_ledger(now, |ledger, environment| ledger.start_status(environment, node, options))
+    }
+
+    pub fn start_submission(
+        &mut self,
+        now: Time,
+        key: Arc<SigningKey>,
+        body: Body,
+        options: RequestOptions,
+    ) -> RequestId {
+        self.use_ledger(now, |ledger, environment| {
+            ledger.start_submission(environment, key, body, options)
+        })
+    }
+
+    pub fn start_watch(
+        &mut self,
+        now: Time,
+        filter: WatchFilter,
+        after_height: Height,
+    ) -> RequestId {
+        self.use_ledger(now, |ledger, environment| {
+            ledger.start_watch(environment, filter, after_height)
+        })
+    }
+
+    pub fn stop_watch(&mut self, request: RequestId) {
+        self.context.ledger.stop_watch(&mut self.context.environment, request);
+    }
+
+    /// Creates a handle. It reports `Opened`, or else `Closed` with the reason.
+    pub fn open_handle(
+        &mut self,
+        now: Time,
+        target: Target,
+        credential: Credential,
+        options: HandleOptions,
+    ) -> HandleId {
+        self.run_at(now, |Self { context, handles, .. }| {
+            let id =
+                handles.insert_with_key(|id| Handle::new(context, id, target, credential, options));
+            context.environment.ready.push(id);
+            id
+        })
+    }
+
+    /// Releases the handle's slot and frees the handle. It reports nothing more.
+    pub fn release_handle(&mut self, id: HandleId) {
+        if let Some(mut handle) = self.handles.remove(id) {
+            handle.release_channel(&mut self.context);
+            self.unsettled.remove(&id);
+        }
+    }
+
+    /// As [`detach_handle`](Self::detach_handle), but fails while a transaction is unanswered.
+    pub fn release_slot(&mut self, now: Time, id: HandleId) -> Result<()> {
+        let result = self.update_handle(now, id, |handle, _| handle.release_slot());
+        result.unwrap_or_else(|| Err(Error::not_found("the handle")))
+    }
+
+    /// Refuses new transactions, and releases the slot once the executor has answered those that it
+    /// was sent. The handle reports the outcomes that remain, and then `Closed`.
+    pub fn detach_handle(&mut self, now: Time, id: HandleId) {
+        self.update_handle(now, id, |handle, _| handle.start_draining());
+    }
+
+    /// Queues a transaction, which is a finish if it has a `result`. It causes no event by itself.
+    #[inline]
+    pub fn submit_transaction(
+        &mut self,
+        id: HandleId,
+        transaction: &TransactionBuffer,
+        result: Option<&[u8]>,
+    ) -> Result<TransactionNumber> {
+        let handle = self.handles.get_mut(id).ok_or_else(|| Error::not_found("the handle"))?;
+        handle.submit_transaction(&mut self.context, transaction, result)
+    }
+
+    /// Requests one `Snapshot` event, which `Closed` may preempt.
+    pub fn request_read(&mut self, id: HandleId) -> Result<()> {
+        let handle = self.handles.get_mut(id).ok_or_else(|| Error::not_found("the handle"))?;
+        handle.request_read(&mut self.context)
+    }
+
+    pub fn request_checkpoint(&mut self, id: HandleId) {
+        if let Some(handle) = self.handles.get_mut(id) {
+            handle.request_checkpoint(&mut self.context);
+        }
+    }
+
+    pub fn acknowledge_rollback(&mut self, id: HandleId) -> Option<Arc<Rollback>> {
+        self.handles.get_mut(id)?.acknowledge_rollback()
+    }
+
+    /// Resumes the delegation whenever it is resumable, until a read of the handle is answered.
+    pub fn request_resume(&mut self, now: Time, id: HandleId) {
+        self.update_handle(now, id, |handle, _| handle.request_resume());
+    }
+
+    /// Revokes the delegation and any successor, until [`request_resume`](Self::request_resume).
+    pub fn request_revoke(&mut self, now: Time, id: HandleId) {
+        self.update_handle(now, id, Handle::request_revoke);
+    }
+
+    pub fn set_auto_resume(&mut self, now: Time, id: HandleId, is_enabled: bool) {
+        self.update_handle(now, id, |handle, _| handle.options.resumes_automatically = is_enabled);
+    }
+
+    pub fn set_resume_placement(&mut self, id: HandleId, placement: Placement) {
+        if let Some(handle) = self.handles.get_mut(id) {
+            handle.options.resume_placement = placement;
+        }
+    }
+
+    pub fn get_started(&self, id: HandleId) -> Option<Arc<Started>> {
+        self.handles.get(id)?.get_started()
+    }
+
+    pub fn get_close_reason(&self, id: HandleId) -> Option<&Error> {
+        self.handles.get(id)?.get_close_reason()
+    }
+
+    pub fn is_replay_enabled(&self, id: HandleId) -> bool {
+        self.handles.get(id).is_some_and(|handle| handle.options.replays)
+    }
+
+    pub fn get_connection_state(&self, id: HandleId) -> ConnectionState {
+        self.handles.get(id).map_or(ConnectionState::Disconnected, Handle::get_connection_state)
+    }
+
+    /// Returns whether the handle's responses wait behind a download that makes progress. A
+    /// driver's own timeouts should not expire meanwhile.
+    pub fn is_downloading(&self, id: HandleId) -> bool {
+        self.handles.get(id).is_some_and(|handle| handle.is_downloading(&self.context))
+    }
+
+    fn use_ledger<T>(
+        &mut self,
+        now: Time,
+        start: impl FnOnce(&mut Ledger, &mut Environment) -> T,
+    ) -> T {
+        self.run_at(now, |Self { context, .. }| {
+            start(&mut context.ledger, &mut context.environment)
+        })
+    }
+
+    fn update_handle<T>(
+        &mut self,
+        now: Time,
+        id: HandleId,
+        update: impl FnOnce(&mut Handle, &mut Context) -> T,
+    ) -> Option<T> {
+        self.run_at(now, |Self { context, handles, .. }| {
+            context.environment.ready.push(id);
+            Some(update(handles.get_mut(id)?, context))
+        })
+    }
+
+    /// Runs `input`, and then everything that it made due.
+    #[inline]
+    pub(crate) fn run_at<T>(&mut self, now: Time, input: impl FnOnce(&mut Self) -> T) -> T {
+        self.context.environment.now = now;
+        let output = input(self);
+        self.run_due_work();
+        output
+    }
+
+    fn run_due_work(&mut self) {
+        while !self.context.environment.ready.is_empty()
+            || !self.context.environment.replies.is_empty()
+        {
+            self.route_replies();
+            while !self.context.environment.ready.is_empty() {
+                for id in std::mem::take(&mut self.context.environment.ready) {
+                    let handle = self.handles.get_mut(id);
+                    if handle.is_some_and(|handle| handle.advance_phase(&mut self.context)) {
+                        self.unsettled.insert(id);
+                    } else {
+                        self.unsettled.remove(&id);
+                    }
+                }
+            }
+            let Context { environment, ledger, executors, batches, .. } = &mut self.context;
+            batches.flush_requests(environment, ledger, executors);
+        }
+    }
+
+    fn route_replies(&mut self) {
+        let context = &mut self.context;
+        while let Some((request, reply)) = context.ledger.poll_reply(&mut context.environment) {
+            let Context { environment, executors, batches, .. } = context;
+            let Some(purpose) = batches.take_purpose(request) else {
+                self.replies.push_back((request, reply));
+                continue;
+            };
+            let responses = batches.handle_reply(environment, executors, purpose, reply);
+            for ((id, number), response) in responses {
+                if let Some(handle) = self.handles.get_mut(id) {
+                    handle.handle_ledger_response(context, number, response);
+                    context.environment.ready.push(id);
+                }
+            }
+        }
+    }
+}

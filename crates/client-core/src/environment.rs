@@ -1,0 +1,52 @@
+//! What every mechanism of the core shares: the time, the random numbers and the output queues.
+
+use std::collections::VecDeque;
+
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{ChainId, Time};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::network::Network;
+use crate::{Event, HandleId, Reply, Result};
+
+/// The ID of health probes and leader discovery. No other request has it.
+pub(crate) const PROBE_ID: RequestId = 0;
+
+pub(crate) struct Environment {
+    /// The time of the input that is being handled.
+    pub now: Time,
+    pub random: StdRng,
+    pub network: Network,
+    /// The results of ledger requests, the core's own included.
+    pub replies: VecDeque<(RequestId, Result<Reply>)>,
+    pub events: Vec<(HandleId, Event)>,
+    pub revoke_results: Vec<(HandleId, Result<()>)>,
+    /// The handles to advance before the current call returns.
+    pub ready: Vec<HandleId>,
+    last_request_id: RequestId,
+}
+
+impl Environment {
+    pub fn new(chain_id: ChainId, seed: [u8; 32], now: Time) -> Self {
+        Self {
+            now,
+            random: StdRng::from_seed(seed),
+            network: Network::new(chain_id),
+            replies: VecDeque::new(),
+            events: Vec::new(),
+            revoke_results: Vec::new(),
+            ready: Vec::new(),
+            last_request_id: PROBE_ID,
+        }
+    }
+
+    pub fn allocate_request_id(&mut self) -> RequestId {
+        self.last_request_id += 1;
+        self.last_request_id
+    }
+
+    pub fn fail_request(&mut self, id: RequestId, error: impl Into<crate::Error>) {
+        self.replies.push_back((id, Err(error.into())));
+    }
+}

@@ -1,0 +1,162 @@
+//! What the client knows about one lease: its address, and whether its executor is reachable.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use leasehold_protocol::{Height, LeaseInfo, Time};
+
+use super::health::STALL_DELAY;
+use super::link::IDLE_TIMEOUT;
+use crate::HandleId;
+
+/// Long enough for the stall to be noticed, and for a new connection to fail too.
+const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
+/// The client must have reached the ledger throughout this much of the silence. Otherwise the
+/// client itself was cut off, and its executor connection gets time to recover.
+const MIN_LEDGER_CONTACT: Duration = Duration::from_millis(1200);
+const MAX_LEDGER_ANSWER_AGE: Duration = Duration::from_secs(2);
+/// How long placement avoids a lease that was unreachable.
+const AVOIDANCE_TIME: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reachability {
+    /// The executor serves this client, or may be dead, in which case its lease expires.
+    Undetermined,
+    /// The executor renews its lease, but serves none of this client's connections.
+    Unreachable,
+    Ended,
+}
+
+/// The ledger's answers about a lease since its executor became silent.
+struct Silence {
+    first_height: Height,
+    first_answer_time: Time,
+    last_answer_time: Time,
+}
+
+pub(crate) struct Lease {
+    /// `None` until the ledger has answered.
+    info: Option<LeaseInfo>,
+    reachability: Reachability,
+    /// The handles that wait for `info`.
+    waiting: BTreeSet<HandleId>,
+    is_querying: bool,
+    /// The least height of the next query.
+    query_height: Height,
+    service_time: Time,
+    use_time: Time,
+    avoided_until: Time,
+    silence: Option<Silence>,
+}
+
+impl Lease {
+    pub(super) fn new(now: Time) -> Self {
+        Self {
+            info: None,
+            reachability: Reachability::Undetermined,
+            waiting: BTreeSet::new(),
+            is_querying: false,
+            query_height: Height::ZERO,
+            service_time: now,
+            use_time: now,
+            avoided_until: Time::ZERO,
+            silence: None,
+        }
+    }
+
+    pub fn get_info(&self) -> Option<&LeaseInfo> {
+        self.info.as_ref()
+    }
+
+    pub fn get_reachability(&self) -> Reachability {
+        self.reachability
+    }
+
+    pub(super) fn get_address(&self) -> Option<&str> {
+        let info = self.info.as_ref().filter(|_| self.reachability != Reachability::Ended)?;
+        Some(&info.address)
+    }
+
+    pub(super) fn get_query_height(&self) -> Height {
+        self.query_height
+    }
+
+    pub(super) fn is_avoided(&self, now: Time) -> bool {
+        now < self.avoided_until && self.reachability != Reachability::Ended
+    }
+
+    /// Records that `handle` needs the lease, which existed at `height`. Returns whether to query
+    /// the ledger, because the address is unknown or the executor is silent.
+    pub(super) fn observe_use(&mut self, now: Time, height: Height, handle: HandleId) -> bool {
+        self.use_time = now;
+        self.query_height = self.query_height.max(height);
+        if self.reachability == Reachability::Ended {
+            return false;
+        }
+        if self.info.is_none() {
+            self.waiting.insert(handle);
+        }
+        let needs_query = self.info.is_none() || self.is_silent(now);
+        needs_query && !std::mem::replace(&mut self.is_querying, true)
+    }
+
+    /// Records one of the lease's connections, and when the executor last served it.
+    pub(super) fn observe_link(&mut self, now: Time, service_time: Option<Time>) {
+        self.use_time = now;
+        self.service_time = self.service_time.max(service_time.unwrap_or_default());
+    }
+
+    /// Records the ledger's answer, or a failed query. Returns the handles that waited for it.
+    pub(super) fn complete_query(
+        &mut self,
+        now: Time,
+        answer: Option<(Height, Option<&LeaseInfo>)>,
+    ) -> BTreeSet<HandleId> {
+        self.is_querying = false;
+        let Some((height, info)) = answer else { return BTreeSet::new() };
+        self.query_height = height + 1;
+        match info {
+            Some(info) => self.info = Some(info.clone()),
+            None => self.reachability = Reachability::Ended,
+        }
+        if self.is_silent(now) {
+            let first =
+                Silence { first_height: height, first_answer_time: now, last_answer_time: now };
+            self.silence.get_or_insert(first).last_answer_time = now;
+        }
+        std::mem::take(&mut self.waiting)
+    }
+
+    /// Discounts time for which this process did not run.
+    pub(super) fn restart_timers(&mut self) {
+        self.silence = None;
+    }
+
+    /// Returns false if nothing needs the lease any more.
+    pub(super) fn handle_tick(&mut self, now: Time) -> bool {
+        let is_silent = self.is_silent(now);
+        self.silence.take_if(|silence| {
+            !is_silent || now - silence.last_answer_time > MAX_LEDGER_ANSWER_AGE
+        });
+        let renewal_height = self.info.as_ref().map_or(Height::ZERO, |info| info.renewal_height);
+        let is_unreachable = now - self.service_time >= UNREACHABLE_DELAY
+            && self.silence.as_ref().is_some_and(|silence| {
+                renewal_height > silence.first_height
+                    && silence.last_answer_time - silence.first_answer_time >= MIN_LEDGER_CONTACT
+            });
+        if self.reachability != Reachability::Ended {
+            self.reachability =
+                if is_unreachable { Reachability::Unreachable } else { Reachability::Undetermined };
+        }
+        if is_unreachable {
+            self.avoided_until = now + AVOIDANCE_TIME;
+        } else if !is_silent {
+            self.avoided_until = Time::ZERO;
+        }
+        self.is_querying || now < (self.use_time + IDLE_TIMEOUT).max(self.avoided_until)
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        now - self.service_time >= STALL_DELAY
+    }
+}

@@ -1,0 +1,208 @@
+//! One connection to an executor, and its table of channels.
+
+use std::time::Duration;
+
+use leasehold_protocol::wire::{ChannelId, ExecutorRequest, MAX_CHANNELS};
+use leasehold_protocol::{LeaseId, Time};
+
+use super::coalescing::Coalescer;
+use super::health::{Condition, Health, LeaseState};
+use crate::HandleId;
+use crate::environment::Environment;
+use crate::network::{ConnectionId, Network};
+
+/// A connection without handles is kept this long.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stalled connection is normally replaced once a new one works. This limit frees the rest.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ChannelUse {
+    Free,
+    Bound(HandleId),
+    /// The handle left before `Opened`, until which no `Close` may be sent.
+    Abandoned,
+    Closing,
+}
+
+pub(crate) struct Link {
+    connection: ConnectionId,
+    pub(super) lease: LeaseId,
+    pub(super) is_dedicated: bool,
+    channels: Vec<ChannelUse>,
+    free_channels: Vec<ChannelId>,
+    bound_count: usize,
+    pub(super) start_time: Time,
+    /// The last tick at which a handle used the link.
+    use_time: Time,
+    has_pinged: bool,
+    pub(super) health: Health,
+    condition: Condition,
+    coalescer: Coalescer,
+}
+
+impl Link {
+    pub(super) fn new(now: Time, connection: ConnectionId, lease: LeaseId) -> Self {
+        Self {
+            connection,
+            lease,
+            is_dedicated: false,
+            channels: Vec::new(),
+            free_channels: Vec::new(),
+            bound_count: 0,
+            start_time: now,
+            use_time: now,
+            has_pinged: false,
+            health: Health::new(now),
+            condition: Condition::Healthy,
+            coalescer: Coalescer::default(),
+        }
+    }
+
+    pub fn get_condition(&self) -> Condition {
+        self.condition
+    }
+
+    #[inline]
+    pub fn get_handle(&self, channel: ChannelId) -> Option<HandleId> {
+        match self.channels.get(channel as usize)? {
+            ChannelUse::Bound(handle) => Some(*handle),
+            _ => None,
+        }
+    }
+
+    pub fn iter_handles(&self) -> impl Iterator<Item = HandleId> {
+        (0..self.channels.len() as ChannelId).filter_map(|channel| self.get_handle(channel))
+    }
+
+    #[inline]
+    pub fn send_request(&mut self, network: &mut Network, request: &ExecutorRequest<'_>) {
+        network.send(self.connection, request);
+        self.health.observe_request();
+        if let ExecutorRequest::Apply { channel, .. } = *request {
+            self.coalescer.unwritten_channel = Some(channel);
+        }
+    }
+
+    pub fn record_write(&mut self, now: Time) -> Option<Duration> {
+        self.coalescer.record_write(now)
+    }
+
+    /// `is_large_frame` says that the input ended inside a large frame, behind which the
+    /// confirmations wait.
+    pub fn observe_input(&mut self, environment: &mut Environment, is_large_frame: bool) {
+        self.health.observe_input(environment.now);
+        if is_large_frame {
+            self.health.observe_confirmation();
+        }
+        if self.bound_count > 0 && self.health.is_ping_due() {
+            self.send_ping(&mut environment.network);
+        }
+    }
+
+    #[inline]
+    pub fn observe_answer(&mut self, now: Time, channel: ChannelId) {
+        self.health.observe_confirmation();
+        self.coalescer.record_answer(now, channel);
+    }
+
+    /// Handles `Opened`. The first ping tells the executor that its responses arrive, so it precedes
+    /// any transaction, whose upload may take long.
+    pub fn observe_opened(&mut self, network: &mut Network, channel: ChannelId) {
+        if !self.has_pinged {
+            self.send_ping(network);
+        }
+        self.close_abandoned(network, channel);
+    }
+
+    pub(super) fn observe_heartbeat(
+        &mut self,
+        lease: Option<LeaseId>,
+        is_suspended: bool,
+        received_bytes: u64,
+    ) -> LeaseState {
+        let state = match is_suspended {
+            _ if lease != Some(self.lease) => LeaseState::NotHeld,
+            true => LeaseState::Suspended,
+            false => LeaseState::Held,
+        };
+        self.health.observe_heartbeat(state, received_bytes);
+        state
+    }
+
+    /// Returns `None` if every channel is in use.
+    pub(super) fn bind_channel(&mut self, handle: HandleId) -> Option<ChannelId> {
+        let channel = self.free_channels.pop().or_else(|| {
+            let channel = Some(self.channels.len() as ChannelId).filter(|&id| id < MAX_CHANNELS)?;
+            self.channels.push(ChannelUse::Free);
+            Some(channel)
+        })?;
+        self.channels[channel as usize] = ChannelUse::Bound(handle);
+        self.bound_count += 1;
+        Some(channel)
+    }
+
+    /// `needs_close` is false if the channel has not opened, or if the executor has closed it.
+    pub(super) fn unbind_channel(
+        &mut self,
+        network: &mut Network,
+        channel: ChannelId,
+        needs_close: bool,
+    ) {
+        self.bound_count -= 1;
+        self.channels[channel as usize] = ChannelUse::Abandoned;
+        if needs_close {
+            self.close_abandoned(network, channel);
+        }
+    }
+
+    /// Ends an open channel with `Release`. A dedicated connection stays until `Closed` arrives.
+    pub fn release_channel(&mut self, network: &mut Network, channel: ChannelId) {
+        self.bound_count -= 1;
+        self.channels[channel as usize] = ChannelUse::Closing;
+        self.send_request(network, &ExecutorRequest::Release { channel });
+    }
+
+    /// Handles `Closed`, after the channel's handle has detached.
+    pub fn free_channel(&mut self, channel: ChannelId) {
+        if let Some(entry @ (ChannelUse::Abandoned | ChannelUse::Closing)) =
+            self.channels.get_mut(channel as usize)
+        {
+            *entry = ChannelUse::Free;
+            self.free_channels.push(channel);
+        }
+    }
+
+    /// Makes the link's handles ready if its condition changes. Returns false if it should close.
+    pub(super) fn handle_tick(&mut self, environment: &mut Environment) -> bool {
+        let now = environment.now;
+        if self.bound_count > 0 {
+            self.use_time = now;
+        }
+        self.health.count_tick();
+        let condition = self.health.get_condition(now);
+        if std::mem::replace(&mut self.condition, condition) != condition {
+            environment.ready.extend(self.iter_handles());
+        }
+        let is_finished = self.is_dedicated && !self.free_channels.is_empty();
+        !is_finished
+            && now - self.use_time < IDLE_TIMEOUT
+            && self.health.get_delay(now) < STALL_TIMEOUT
+    }
+
+    pub(super) fn is_stalled_in_use(&self) -> bool {
+        self.condition == Condition::Stalled && self.bound_count > 0
+    }
+
+    fn send_ping(&mut self, network: &mut Network) {
+        self.has_pinged = true;
+        self.send_request(network, &ExecutorRequest::Ping);
+    }
+
+    fn close_abandoned(&mut self, network: &mut Network, channel: ChannelId) {
+        if let Some(entry @ ChannelUse::Abandoned) = self.channels.get_mut(channel as usize) {
+            *entry = ChannelUse::Closing;
+            self.send_request(network, &ExecutorRequest::Close { channel });
+        }
+    }
+}

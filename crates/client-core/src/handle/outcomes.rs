@@ -1,0 +1,240 @@
+//! Gives each transaction of a handle exactly one outcome, and recovers from a revert with a replay
+//! or a rollback.
+
+use std::sync::Arc;
+
+use leasehold_protocol::wire::Watermark;
+use leasehold_protocol::{DelegationNumber, Operation, Sequence, Time, Version, decode_operations};
+
+use super::pipeline::Pipeline;
+use crate::environment::Environment;
+use crate::{Committed, Error, Event, HandleId, Rollback, State};
+
+/// The recovery that is pending after a revert.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Recovery {
+    None,
+    /// The lost transactions wait for a successor that is at `seen_sequence`.
+    Replay {
+        deadline: Time,
+    },
+    /// A rollback of everything uncommitted, once the ledger has sent the kept state.
+    RollbackToCheckpoint,
+    /// A replayed transaction was rejected: a rollback of the rest, once a snapshot shows the state.
+    RollbackToSnapshot,
+}
+
+/// The fields that each transaction uses come first, and `repr(C)` keeps them adjacent.
+#[repr(C)]
+pub(super) struct Outcomes {
+    pub pipeline: Pipeline,
+    pub handle: HandleId,
+    /// The delegation that the handle follows.
+    pub delegation: DelegationNumber,
+    /// The greatest sequence whose effects the application may have seen.
+    seen_sequence: Sequence,
+    /// The rollback that the application has not acknowledged.
+    pub rollback: Option<Arc<Rollback>>,
+    /// `None` until the first channel opens.
+    committed_sequence: Option<Sequence>,
+    pub recovery: Recovery,
+    last_ended: DelegationNumber,
+}
+
+impl Outcomes {
+    pub fn new(handle: HandleId, pipeline: Pipeline) -> Self {
+        Self {
+            pipeline,
+            handle,
+            delegation: DelegationNumber(0),
+            seen_sequence: Sequence::ZERO,
+            rollback: None,
+            committed_sequence: None,
+            recovery: Recovery::None,
+            last_ended: DelegationNumber(0),
+        }
+    }
+
+    #[inline]
+    pub fn emit_event(&self, environment: &mut Environment, event: Event) {
+        environment.events.push((self.handle, event));
+    }
+
+    pub fn is_committed(&self, sequence: Sequence) -> bool {
+        Some(sequence) <= self.committed_sequence
+    }
+
+    /// Returns whether a transaction may have been applied, or may still commit.
+    pub fn has_undecided(&self) -> bool {
+        self.pipeline.get_in_flight_count() > 0 || self.pipeline.get_uncommitted_count() > 0
+    }
+
+    /// Returns whether acknowledged transactions await a replay or a rollback.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery != Recovery::None || self.pipeline.get_replay_range().is_some()
+    }
+
+    /// Records state that the application is given.
+    pub fn observe_sequence(&mut self, sequence: Sequence) {
+        self.seen_sequence = self.seen_sequence.max(sequence);
+    }
+
+    /// Reports the in-flight transactions up to `slot_count`, whose acknowledgements were lost.
+    /// None has a sequence above `max_sequence`.
+    pub fn infer_applied(
+        &mut self,
+        environment: &mut Environment,
+        slot_count: u64,
+        max_sequence: Sequence,
+    ) {
+        let count = slot_count.saturating_sub(self.pipeline.get_slot_count());
+        let is_exact = self.seen_sequence + count == max_sequence;
+        self.report_applied(environment, slot_count, max_sequence, is_exact);
+    }
+
+    #[inline]
+    pub fn report_applied(
+        &mut self,
+        environment: &mut Environment,
+        slot_count: u64,
+        sequence: Sequence,
+        is_sequence_exact: bool,
+    ) {
+        let count = slot_count.saturating_sub(self.pipeline.get_slot_count());
+        let mut remaining = count.min(self.pipeline.get_in_flight_count().into()) as u32;
+        while remaining > 0 {
+            let numbers = self.pipeline.mark_applied(remaining);
+            let count = (numbers.end - numbers.start) as u32;
+            remaining -= count;
+            self.observe_sequence(sequence);
+            let (first, delegation) = (numbers.start, self.delegation);
+            let last_sequence = sequence.saturating_sub(remaining.into());
+            self.emit_event(
+                environment,
+                Event::Applied { first, count, delegation, last_sequence, is_sequence_exact },
+            );
+        }
+    }
+
+    /// The first watermark is the handle's starting point, and is not reported.
+    pub fn report_committed(&mut self, environment: &mut Environment, watermark: Watermark) {
+        let Watermark { sequence, height, count } = watermark;
+        let previous = self.committed_sequence.unwrap_or(sequence);
+        self.committed_sequence = Some(previous.max(sequence));
+        if self.pipeline.mark_committed(count) || sequence > previous {
+            let checkpoint = Committed { delegation: self.delegation, sequence, height };
+            let through = self.pipeline.get_last_committed();
+            self.emit_event(environment, Event::Committed { through, checkpoint });
+        }
+    }
+
+    /// Rejects the first unapplied transaction. Returns false if there is none.
+    pub fn reject_first(&mut self, environment: &mut Environment, error: &Error) -> bool {
+        let Some(number) = self.pipeline.remove_first_unapplied() else { return false };
+        self.emit_event(environment, Event::Rejected { number, error: Box::new(error.clone()) });
+        true
+    }
+
+    pub fn reject_unapplied(&mut self, environment: &mut Environment, error: &Error) {
+        while self.reject_first(environment, error) {}
+    }
+
+    /// For a rollback whose state is unknown.
+    pub fn reject_uncommitted(&mut self, environment: &mut Environment, error: &Error) {
+        for number in self.pipeline.take_uncommitted().into_iter().flatten() {
+            self.emit_event(
+                environment,
+                Event::Rejected { number, error: Box::new(error.clone()) },
+            );
+        }
+    }
+
+    /// Handles the delegation's end at `committed_sequence`, and chooses the recovery if the
+    /// application may have seen state that is lost. `replay_deadline` is `None` without replay.
+    pub fn end_delegation(
+        &mut self,
+        committed_sequence: Sequence,
+        is_reverted: bool,
+        replay_deadline: Option<Time>,
+    ) {
+        let uncommitted_count = self.pipeline.get_uncommitted_count();
+        let has_loss = is_reverted || self.is_recovering() || uncommitted_count > 0;
+        if has_loss && self.committed_sequence.is_some() {
+            if self.pipeline.get_replay_range().is_none() {
+                self.observe_sequence(committed_sequence);
+            }
+            // A replay restores what the application saw only if that consists of the checkpoint
+            // and this handle's own transactions, with no other writer's in between.
+            let is_only_writer = self.seen_sequence == committed_sequence + uncommitted_count;
+            self.recovery = match (self.recovery, replay_deadline.filter(|_| is_only_writer)) {
+                (Recovery::None, Some(deadline)) => Recovery::Replay { deadline },
+                (replay @ Recovery::Replay { .. }, Some(_)) => replay,
+                _ => Recovery::RollbackToCheckpoint,
+            };
+            if let Recovery::Replay { .. } = self.recovery {
+                self.pipeline.rewind_applied();
+            }
+        }
+        (self.last_ended, self.seen_sequence) = (self.delegation, committed_sequence);
+    }
+
+    /// Replays or rolls back on a channel that has just opened with `state`.
+    pub fn complete_recovery(&mut self, environment: &mut Environment, state: &State) {
+        match self.recovery {
+            Recovery::None => {}
+            Recovery::Replay { .. } if state.sequence == self.seen_sequence => {
+                self.recovery = Recovery::None;
+                if let Some((first, last)) = self.pipeline.get_replay_range() {
+                    self.translate_version_guards(state);
+                    let delegation = self.delegation;
+                    self.emit_event(environment, Event::Replayed { first, last, delegation });
+                }
+            }
+            _ => self.report_rollback(environment, state.clone(), false),
+        }
+        self.seen_sequence = state.sequence;
+    }
+
+    pub fn report_rollback(
+        &mut self,
+        environment: &mut Environment,
+        state: State,
+        includes_applied: bool,
+    ) {
+        let (first, last) = self.pipeline.roll_back(includes_applied);
+        (self.recovery, self.seen_sequence) = (Recovery::None, state.sequence);
+        let rollback = Arc::new(Rollback { delegation: self.last_ended, state });
+        self.rollback = Some(rollback.clone());
+        self.emit_event(environment, Event::RolledBack { first, last, rollback });
+    }
+
+    /// A successor gives its records new versions. Each guard that passed is replaced with one on
+    /// the version that its record has at that point of the replay.
+    fn translate_version_guards(&mut self, state: &State) {
+        if !self.pipeline.has_version_guards() {
+            return;
+        }
+        let (mut versions, mut sequence) = (state.versions.clone(), state.sequence);
+        self.pipeline.rewrite_replayed(|operations| {
+            let mut output = Vec::with_capacity(operations.len());
+            let mut written = Vec::new();
+            for mut operation in decode_operations(operations).flatten() {
+                match &mut operation {
+                    Operation::ExpectVersion { record, version } => {
+                        *version = versions[usize::from(*record)];
+                    }
+                    Operation::Transfer { record, target, .. } => {
+                        written.extend([*record, *target])
+                    }
+                    other if other.is_guard() => {}
+                    other => written.push(other.get_header().1),
+                }
+                operation.encode(&mut output);
+            }
+            sequence += 1;
+            let version = Version::Executor { delegation: state.delegation, sequence };
+            written.into_iter().for_each(|record| versions[usize::from(record)] = version);
+            output
+        });
+    }
+}

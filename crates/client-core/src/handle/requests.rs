@@ -1,0 +1,89 @@
+//! A handle's requests to the ledger. At most one of each kind is pending.
+
+use std::time::Duration;
+
+use leasehold_protocol::{Height, Query, Time};
+
+use crate::batches::Member;
+use crate::core::Context;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Request {
+    Idle { until: Time },
+    Pending,
+}
+
+impl Request {
+    pub const DUE: Self = Self::Idle { until: Time::ZERO };
+
+    /// Returns whether the caller should send the request now, and makes it pending if so.
+    pub fn try_start(&mut self, now: Time) -> bool {
+        let is_due = matches!(*self, Self::Idle { until } if now >= until);
+        if is_due {
+            *self = Self::Pending;
+        }
+        is_due
+    }
+
+    pub fn complete(&mut self, now: Time, has_failed: bool) {
+        *self = if has_failed { Self::Idle { until: now + RETRY_DELAY } } else { Self::DUE };
+    }
+}
+
+pub(super) struct Requests {
+    pub poll: Request,
+    /// The least height of the next poll. `None` makes it linearizable.
+    pub poll_height: Option<Height>,
+    /// Without a channel, the handle polls the ledger from this time on.
+    pub poll_at: Time,
+    pub fetch: Request,
+    pub resume: Request,
+    /// A resume that timed out may still take effect up to this height.
+    pub resume_validity: Option<Height>,
+    /// Stays pending after a success, for the rest of the delegation.
+    pub revoke: Request,
+    /// The earliest time of the next report of an unreachable executor.
+    pub report_at: Time,
+}
+
+impl Requests {
+    pub fn new() -> Self {
+        Self {
+            poll: Request::DUE,
+            poll_height: None,
+            poll_at: Time::ZERO,
+            fetch: Request::DUE,
+            resume: Request::DUE,
+            resume_validity: None,
+            revoke: Request::DUE,
+            report_at: Time::ZERO,
+        }
+    }
+
+    pub fn start_poll(&mut self, context: &mut Context, member: Member) {
+        if self.poll.try_start(context.environment.now) {
+            // The client's height is common to all handles, so their polls share queries.
+            let known_height = context.ledger.nodes.get_height();
+            let min_height = self.poll_height.map(|height| height.max(known_height));
+            context.batches.queue_poll(member, min_height);
+        }
+    }
+
+    pub fn start_fetch(&mut self, context: &mut Context, member: Member, query: Query) {
+        if self.fetch.try_start(context.environment.now) {
+            context.batches.queue_fetch(member, query);
+        }
+    }
+
+    pub fn raise_poll_height(&mut self, height: Height) {
+        self.poll_height = self.poll_height.max(Some(height));
+    }
+
+    /// Returns whether one of the handle's resumes may yet start a successor.
+    pub fn is_resuming(&self) -> bool {
+        self.resume == Request::Pending
+            || self.resume_validity.is_some_and(|height| self.poll_height <= Some(height))
+    }
+}

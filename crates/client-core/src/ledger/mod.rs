@@ -1,0 +1,379 @@
+//! Requests to the ledger. [`Ledger`] routes responses and failures to the mechanism that they
+//! concern: [`Nodes`], [`Queries`], [`Submissions`] or [`Watches`].
+
+mod nodes;
+mod queries;
+mod submissions;
+mod watches;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
+use leasehold_protocol::{
+    Answer, Body, Effect, Error, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
+    WatchBlock, WatchFilter,
+};
+pub(crate) use nodes::describe_cause;
+use nodes::{Nodes, PROBE_INTERVAL};
+use queries::Queries;
+use submissions::Submissions;
+use watches::Watches;
+
+use crate::backoff::Schedule;
+use crate::environment::{Environment, PROBE_ID};
+use crate::{ConnectionId, NodeChoice, ReadOptions, RequestOptions, Result};
+
+/// A connection that leaves a probe unanswered for this long is replaced.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A probe waits behind the transactions that precede it, which get this rate in bytes per ms.
+const MIN_UPLOAD_RATE: u64 = 16;
+/// The connections stay open this long after an application's request or a transaction.
+const APPLICATION_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// They stay open this long after a handle's lookup, so a player holds none while it plays.
+const LOOKUP_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+const LEADER_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_PENDING_REQUESTS: usize = 1 << 18;
+const OVERLOAD_SCHEDULE: Schedule =
+    Schedule { initial: Duration::from_millis(25), max: Duration::from_millis(1600) };
+const UNAVAILABLE_SCHEDULE: Schedule =
+    Schedule { initial: Duration::from_millis(25), max: Duration::from_millis(200) };
+
+/// A transaction that took effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Submitted {
+    pub height: Height,
+    pub index: u32,
+    pub effect: Effect,
+}
+
+/// The result of a request. A watch has any number of `Block` replies, and an error ends it.
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Answer(Height, Answer),
+    Status(NodeStatus),
+    Submitted(Submitted),
+    Block(WatchBlock),
+}
+
+/// One of the client's connections to the ledger.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    node: NodeIndex,
+    is_for_watches: bool,
+}
+
+pub(crate) struct Ledger {
+    pub nodes: Nodes,
+    /// Watches have their own connections. A node serves those at a lower priority, and a large
+    /// block on them delays no request.
+    watch_nodes: Nodes,
+    queries: Queries,
+    submissions: Submissions,
+    watches: Watches,
+    /// The time of the last read that the application started.
+    application_read_time: Option<Time>,
+    refresh_leader_at: Time,
+    /// Without a pending request, the connections close at this time.
+    close_at: Time,
+}
+
+impl Ledger {
+    pub fn new(environment: &mut Environment, node_count: usize) -> Self {
+        Self {
+            nodes: Nodes::new(environment, node_count),
+            watch_nodes: Nodes::new(environment, node_count),
+            queries: Queries::default(),
+            submissions: Submissions::default(),
+            watches: Watches::default(),
+            application_read_time: None,
+            refresh_leader_at: environment.now + LEADER_REFRESH_INTERVAL,
+            close_at: environment.now,
+        }
+    }
+
+    /// Marks the next query as the application's, of which more are likely to follow.
+    pub fn observe_application_read(&mut self, now: Time) {
+        self.application_read_time = Some(now);
+        self.close_at = now + APPLICATION_IDLE_TIMEOUT;
+    }
+
+    pub fn start_query(
+        &mut self,
+        environment: &mut Environment,
+        query: Query,
+        read: ReadOptions,
+        options: RequestOptions,
+    ) -> RequestId {
+        let id = environment.allocate_request_id();
+        if self.admit_request(environment, id) {
+            let request = LedgerRequest::Query { id, consistency: read.consistency, query };
+            self.queries.start_query(
+                environment,
+                &mut self.nodes,
+                id,
+                &request,
+                read.node,
+                options,
+            );
+        }
+        id
+    }
+
+    pub fn start_status(
+        &mut self,
+        environment: &mut Environment,
+        node: NodeIndex,
+        options: RequestOptions,
+    ) -> RequestId {
+        let id = environment.allocate_request_id();
+        if self.admit_request(environment, id) {
+            let (request, choice) = (LedgerRequest::Status { id }, NodeChoice::Only(node));
+            self.queries.start_query(environment, &mut self.nodes, id, &request, choice, options);
+        }
+        id
+    }
+
+    pub fn start_submission(
+        &mut self,
+        environment: &mut Environment,
+        key: Arc<SigningKey>,
+        body: Body,
+        options: RequestOptions,
+    ) -> RequestId {
+        self.close_at = environment.now + APPLICATION_IDLE_TIMEOUT;
+        let id = environment.allocate_request_id();
+        if self.admit_request(environment, id) {
+            self.submissions.start_submission(environment, &mut self.nodes, id, key, body, options);
+        }
+        id
+    }
+
+    pub fn start_watch(
+        &mut self,
+        environment: &mut Environment,
+        filter: WatchFilter,
+        after_height: Height,
+    ) -> RequestId {
+        self.watch_nodes.copy_leader(&self.nodes);
+        self.watches.start_watch(environment, &mut self.watch_nodes, filter, after_height)
+    }
+
+    pub fn stop_watch(&mut self, environment: &mut Environment, request: RequestId) {
+        self.watches.stop_watch(environment, &self.watch_nodes, request);
+    }
+
+    /// Returns the next result, other than that of a submission's receipt lookup.
+    pub fn poll_reply(
+        &mut self,
+        environment: &mut Environment,
+    ) -> Option<(RequestId, Result<Reply>)> {
+        loop {
+            let (id, reply) = environment.replies.pop_front()?;
+            match self.submissions.take_lookup(id) {
+                Some(id) => self.submissions.handle_lookup(environment, &mut self.nodes, id, reply),
+                None => return Some((id, reply)),
+            }
+        }
+    }
+
+    /// Returns `None` for a connection to an executor, or one that has closed.
+    pub fn find_source(&self, environment: &Environment, id: ConnectionId) -> Option<Source> {
+        let node = environment.network.get_node(id)?;
+        Some(Source { node, is_for_watches: self.watch_nodes.get_connection(node) == Some(id) })
+    }
+
+    pub fn observe_input(&mut self, source: Source) {
+        self.get_nodes(source).observe_input(source.node);
+    }
+
+    pub fn handle_hello(&mut self, environment: &mut Environment, source: Source) {
+        self.get_nodes(source).observe_hello(environment.now, source.node, true);
+        if source.node == self.nodes.get_leader() {
+            self.submissions.send_due(environment, &mut self.nodes);
+        }
+    }
+
+    /// Handles a node of another chain or protocol version. Returns whether most voters are such
+    /// nodes, in which case every request has failed with `error`.
+    pub fn handle_incompatible_node(
+        &mut self,
+        environment: &mut Environment,
+        source: Source,
+        error: &Error,
+    ) -> bool {
+        let nodes = self.get_nodes(source);
+        nodes.observe_hello(environment.now, source.node, false);
+        let is_fatal = nodes.is_majority_incompatible();
+        self.queries.fail_queries(environment, error, |choice| {
+            is_fatal || choice == NodeChoice::Only(source.node)
+        });
+        if is_fatal {
+            self.submissions.fail_submissions(environment, error);
+            self.watches.fail_watches(environment, &self.watch_nodes, error);
+        }
+        is_fatal
+    }
+
+    pub fn handle_response(
+        &mut self,
+        environment: &mut Environment,
+        source: Source,
+        response: LedgerResponse,
+    ) {
+        match response {
+            LedgerResponse::Answer { id: PROBE_ID, height, .. } => {
+                let nodes = self.get_nodes(source);
+                nodes.confirm_height(environment.now, height);
+                nodes.set_suspect(source.node, false);
+            }
+            LedgerResponse::Disconnect(error) => {
+                self.drop_connection(environment, source, &error.to_string());
+            }
+            LedgerResponse::WatchBlock { id, block } => {
+                self.watches.handle_block(environment, &mut self.watch_nodes, id, block);
+            }
+            LedgerResponse::Refused { id, error } if source.is_for_watches => {
+                self.watches.handle_refusal(environment, &self.watch_nodes, id, error);
+            }
+            _ if source.is_for_watches => {}
+            response => self.handle_request_response(environment, source.node, response),
+        }
+    }
+
+    fn handle_request_response(
+        &mut self,
+        environment: &mut Environment,
+        node: NodeIndex,
+        response: LedgerResponse,
+    ) {
+        let Self { nodes, queries, submissions, .. } = self;
+        let now = environment.now;
+        match response {
+            LedgerResponse::Answer { id, height, answer } => {
+                nodes.confirm_height(now, height);
+                queries.handle_answer(environment, nodes, node, id, Reply::Answer(height, answer));
+            }
+            LedgerResponse::Status { id, status } => {
+                let had_height = nodes.has_current_height(now);
+                let leader = nodes.observe_status(now, &status);
+                if let Some(leader) = leader {
+                    submissions.detach_submissions(now, |node| node != leader);
+                }
+                if leader.is_some() || (!had_height && nodes.has_current_height(now)) {
+                    submissions.send_due(environment, nodes);
+                }
+                queries.complete_query(environment, id, Ok(Reply::Status(status)));
+            }
+            LedgerResponse::Receipt { id, receipt } => {
+                nodes.confirm_height(now, receipt.height);
+                submissions.handle_receipt(environment, nodes, id, receipt);
+            }
+            LedgerResponse::Refused { id, error } if submissions.contains(id) => {
+                submissions.handle_refusal(environment, nodes, queries, node, id, error);
+            }
+            LedgerResponse::Refused { id, error } => {
+                queries.handle_refusal(environment, nodes, node, id, error);
+            }
+            LedgerResponse::Undecided { id, leader } => {
+                nodes.abandon_leader(node, leader);
+                submissions.handle_undecided(now, node, id);
+            }
+            // Only executors and administrators ask for the other responses.
+            _ => {}
+        }
+    }
+
+    /// `elapsed` is the time since the previous tick.
+    pub fn handle_tick(&mut self, environment: &mut Environment, elapsed: Duration) {
+        if self.count_requests() > 0 {
+            self.close_at = self.close_at.max(environment.now + LOOKUP_IDLE_TIMEOUT);
+        }
+        if environment.now < self.close_at {
+            self.check_requests(environment, elapsed);
+        } else {
+            self.nodes.close_connections(environment);
+        }
+        if self.watches.is_empty() {
+            return self.watch_nodes.close_connections(environment);
+        }
+        self.check_connections(environment, true);
+        if self.watch_nodes.is_downloading(environment) {
+            self.watches.extend_timeouts(elapsed);
+        }
+        self.watches.check_timeouts(environment, &mut self.watch_nodes);
+    }
+
+    pub fn drop_connection(&mut self, environment: &mut Environment, source: Source, reason: &str) {
+        let node = source.node;
+        self.get_nodes(source).fail_connection(environment, node, reason);
+        if source.is_for_watches {
+            self.watches.redirect_watches(environment, &mut self.watch_nodes, node);
+        } else {
+            self.queries.redirect_queries(environment, &mut self.nodes, node);
+            self.submissions.detach_submissions(environment.now, |target| target == node);
+        }
+    }
+
+    fn check_requests(&mut self, environment: &mut Environment, elapsed: Duration) {
+        self.check_connections(environment, false);
+        let (now, Self { nodes, queries, submissions, .. }) = (environment.now, &mut *self);
+        if nodes.is_downloading(environment) {
+            queries.extend_timeouts(elapsed);
+            submissions.extend_timeouts(elapsed);
+        }
+        queries.check_timeouts(environment, nodes);
+        submissions.check_timeouts(environment, nodes);
+        // A client that only reads has no other occasion to learn which node leads.
+        let is_reading = self.application_read_time.is_some_and(|time| now - time < PROBE_INTERVAL);
+        if is_reading && now >= self.refresh_leader_at && self.submissions.get_count() == 0 {
+            self.refresh_leader_at = now + LEADER_REFRESH_INTERVAL;
+            self.nodes.discover_leader(environment);
+        }
+    }
+
+    /// Replaces silent connections, and probes suspect nodes.
+    fn check_connections(&mut self, environment: &mut Environment, is_for_watches: bool) {
+        for node in 0..self.nodes.get_count() as NodeIndex {
+            let source = Source { node, is_for_watches };
+            let silence = self.get_nodes(source).get_silence(environment.now, node);
+            if silence >= SILENCE_TIMEOUT && silence >= SILENCE_TIMEOUT + self.get_upload_time(node)
+            {
+                let reason = format!("no response for {} ms", silence.as_millis());
+                self.drop_connection(environment, source, &reason);
+            }
+            self.get_nodes(source).probe_if_suspect(environment, node);
+        }
+    }
+
+    fn get_nodes(&mut self, source: Source) -> &mut Nodes {
+        if source.is_for_watches { &mut self.watch_nodes } else { &mut self.nodes }
+    }
+
+    fn get_upload_time(&self, node: NodeIndex) -> Duration {
+        Duration::from_millis(self.submissions.count_sent_bytes(node) / MIN_UPLOAD_RATE)
+    }
+
+    fn count_requests(&self) -> usize {
+        self.queries.get_count() + self.submissions.get_count()
+    }
+
+    /// Refuses request `id` and returns false if the client has too many.
+    fn admit_request(&mut self, environment: &mut Environment, id: RequestId) -> bool {
+        self.close_at = self.close_at.max(environment.now + LOOKUP_IDLE_TIMEOUT);
+        let is_below_limit = self.count_requests() < MAX_PENDING_REQUESTS;
+        if !is_below_limit {
+            let reason = format!("the client has {MAX_PENDING_REQUESTS} pending requests");
+            environment.fail_request(id, Error::Overloaded { reason, retry_after_ms: 100 });
+        }
+        is_below_limit
+    }
+}
+
+fn collect_ids<T>(
+    requests: &BTreeMap<RequestId, T>,
+    filter: impl Fn(&T) -> bool,
+) -> Vec<RequestId> {
+    requests.iter().filter(|(_, request)| filter(request)).map(|(&id, _)| id).collect()
+}

@@ -1,0 +1,319 @@
+//! The ledger nodes as one client sees them: connections, health, the leader and the height.
+
+use std::time::Duration;
+
+use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
+use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::{
+    Consistency, Error, Height, NodeIndex, NodeRole, NodeStatus, Query, Time,
+};
+use rand::Rng;
+
+use crate::backoff::{Backoff, Schedule};
+use crate::environment::{Environment, PROBE_ID};
+use crate::network::{ConnectionId, Peer};
+
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const RECONNECT_SCHEDULE: Schedule =
+    Schedule { initial: Duration::from_millis(100), max: Duration::from_millis(1200) };
+/// A connection that lasted this long after its handshake resets the backoff.
+const STABLE_CONNECTION_TIME: Duration = Duration::from_secs(2);
+/// An older height would shorten a transaction's validity too much.
+const MAX_HEIGHT_AGE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Node {
+    connection: Option<ConnectionId>,
+    hello_time: Option<Time>,
+    reconnect: Backoff,
+    /// Set by a timeout or a failure, and cleared when the node answers a linearizable probe.
+    is_suspect: bool,
+    /// The node's last handshake named another chain or protocol version.
+    is_incompatible: bool,
+    probe_at: Time,
+    /// The time of the node's last answer to a linearizable read.
+    read_time: Time,
+    /// The time of the first probe since the node's last bytes.
+    silent_since: Option<Time>,
+}
+
+pub(crate) struct Nodes {
+    nodes: Vec<Node>,
+    next_node: usize,
+    /// An assumption, which refusals and statuses correct.
+    leader: NodeIndex,
+    term: u64,
+    /// A status or a submission has tested the assumption.
+    is_leader_known: bool,
+    discover_at: Time,
+    /// The greatest height that is known to have committed.
+    height: Height,
+    /// When any server last reported `height`.
+    report_time: Time,
+    /// When a ledger node last reported a current height.
+    confirmation_time: Option<Time>,
+    /// The latest reason that a connection failed, for error messages.
+    last_failure: Option<String>,
+}
+
+impl Nodes {
+    pub fn new(environment: &mut Environment, node_count: usize) -> Self {
+        Self {
+            nodes: (0..node_count).map(|_| Node::default()).collect(),
+            next_node: environment.random.random_range(0..node_count),
+            leader: 0,
+            term: 0,
+            is_leader_known: false,
+            discover_at: environment.now,
+            height: Height::ZERO,
+            report_time: environment.now,
+            confirmation_time: None,
+            last_failure: None,
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
+    /// Adds the blocks that were due since the last report, which a paused process has not read.
+    pub fn estimate_height(&self, now: Time) -> Height {
+        let elapsed_ms = (now - self.report_time).as_millis() as u64;
+        self.height.saturating_add(elapsed_ms / BLOCK_TIME.as_millis() as u64)
+    }
+
+    /// Records a committed height that may be old, such as an executor's.
+    #[inline]
+    pub fn raise_height(&mut self, now: Time, height: Height) {
+        if height >= self.height {
+            (self.height, self.report_time) = (height, now);
+        }
+    }
+
+    /// Records a ledger node's current height.
+    pub(super) fn confirm_height(&mut self, now: Time, height: Height) {
+        if height >= self.height {
+            self.confirmation_time = Some(now);
+        }
+        self.raise_height(now, height);
+    }
+
+    pub(super) fn has_current_height(&self, now: Time) -> bool {
+        self.confirmation_time.is_some_and(|time| now - time < MAX_HEIGHT_AGE)
+    }
+
+    pub(super) fn get_leader(&self) -> NodeIndex {
+        self.leader
+    }
+
+    pub(super) fn copy_leader(&mut self, other: &Self) {
+        (self.leader, self.is_leader_known) = (other.leader, other.is_leader_known);
+    }
+
+    /// Returns the leader if `status` is the newest statement of it.
+    pub(super) fn observe_status(&mut self, now: Time, status: &NodeStatus) -> Option<NodeIndex> {
+        if status.role == NodeRole::Recovering {
+            return None;
+        }
+        self.confirm_height(now, status.height);
+        let is_newer = status.term > self.term
+            || (status.term == self.term && status.role == NodeRole::Leader);
+        let leader = status.leader.filter(|&leader| is_newer && self.is_voter(leader))?;
+        (self.term, self.leader, self.is_leader_known) = (status.term, leader, true);
+        Some(leader)
+    }
+
+    /// Replaces the assumed leader if it is `node`, which does not lead or does not respond.
+    pub(super) fn abandon_leader(&mut self, node: NodeIndex, hint: Option<NodeIndex>) {
+        if self.leader == node {
+            let next_voter = (node + 1) % self.get_voter_count();
+            self.leader =
+                hint.filter(|&hint| hint != node && self.is_voter(hint)).unwrap_or(next_voter);
+        }
+    }
+
+    /// Asks all voters for the leader and the height, at most once per `PROBE_INTERVAL`.
+    pub(super) fn discover_leader(&mut self, environment: &mut Environment) {
+        if environment.now >= self.discover_at {
+            self.discover_at = environment.now + PROBE_INTERVAL;
+            for node in 0..self.get_voter_count() {
+                self.send_probe(environment, node, &LedgerRequest::Status { id: PROBE_ID });
+            }
+        }
+    }
+
+    /// Returns the connection on which a transaction can be signed and sent now. A copy on a
+    /// connection that then fails to open would be in doubt for no reason.
+    pub(super) fn connect_leader(&mut self, environment: &mut Environment) -> Option<ConnectionId> {
+        self.is_leader_known = true;
+        self.connect_node(environment, self.leader).filter(|&connection| {
+            environment.network.is_established(connection)
+                && self.has_current_height(environment.now)
+        })
+    }
+
+    /// Returns the next healthy node in rotation, or else the next that may be connected to. The
+    /// leader comes last: it sends every block to every node, so its link saturates first.
+    pub(super) fn choose_node(&mut self, now: Time) -> Option<NodeIndex> {
+        let node_count = self.nodes.len();
+        let leader = self.is_leader_known.then_some(usize::from(self.leader));
+        let mut rotation = (0..node_count).map(|offset| (self.next_node + offset) % node_count);
+        let healthy = rotation.clone().filter(|&index| !self.nodes[index].is_suspect);
+        let index = (healthy.min_by_key(|&index| Some(index) == leader))
+            .or_else(|| rotation.find(|&index| self.nodes[index].reconnect.is_due(now)))?;
+        self.next_node = index + 1;
+        Some(index as NodeIndex)
+    }
+
+    /// Returns `None` during the backoff after a failure.
+    pub(super) fn connect_node(
+        &mut self,
+        environment: &mut Environment,
+        index: NodeIndex,
+    ) -> Option<ConnectionId> {
+        let node = self.get_node_mut(index);
+        if node.connection.is_none() && node.reconnect.is_due(environment.now) {
+            node.connection = Some(environment.network.connect(Peer::Ledger(index)));
+        }
+        node.connection
+    }
+
+    pub(super) fn get_connection(&self, index: NodeIndex) -> Option<ConnectionId> {
+        self.get_node(index).connection
+    }
+
+    pub fn is_downloading(&self, environment: &Environment) -> bool {
+        let mut connections = self.nodes.iter().filter_map(|node| node.connection);
+        connections.any(|id| environment.network.is_downloading(id, environment.now))
+    }
+
+    pub(super) fn has_healthy_node(&self) -> bool {
+        self.nodes.iter().any(|node| !node.is_suspect)
+    }
+
+    pub(super) fn is_suspect(&self, index: NodeIndex) -> bool {
+        self.get_node(index).is_suspect
+    }
+
+    pub(super) fn set_suspect(&mut self, index: NodeIndex, is_suspect: bool) {
+        self.get_node_mut(index).is_suspect = is_suspect;
+    }
+
+    pub(super) fn get_read_time(&self, index: NodeIndex) -> Time {
+        self.get_node(index).read_time
+    }
+
+    pub(super) fn observe_read(&mut self, now: Time, index: NodeIndex) {
+        self.get_node_mut(index).read_time = now;
+    }
+
+    pub(super) fn observe_input(&mut self, index: NodeIndex) {
+        self.get_node_mut(index).silent_since = None;
+    }
+
+    /// Returns for how long the node has left a probe unanswered.
+    pub(super) fn get_silence(&self, now: Time, index: NodeIndex) -> Duration {
+        now - self.get_node(index).silent_since.unwrap_or(now)
+    }
+
+    pub(super) fn observe_hello(&mut self, now: Time, index: NodeIndex, is_compatible: bool) {
+        let node = self.get_node_mut(index);
+        (node.hello_time, node.is_incompatible) = (is_compatible.then_some(now), !is_compatible);
+    }
+
+    /// Returns whether too few voters remain for a quorum that this client could talk to.
+    pub(super) fn is_majority_incompatible(&self) -> bool {
+        let voters = &self.nodes[..usize::from(self.get_voter_count())];
+        voters.iter().filter(|node| node.is_incompatible).count() > voters.len() / 2
+    }
+
+    pub(super) fn probe_if_suspect(&mut self, environment: &mut Environment, index: NodeIndex) {
+        let node = self.get_node_mut(index);
+        if node.is_suspect && environment.now >= node.probe_at {
+            node.probe_at = environment.now + PROBE_INTERVAL;
+            let (consistency, query) = (Consistency::Linearizable, Query::Parameters);
+            let read = LedgerRequest::Query { id: PROBE_ID, consistency, query };
+            self.send_probe(environment, index, &read);
+            // A node without a quorum still answers this, so its connection is kept.
+            self.send_probe(environment, index, &LedgerRequest::Status { id: PROBE_ID });
+        }
+    }
+
+    pub(super) fn fail_connection(
+        &mut self,
+        environment: &mut Environment,
+        index: NodeIndex,
+        reason: &str,
+    ) {
+        let node = self.get_node_mut(index);
+        node.close_connection(environment);
+        node.reconnect.start_delay(environment, RECONNECT_SCHEDULE, 0);
+        (node.is_suspect, node.probe_at) = (true, node.reconnect.get_due_time());
+        self.last_failure = Some(format!("ledger node {index}: {reason}"));
+        self.abandon_leader(index, None);
+    }
+
+    pub(super) fn close_connections(&mut self, environment: &mut Environment) {
+        self.nodes.iter_mut().for_each(|node| node.close_connection(environment));
+        self.last_failure = None;
+    }
+
+    pub fn get_last_failure(&self) -> Option<&str> {
+        self.last_failure.as_deref()
+    }
+
+    pub(super) fn describe_timeout(&self, timeout: Duration) -> Error {
+        let (timeout_ms, cause) = (timeout.as_millis(), describe_cause(self.get_last_failure()));
+        Error::Unavailable(format!("the ledger did not answer within {timeout_ms} ms{cause}"))
+    }
+
+    fn send_probe(
+        &mut self,
+        environment: &mut Environment,
+        index: NodeIndex,
+        request: &LedgerRequest,
+    ) {
+        if let Some(connection) = self.connect_node(environment, index) {
+            environment.network.send(connection, request);
+            self.get_node_mut(index).silent_since.get_or_insert(environment.now);
+        }
+    }
+
+    fn get_voter_count(&self) -> NodeIndex {
+        self.nodes.len().min(VOTER_COUNT) as NodeIndex
+    }
+
+    fn is_voter(&self, node: NodeIndex) -> bool {
+        node < self.get_voter_count()
+    }
+
+    fn get_node(&self, index: NodeIndex) -> &Node {
+        &self.nodes[usize::from(index)]
+    }
+
+    fn get_node_mut(&mut self, index: NodeIndex) -> &mut Node {
+        &mut self.nodes[usize::from(index)]
+    }
+}
+
+impl Node {
+    fn close_connection(&mut self, environment: &mut Environment) {
+        if let Some(connection) = self.connection.take() {
+            environment.network.disconnect(connection);
+        }
+        let hello_time = self.hello_time.take();
+        if hello_time.is_some_and(|time| environment.now - time >= STABLE_CONNECTION_TIME) {
+            self.reconnect = Backoff::default();
+        }
+        (self.silent_since, self.read_time) = (None, Time::ZERO);
+    }
+}
+
+/// Returns the suffix with which a timeout's message names the last connection failure.
+pub(crate) fn describe_cause(failure: Option<&str>) -> String {
+    failure.map(|failure| format!(" (last failure: {failure})")).unwrap_or_default()
+}

@@ -1,0 +1,220 @@
+//! Reads. One that times out is repeated on another node under the same ID, and the first answer
+//! wins: every copy began after the request did, so any of them is linearizable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
+use leasehold_protocol::wire::{LedgerRequest, RequestId, encode_value};
+use leasehold_protocol::{Consistency, Error, NodeIndex, Time, check_limit};
+
+use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use crate::backoff::Backoff;
+use crate::environment::Environment;
+use crate::{NodeChoice, RequestOptions, Result};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
+/// For long polls, which wait for a block, and when no node is healthy, where more copies would
+/// only add load.
+const LONG_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
+/// For a node that keeps answering other linearizable reads.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct PendingQuery {
+    encoding: Vec<u8>,
+    /// The node answers from its own state, and may wait for a block.
+    is_local: bool,
+    choice: NodeChoice,
+    options: RequestOptions,
+    deadline: Time,
+    /// The node with the latest copy, or `None` while the query waits for a retry.
+    node: Option<NodeIndex>,
+    send_time: Time,
+    retry_at: Time,
+    backoff: Backoff,
+    last_refusal: Option<Error>,
+}
+
+#[derive(Default)]
+pub(super) struct Queries {
+    pending: BTreeMap<RequestId, PendingQuery>,
+}
+
+impl Queries {
+    pub fn get_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn start_query(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        id: RequestId,
+        request: &LedgerRequest,
+        choice: NodeChoice,
+        options: RequestOptions,
+    ) {
+        let node_count = nodes.get_count();
+        if let NodeChoice::Preferred(node) | NodeChoice::Only(node) = choice
+            && usize::from(node) >= node_count
+        {
+            let message = format!("node index {node} is not below the node count {node_count}");
+            return environment.fail_request(id, Error::Invalid(message));
+        }
+        let encoding = encode_value(request);
+        // A node closes the connection after a larger frame, which would fail other requests too.
+        let subject = "the query's size in bytes";
+        if let Err(error) = check_limit(subject, encoding.len(), MAX_REQUEST_FRAME_BYTES) {
+            return environment.fail_request(id, error);
+        }
+        let query = PendingQuery {
+            encoding,
+            is_local: matches!(
+                request,
+                LedgerRequest::Query { consistency: Consistency::MinHeight(_), .. }
+            ),
+            choice,
+            options,
+            deadline: environment.now + options.timeout,
+            node: None,
+            send_time: environment.now,
+            retry_at: environment.now,
+            backoff: Backoff::default(),
+            last_refusal: None,
+        };
+        self.pending.entry(id).or_insert(query).send_copy(environment, nodes);
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        node: NodeIndex,
+        id: RequestId,
+        answer: Reply,
+    ) {
+        if self.pending.get(&id).is_some_and(|query| !query.is_local) {
+            nodes.observe_read(environment.now, node);
+        }
+        self.complete_query(environment, id, Ok(answer));
+    }
+
+    pub fn complete_query(
+        &mut self,
+        environment: &mut Environment,
+        id: RequestId,
+        result: Result<Reply>,
+    ) {
+        if self.pending.remove(&id).is_some() {
+            environment.replies.push_back((id, result));
+        }
+    }
+
+    pub fn fail_queries(
+        &mut self,
+        environment: &mut Environment,
+        error: &Error,
+        filter: impl Fn(NodeChoice) -> bool,
+    ) {
+        for id in collect_ids(&self.pending, |query| filter(query.choice)) {
+            self.complete_query(environment, id, Err(error.clone().into()));
+        }
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        node: NodeIndex,
+        id: RequestId,
+        error: Error,
+    ) {
+        let Some(query) = self.pending.get_mut(&id).filter(|query| query.node == Some(node)) else {
+            return;
+        };
+        let fails_over = match error {
+            Error::Overloaded { retry_after_ms, .. } if query.options.retries_overloaded => {
+                query.backoff.start_delay(environment, OVERLOAD_SCHEDULE, retry_after_ms);
+                false
+            }
+            Error::Unavailable(_) | Error::NotLeader { .. } => {
+                nodes.set_suspect(node, true);
+                query.backoff.start_delay(environment, UNAVAILABLE_SCHEDULE, 0);
+                nodes.has_healthy_node() && !matches!(query.choice, NodeChoice::Only(_))
+            }
+            error => return self.complete_query(environment, id, Err(error.into())),
+        };
+        (query.node, query.last_refusal) = (None, Some(error));
+        query.retry_at = query.backoff.get_due_time();
+        if fails_over {
+            query.send_copy(environment, nodes);
+        }
+    }
+
+    pub fn redirect_queries(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        node: NodeIndex,
+    ) {
+        let queries = self.pending.values_mut().filter(|query| query.node == Some(node));
+        queries.for_each(|query| query.send_copy(environment, nodes));
+    }
+
+    pub fn extend_timeouts(&mut self, duration: Duration) {
+        for query in self.pending.values_mut().filter(|query| query.node.is_some()) {
+            query.deadline += duration;
+            query.retry_at += duration;
+        }
+    }
+
+    pub fn check_timeouts(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
+        let now = environment.now;
+        self.pending.retain(|&id, query| {
+            if now >= query.deadline {
+                let timeout = query.options.timeout;
+                let refusal = query.last_refusal.take();
+                environment
+                    .fail_request(id, refusal.unwrap_or_else(|| nodes.describe_timeout(timeout)));
+            } else if now >= query.retry_at {
+                query.retry_query(environment, nodes);
+            }
+            now < query.deadline
+        });
+    }
+}
+
+impl PendingQuery {
+    fn send_copy(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
+        let node = match self.choice {
+            NodeChoice::Only(node) => Some(node),
+            NodeChoice::Preferred(node) if !nodes.is_suspect(node) => Some(node),
+            _ => nodes.choose_node(environment.now),
+        };
+        (self.node, self.retry_at) = (None, environment.now);
+        if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
+            environment.network.send_encoded(connection, &self.encoding);
+            let has_short_timeout = nodes.has_healthy_node()
+                && !matches!(self.choice, NodeChoice::Only(_))
+                && !self.is_local;
+            (self.node, self.send_time) = (node, environment.now);
+            self.retry_at += if has_short_timeout { ATTEMPT_TIMEOUT } else { LONG_ATTEMPT_TIMEOUT };
+        }
+    }
+
+    fn retry_query(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
+        let now = environment.now;
+        if let Some(node) = self.node {
+            nodes.set_suspect(node, true);
+            // A node that is working through a backlog gets no new reads, but copies of the reads
+            // that it has would spread the overload.
+            let is_progressing =
+                now - nodes.get_read_time(node) < ATTEMPT_TIMEOUT && !self.is_local;
+            if is_progressing && now - self.send_time < BACKLOG_TIMEOUT {
+                self.retry_at = now + ATTEMPT_TIMEOUT;
+                return;
+            }
+        }
+        self.send_copy(environment, nodes);
+    }
+}

@@ -1,0 +1,363 @@
+//! Ledger transactions.
+//!
+//! Invariant: while any copy of a signed transaction is unanswered, only the same bytes are sent,
+//! and no failure is reported. That ends with a receipt, or with the absence of one at
+//! `valid_until_height`. So a transaction takes effect at most once, and a failure is true.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_TRANSACTION_BYTES, RECEIPT_RETENTION_BLOCKS};
+use leasehold_protocol::wire::{LedgerRequest, RequestId};
+use leasehold_protocol::{
+    Answer, Body, Consistency, Error, Height, NodeIndex, Query, Receipt, SigningKey, Time,
+    Transaction, TransactionId, check_limit,
+};
+use rand::Rng;
+
+use super::{Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Submitted, collect_ids};
+use crate::backoff::Backoff;
+use crate::environment::Environment;
+use crate::{NodeChoice, RequestOptions, Result};
+
+/// Long enough for a queue under overload. A refusal after an election takes this long to confirm.
+const VALIDITY_BLOCKS: u64 = 25;
+/// For a transaction that has expired before, as one does whose upload takes over 10 s.
+const LONG_VALIDITY_BLOCKS: u64 = 100;
+/// A transaction that has waited longer than a block may have been sent to a former leader.
+const DISCOVERY_DELAY: Duration = Duration::from_millis(600);
+
+struct Submission {
+    request: RequestId,
+    key: Arc<SigningKey>,
+    body: Body,
+    options: RequestOptions,
+    deadline: Time,
+    signed: Option<Signed>,
+    stage: Stage,
+    backoff: Backoff,
+    last_refusal: Option<Error>,
+}
+
+struct Signed {
+    id: TransactionId,
+    valid_until_height: Height,
+    encoding: Bytes,
+    /// The copies that were sent and not refused.
+    unanswered_count: u32,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Waiting { until: Time },
+    Sent { node: NodeIndex, time: Time },
+    LookingUpReceipt,
+}
+
+impl Submission {
+    /// Returns the signature if a copy of it may still take effect.
+    fn get_unanswered(&self) -> Option<&Signed> {
+        self.signed.as_ref().filter(|signed| signed.unanswered_count > 0)
+    }
+
+    fn is_sent_to(&self, filter: impl Fn(NodeIndex) -> bool) -> bool {
+        matches!(self.stage, Stage::Sent { node, .. } if filter(node))
+    }
+
+    fn sign_body(&self, environment: &mut Environment, height: Height) -> Signed {
+        let has_expired = matches!(self.last_refusal, Some(Error::Expired { .. }));
+        let valid_until_height =
+            height + if has_expired { LONG_VALIDITY_BLOCKS } else { VALIDITY_BLOCKS };
+        let transaction = Transaction {
+            chain_id: environment.network.chain_id,
+            signer: self.key.get_public_key(),
+            valid_until_height,
+            nonce: environment.random.random(),
+            body: self.body.clone(),
+        };
+        let signed = transaction.sign(&self.key);
+        Signed { id: signed.id, valid_until_height, encoding: signed.encoding, unanswered_count: 0 }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Submissions {
+    /// Keyed by the ID on the wire, which changes with each signature.
+    pending: BTreeMap<RequestId, Submission>,
+    /// The submission whose receipt each query looks up.
+    lookups: BTreeMap<RequestId, RequestId>,
+}
+
+impl Submissions {
+    pub fn get_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn contains(&self, id: RequestId) -> bool {
+        self.pending.contains_key(&id)
+    }
+
+    pub fn count_sent_bytes(&self, node: NodeIndex) -> u64 {
+        let sent = self.pending.values().filter(|entry| entry.is_sent_to(|target| target == node));
+        sent.flat_map(|entry| &entry.signed).map(|signed| signed.encoding.len() as u64).sum()
+    }
+
+    pub fn start_submission(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        request: RequestId,
+        key: Arc<SigningKey>,
+        body: Body,
+        options: RequestOptions,
+    ) {
+        let submission = Submission {
+            request,
+            key,
+            body,
+            options,
+            deadline: environment.now + options.timeout,
+            signed: None,
+            stage: Stage::Waiting { until: environment.now },
+            backoff: Backoff::default(),
+            last_refusal: None,
+        };
+        self.pending.insert(request, submission);
+        self.send_submission(environment, nodes, request);
+    }
+
+    pub fn send_due(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
+        let now = environment.now;
+        let is_due =
+            |entry: &Submission| matches!(entry.stage, Stage::Waiting { until } if until <= now);
+        for id in collect_ids(&self.pending, is_due) {
+            if !self.send_submission(environment, nodes, id) {
+                return;
+            }
+        }
+    }
+
+    /// Makes the submissions at the matching nodes due again. Their copies there stay unanswered.
+    pub fn detach_submissions(&mut self, now: Time, filter: impl Fn(NodeIndex) -> bool) {
+        for submission in self.pending.values_mut().filter(|entry| entry.is_sent_to(&filter)) {
+            submission.stage = Stage::Waiting { until: now };
+        }
+    }
+
+    pub fn fail_submissions(&mut self, environment: &mut Environment, cause: &Error) {
+        for submission in std::mem::take(&mut self.pending).into_values() {
+            let error = match submission.get_unanswered() {
+                Some(_) => crate::Error::Interrupted(cause.clone()),
+                None => cause.clone().into(),
+            };
+            environment.fail_request(submission.request, error);
+        }
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        id: RequestId,
+        receipt: Receipt,
+    ) {
+        let Receipt { height, index, result } = receipt;
+        match result {
+            Ok(effect) => {
+                self.complete_submission(environment, id, Ok(Submitted { height, index, effect }));
+            }
+            Err(error) => self.handle_failure(environment, nodes, id, error),
+        }
+    }
+
+    pub fn handle_undecided(&mut self, now: Time, node: NodeIndex, id: RequestId) {
+        if let Some(submission) = self.pending.get_mut(&id)
+            && submission.is_sent_to(|target| target == node)
+        {
+            submission.stage = Stage::Waiting { until: now };
+        }
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        queries: &mut Queries,
+        node: NodeIndex,
+        id: RequestId,
+        error: Error,
+    ) {
+        let Some(submission) = self.pending.get_mut(&id) else { return };
+        let Some(signed) = &mut submission.signed else { return };
+        signed.unanswered_count = signed.unanswered_count.saturating_sub(1);
+        let (transaction, has_unanswered_copy) = (signed.id, signed.unanswered_count > 0);
+        if !submission.is_sent_to(|target| target == node) {
+            return;
+        }
+        submission.stage = Stage::Waiting { until: environment.now };
+        match error {
+            Error::NotLeader { .. } | Error::Unavailable(_) => {
+                let hint = if let Error::NotLeader { leader } = error { leader } else { None };
+                // Later redirections wait for a tick, or two outdated hints would form a busy loop.
+                let is_first_refusal = submission.last_refusal.replace(error).is_none();
+                nodes.abandon_leader(node, hint);
+                if is_first_refusal && hint.is_some() {
+                    self.send_submission(environment, nodes, id);
+                }
+            }
+            _ if !has_unanswered_copy => self.handle_failure(environment, nodes, id, error),
+            _ => {
+                (submission.stage, submission.last_refusal) =
+                    (Stage::LookingUpReceipt, Some(error));
+                let lookup = environment.allocate_request_id();
+                self.lookups.insert(lookup, id);
+                let (consistency, query) = (Consistency::Linearizable, Query::Receipt(transaction));
+                let request = LedgerRequest::Query { id: lookup, consistency, query };
+                let options = RequestOptions::default();
+                queries.start_query(environment, nodes, lookup, &request, NodeChoice::Any, options);
+            }
+        }
+    }
+
+    /// Returns the submission for which `query` looked up a receipt.
+    pub fn take_lookup(&mut self, query: RequestId) -> Option<RequestId> {
+        self.lookups.remove(&query)
+    }
+
+    pub fn handle_lookup(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        id: RequestId,
+        result: Result<Reply>,
+    ) {
+        let Some(submission) = self.pending.get_mut(&id) else { return };
+        let Some(Signed { id: transaction, valid_until_height, .. }) = submission.signed else {
+            return;
+        };
+        match result {
+            Ok(Reply::Answer(_, Answer::Receipt(Some(receipt)))) => {
+                self.handle_receipt(environment, nodes, id, receipt);
+            }
+            Ok(Reply::Answer(height, Answer::Receipt(None))) if height >= valid_until_height => {
+                if height < valid_until_height + RECEIPT_RETENTION_BLOCKS {
+                    self.retry_with_new_signature(environment, id, environment.now);
+                } else {
+                    let error = crate::Error::OutcomeUnknown { transaction, valid_until_height };
+                    self.complete_submission(environment, id, Err(error));
+                }
+            }
+            _ => submission.stage = Stage::Waiting { until: environment.now + BLOCK_TIME },
+        }
+    }
+
+    pub fn extend_timeouts(&mut self, duration: Duration) {
+        let sent = self.pending.values_mut().filter(|entry| entry.is_sent_to(|_| true));
+        sent.for_each(|submission| submission.deadline += duration);
+    }
+
+    pub fn check_timeouts(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
+        let now = environment.now;
+        for id in collect_ids(&self.pending, |submission| now >= submission.deadline) {
+            let submission = &self.pending[&id];
+            let error = match (submission.get_unanswered(), &submission.last_refusal) {
+                (Some(&Signed { id: transaction, valid_until_height, .. }), _) => {
+                    crate::Error::OutcomeUnknown { transaction, valid_until_height }
+                }
+                (None, Some(refusal)) => refusal.clone().into(),
+                (None, None) => nodes.describe_timeout(submission.options.timeout).into(),
+            };
+            self.complete_submission(environment, id, Err(error));
+        }
+        self.send_due(environment, nodes);
+        let is_late = |entry: &Submission| match entry.stage {
+            Stage::Sent { time, .. } => now - time >= DISCOVERY_DELAY,
+            _ => false,
+        };
+        if self.pending.values().any(is_late) {
+            nodes.discover_leader(environment);
+        }
+    }
+
+    /// Returns false if the leader or the height is not known yet.
+    fn send_submission(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        id: RequestId,
+    ) -> bool {
+        let Some(connection) = nodes.connect_leader(environment) else {
+            nodes.discover_leader(environment);
+            return false;
+        };
+        let Some(submission) = self.pending.get_mut(&id) else { return true };
+        let mut signed = (submission.signed.take())
+            .unwrap_or_else(|| submission.sign_body(environment, nodes.get_height()));
+        let subject = "the transaction's size in bytes";
+        if let Err(error) = check_limit(subject, signed.encoding.len(), MAX_TRANSACTION_BYTES) {
+            self.complete_submission(environment, id, Err(error.into()));
+            return true;
+        }
+        signed.unanswered_count += 1;
+        let transaction = signed.encoding.clone();
+        submission.signed = Some(signed);
+        submission.stage = Stage::Sent { node: nodes.get_leader(), time: environment.now };
+        environment.network.send(connection, &LedgerRequest::Submit { id, transaction });
+        true
+    }
+
+    fn complete_submission(
+        &mut self,
+        environment: &mut Environment,
+        id: RequestId,
+        result: Result<Submitted>,
+    ) {
+        if let Some(submission) = self.pending.remove(&id) {
+            environment.replies.push_back((submission.request, result.map(Reply::Submitted)));
+        }
+    }
+
+    /// Drops a signature that is proven to have had no effect. The next gets a new ID, so that no
+    /// late response is counted against it.
+    fn retry_with_new_signature(
+        &mut self,
+        environment: &mut Environment,
+        id: RequestId,
+        until: Time,
+    ) {
+        if let Some(submission) = self.pending.remove(&id) {
+            let (id, stage) = (environment.allocate_request_id(), Stage::Waiting { until });
+            self.pending.insert(id, Submission { signed: None, stage, ..submission });
+        }
+    }
+
+    /// Handles the failure of a transaction that is proven to have had no effect.
+    fn handle_failure(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        id: RequestId,
+        error: Error,
+    ) {
+        let Some(submission) = self.pending.get_mut(&id) else { return };
+        submission.last_refusal = Some(error.clone());
+        let retry_at = match error {
+            Error::Overloaded { retry_after_ms, .. } if submission.options.retries_overloaded => {
+                submission.backoff.start_delay(environment, OVERLOAD_SCHEDULE, retry_after_ms);
+                submission.backoff.get_due_time()
+            }
+            Error::Expired { height, .. } => {
+                nodes.confirm_height(environment.now, height);
+                environment.now
+            }
+            _ => Time::MAX,
+        };
+        if retry_at < submission.deadline {
+            self.retry_with_new_signature(environment, id, retry_at);
+        } else {
+            self.complete_submission(environment, id, Err(error.into()));
+        }
+    }
+}

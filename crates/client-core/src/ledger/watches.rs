@@ -1,0 +1,173 @@
+//! Watches. Every height has a block, so silence means that the node has failed or is cut off.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use leasehold_protocol::limits::MAX_TRANSACTION_BYTES;
+use leasehold_protocol::wire::{LedgerRequest, RequestId};
+use leasehold_protocol::{Error, Height, NodeIndex, Time, WatchBlock, WatchFilter, check_limit};
+
+use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use crate::backoff::Backoff;
+use crate::environment::Environment;
+
+const BLOCK_TIMEOUT: Duration = Duration::from_millis(1200);
+
+struct Watch {
+    request: RequestId,
+    filter: WatchFilter,
+    /// The last delivered block.
+    height: Height,
+    node: Option<NodeIndex>,
+    retry_at: Time,
+    /// The refusals since the last block.
+    refusal_count: usize,
+    backoff: Backoff,
+}
+
+#[derive(Default)]
+pub(super) struct Watches {
+    /// Keyed by the ID on the wire, which changes with each node.
+    active: BTreeMap<RequestId, Watch>,
+}
+
+impl Watches {
+    pub fn is_empty(&self) -> bool {
+        self.active.is_empty()
+    }
+
+    pub fn start_watch(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        filter: WatchFilter,
+        height: Height,
+    ) -> RequestId {
+        let request = environment.allocate_request_id();
+        if let WatchFilter::Prefix(prefix) = &filter
+            && let Err(error) =
+                check_limit("the prefix's size in bytes", prefix.len(), MAX_TRANSACTION_BYTES)
+        {
+            environment.fail_request(request, error);
+            return request;
+        }
+        let (retry_at, backoff) = (environment.now, Backoff::default());
+        let watch =
+            Watch { request, filter, height, node: None, retry_at, refusal_count: 0, backoff };
+        self.send_watch(environment, nodes, watch);
+        request
+    }
+
+    pub fn stop_watch(&mut self, environment: &mut Environment, nodes: &Nodes, request: RequestId) {
+        for id in collect_ids(&self.active, |watch| watch.request == request) {
+            self.remove_watch(environment, nodes, id);
+        }
+    }
+
+    pub fn fail_watches(&mut self, environment: &mut Environment, nodes: &Nodes, error: &Error) {
+        for id in collect_ids(&self.active, |_| true) {
+            if let Some(watch) = self.remove_watch(environment, nodes, id) {
+                environment.fail_request(watch.request, error.clone());
+            }
+        }
+    }
+
+    pub fn handle_block(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        id: RequestId,
+        block: WatchBlock,
+    ) {
+        let Some(watch) = self.active.get_mut(&id) else { return };
+        if block.height == watch.height + 1 {
+            (watch.height, watch.refusal_count) = (block.height, 0);
+            (watch.retry_at, watch.backoff) = (environment.now + BLOCK_TIMEOUT, Backoff::default());
+            environment.replies.push_back((watch.request, Ok(Reply::Block(block))));
+        } else if block.height > watch.height {
+            self.restart_watch(environment, nodes, id);
+        }
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &Nodes,
+        id: RequestId,
+        error: Error,
+    ) {
+        let Some(mut watch) = self.active.remove(&id) else { return };
+        watch.refusal_count += 1;
+        match error {
+            // A node that has just restarted retains fewer blocks than the others.
+            Error::Gap { .. } if watch.refusal_count < nodes.get_count() => {}
+            Error::Overloaded { retry_after_ms, .. } => {
+                watch.backoff.start_delay(environment, OVERLOAD_SCHEDULE, retry_after_ms);
+            }
+            Error::Unavailable(_) | Error::NotLeader { .. } | Error::SlowConsumer => {
+                watch.backoff.start_delay(environment, UNAVAILABLE_SCHEDULE, 0);
+            }
+            error => return environment.fail_request(watch.request, error),
+        }
+        self.active
+            .insert(id, Watch { node: None, retry_at: watch.backoff.get_due_time(), ..watch });
+    }
+
+    pub fn redirect_watches(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        node: NodeIndex,
+    ) {
+        for id in collect_ids(&self.active, |watch| watch.node == Some(node)) {
+            self.restart_watch(environment, nodes, id);
+        }
+    }
+
+    pub fn extend_timeouts(&mut self, duration: Duration) {
+        let watches = self.active.values_mut().filter(|watch| watch.node.is_some());
+        watches.for_each(|watch| watch.retry_at += duration);
+    }
+
+    pub fn check_timeouts(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
+        let now = environment.now;
+        for id in collect_ids(&self.active, |watch| now >= watch.retry_at) {
+            self.restart_watch(environment, nodes, id);
+        }
+    }
+
+    fn send_watch(&mut self, environment: &mut Environment, nodes: &mut Nodes, mut watch: Watch) {
+        let (id, node) = (environment.allocate_request_id(), nodes.choose_node(environment.now));
+        (watch.node, watch.retry_at) = (None, environment.now);
+        if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
+            let (filter, after_height) = (watch.filter.clone(), Some(watch.height));
+            environment
+                .network
+                .send(connection, &LedgerRequest::Watch { id, filter, after_height });
+            (watch.node, watch.retry_at) = (node, environment.now + BLOCK_TIMEOUT);
+        }
+        self.active.insert(id, watch);
+    }
+
+    fn remove_watch(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &Nodes,
+        id: RequestId,
+    ) -> Option<Watch> {
+        let watch = self.active.remove(&id)?;
+        if let Some(connection) = watch.node.and_then(|node| nodes.get_connection(node)) {
+            environment.network.send(connection, &LedgerRequest::Cancel { id });
+        }
+        Some(watch)
+    }
+
+    fn restart_watch(&mut self, environment: &mut Environment, nodes: &mut Nodes, id: RequestId) {
+        if let Some(watch) = self.remove_watch(environment, nodes, id) {
+            if let Some(node) = watch.node {
+                nodes.set_suspect(node, true);
+            }
+            self.send_watch(environment, nodes, watch);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Slow, stalled and unreachable executors.
+
+use std::time::Duration;
+
+use leasehold_client_core::ConnectionState::{Connected, Reconnecting};
+use leasehold_client_core::{
+    ConnectionState, Credential, Event, HandleOptions, RequestOptions, Target, TransactionBuffer,
+};
+use leasehold_protocol::wire::{ExecutorRequest, ExecutorResponse, Opened, Snapshot, Watermark};
+use leasehold_protocol::{
+    Body, Budget, ChainId, DelegationNumber, Height, KeyList, KeyTable, Sequence, UnreachableReport,
+};
+
+use crate::fixture::Fixture;
+use crate::steps::*;
+
+fn take_connection_states(fixture: &mut Fixture) -> Vec<ConnectionState> {
+    let select = |(_, event)| if let Event::Connection(state) = event { Some(state) } else { None };
+    fixture.core.drain_events().filter_map(select).collect()
+}
+
+fn create_report(numbers: impl IntoIterator<Item = u64>) -> Body {
+    let numbers = numbers.into_iter().map(DelegationNumber).collect();
+    Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
+}
+
+fn open_observer(fixture: &mut Fixture, timeout: Duration) {
+    let target = Target::Exact(create_delegation(fixture, 1, 1).number);
+    let request = RequestOptions { timeout, ..RequestOptions::default() };
+    let options = HandleOptions { slot: None, request, ..HandleOptions::default() };
+    fixture.core.open_handle(fixture.now, target, Credential::Owner(fixture.key.clone()), options);
+}
+
+#[test]
+fn keeps_the_connection_to_an_executor_that_reads_but_answers_late() {
+    let (mut fixture, _) = open_handles(1, 5, false);
+    let connection = fixture.executor;
+    fixture.advance_time(Duration::from_secs(20));
+    acknowledge_run(&mut fixture, 0, 5, 5);
+    assert_eq!((fixture.executor, take_bodies(&mut fixture)), (connection, vec![]));
+    assert_eq!(take_outcomes(&mut fixture), ["applied 1..=5"]);
+}
+
+#[test]
+fn opens_a_delegation_whose_snapshot_takes_longer_than_every_timeout() {
+    let mut fixture = Fixture::new();
+    open_observer(&mut fixture, Duration::from_secs(2));
+    let channel = take_opens(&mut fixture)[0].channel;
+    let opened = Box::new(Opened {
+        keys: KeyTable::new(KeyList::new(["a"]).unwrap()),
+        snapshot: Snapshot {
+            sequence: Sequence(0),
+            records: [Some(vec![1; 60_000])].into_iter().collect(),
+            versions: Vec::new(),
+        },
+        watermark: Watermark { sequence: Sequence(0), height: Height(0), count: 0 },
+        writer: None,
+    });
+    // 50 s, at 1,200 bytes per second.
+    let connection = fixture.executor.unwrap();
+    fixture.send_slowly(connection, &ExecutorResponse::Opened { channel, opened }, 60);
+    assert!(fixture.core.drain_events().any(|(_, event)| matches!(event, Event::Opened(_))));
+    assert_eq!((take_opens(&mut fixture), take_bodies(&mut fixture)), (vec![], vec![]));
+}
+
+#[test]
+fn replaces_a_silently_dropped_connection_and_reports_nothing() {
+    let (mut fixture, _) = open_handles(1, 3, false);
+    fixture.silent_connections.extend(fixture.executor);
+    fixture.advance_time(Duration::from_millis(1500));
+    assert_eq!(grant_opens(&mut fixture, Sequence(1)), 1);
+    assert_eq!(take_slot_numbers(&mut fixture), [2, 3]);
+    fixture.advance_time(Duration::from_secs(10));
+    assert_eq!(take_bodies(&mut fixture), []);
+    assert_eq!(take_connection_states(&mut fixture), [Reconnecting, Connected]);
+}
+
+#[test]
+fn holds_transactions_during_a_stall_and_then_paces_them_on_the_same_connection() {
+    let (mut fixture, handles) = open_handles(1, 0, false);
+    let connection = fixture.executor.unwrap();
+    fixture.is_executor_silent = true;
+    fixture.advance_time(Duration::from_secs(2));
+    for _ in 0..1000 {
+        let mut transaction = TransactionBuffer::new();
+        fixture.core.submit_transaction(handles[0], transaction.add(0, 1), None).unwrap();
+    }
+    assert!(!fixture.core.has_output(connection));
+    fixture.is_executor_silent = false;
+    fixture.advance_time(Duration::from_secs(1));
+    let numbers = take_slot_numbers(&mut fixture);
+    assert!(numbers[0] == 1 && numbers.len() < 100, "{numbers:?}");
+    assert_eq!((fixture.executor, take_bodies(&mut fixture)), (Some(connection), vec![]));
+}
+
+#[test]
+fn pings_only_an_executor_that_it_hears() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    let is_ping = |request: ExecutorRequest<'_>| (request == ExecutorRequest::Ping).then_some(());
+    fixture.advance_time(Duration::from_secs(5));
+    assert_eq!(fixture.take_executor_requests(is_ping).len(), 5);
+    let connection = fixture.executor.unwrap();
+    for _ in 0..100 {
+        fixture.now += Duration::from_millis(50);
+        fixture.core.handle_timeout(fixture.now);
+    }
+    assert!(!fixture.core.has_output(connection));
+}
+
+#[test]
+fn reports_only_a_silent_executor_that_renews_while_the_client_is_running() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.now += Duration::from_secs(30);
+    fixture.advance_time(Duration::from_secs(10));
+    assert_eq!(take_bodies(&mut fixture), [], "the client was paused");
+
+    (fixture.is_executor_silent, fixture.renewal_height) = (true, Some(fixture.get_height()));
+    fixture.advance_time(Duration::from_secs(10));
+    assert_eq!(take_bodies(&mut fixture), [], "the executor is dead");
+
+    fixture.renewal_height = None;
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+    fixture.advance_time(Duration::from_secs(8));
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+}
+
+#[test]
+fn reports_an_executor_that_accepts_connections_but_receives_no_request() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.advance_time(Duration::from_secs(2));
+    fixture.drops_requests = true;
+    fixture.advance_time(Duration::from_secs(6));
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+}
+
+/// Returns the submissions of `handle_count` handles whose executor renews but is silent.
+fn list_reports(handle_count: u64, budget: Budget) -> Vec<Body> {
+    let (mut fixture, _) = open_handles(handle_count, 0, false);
+    (fixture.parameters.budget, fixture.is_executor_silent) = (budget, true);
+    fixture.advance_time(Duration::from_millis(3500));
+    take_bodies(&mut fixture)
+}
+
+#[test]
+fn reports_only_its_own_delegations_under_the_default_budget() {
+    let list_numbers = |body: &Body| match body {
+        Body::ReportUnreachable(UnreachableReport::Delegations(numbers)) => numbers.clone(),
+        other => panic!("{other:?} is not a report by number"),
+    };
+    let bodies = list_reports(5000, Budget::default());
+    let mut numbers: Vec<_> = bodies.iter().flat_map(list_numbers).collect();
+    numbers.sort_unstable();
+    assert_eq!(numbers, (1..=5000).map(DelegationNumber).collect::<Vec<_>>());
+    assert_eq!(bodies.len(), 5000_usize.div_ceil(64));
+}
+
+#[test]
+fn reports_the_whole_lease_only_for_many_handles_under_a_lower_budget() {
+    let strict = Budget { max_delegations_per_write: 1, ..Budget::default() };
+    for budget in [strict, Budget { writes_per_s: 100, ..Budget::default() }] {
+        assert_eq!(list_reports(64, budget), [create_report(1..=64)]);
+        let bodies = list_reports(65, budget);
+        assert!(matches!(bodies[..], [Body::ReportUnreachable(UnreachableReport::Lease(_))]));
+    }
+}
+
+#[test]
+fn shares_one_backoff_among_the_handles_of_an_executor_that_resets_connections() {
+    let mut fixture = Fixture::new();
+    for number in 1..=100 {
+        let target = Target::Exact(create_delegation(&mut fixture, number, 1).number);
+        let options = HandleOptions { has_dedicated_connection: true, ..HandleOptions::default() };
+        let credential = Credential::Token(Default::default());
+        fixture.core.open_handle(fixture.now, target, credential, options);
+    }
+    fixture.exchange_messages();
+    (fixture.resets_connections, fixture.connect_count) = (true, 0);
+    for connection in fixture.peers.clone().into_keys() {
+        fixture.core.handle_disconnect(fixture.now, connection, "reset".to_owned());
+    }
+    fixture.advance_time(Duration::from_secs(10));
+    assert!((20..80).contains(&fixture.connect_count), "{} attempts", fixture.connect_count);
+}
+
+#[test]
+fn names_the_last_connection_failure_in_the_timeout_of_an_open() {
+    let mut fixture = Fixture::new();
+    open_observer(&mut fixture, Duration::from_secs(2));
+    fixture.exchange_messages();
+    fixture.resets_connections = true;
+    fixture.disconnect_executor();
+    fixture.advance_time(Duration::from_secs(3));
+    let Some((_, Event::Closed(reason))) = fixture.core.drain_events().last() else {
+        panic!("the handle did not close");
+    };
+    assert!(reason.to_string().ends_with("2000 ms (last failure: reset)"), "{reason}");
+}
+
+#[test]
+fn holds_no_ledger_connection_while_its_handles_are_healthy() {
+    let (mut fixture, _) = open_handles(20, 1, false);
+    assert!(fixture.count_ledger_connections() > 0);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.count_ledger_connections(), 0);
+}
+
+#[test]
+fn closes_a_handle_without_rejecting_its_transactions_when_the_chain_is_replaced() {
+    let (mut fixture, handles) = open_handles(1, 2, false);
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.ledger_chain_id = ChainId([9; 8]);
+    fixture.disconnect_executor();
+    assert_eq!(take_outcomes(&mut fixture), ["closed: outcome_unknown"]);
+    let message = fixture.core.get_close_reason(handles[0]).unwrap().to_string();
+    assert!(message.contains("0909090909090909"), "{message}");
+}

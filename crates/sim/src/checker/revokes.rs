@@ -1,0 +1,105 @@
+//! The limits on revokes that no application asked for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leasehold_client_core::HandleId;
+use leasehold_protocol::{DelegationNumber, EndReason, Height};
+
+use super::Checker;
+use crate::context::{Counters, EXECUTORS, ProcessIndex};
+use crate::genesis::get_executor_name;
+
+/// A revoke is included at most this many blocks after the executor decided on it.
+const DECISION_BLOCKS: u64 = 5;
+/// A fault can cause a revoke for this many blocks: the client's backoff, and the report's lifetime.
+const REPORT_BLOCKS: u64 = 45;
+
+/// A writer that its executor has served since `height`, with a working path ever since.
+struct ServedWriter {
+    delegation: DelegationNumber,
+    executor: ProcessIndex,
+    height: Height,
+}
+
+#[derive(Default)]
+pub struct RevokeHistory {
+    /// The origins of the delegations that an application revoked.
+    explicit_origins: BTreeSet<DelegationNumber>,
+    writers: BTreeMap<(ProcessIndex, HandleId), ServedWriter>,
+    /// The last height at which each executor was unreachable on a new connection, or could not
+    /// send a final checkpoint.
+    outage_heights: BTreeMap<ProcessIndex, Height>,
+}
+
+fn find_executor(name: &str) -> ProcessIndex {
+    EXECUTORS
+        .into_iter()
+        .find(|&index| get_executor_name(index) == name)
+        .expect("the name is known")
+}
+
+impl RevokeHistory {
+    pub fn record_explicit_revoke(&mut self, origin: DelegationNumber) {
+        self.explicit_origins.insert(origin);
+    }
+
+    pub fn remove_writer(&mut self, client: ProcessIndex, handle: HandleId) {
+        self.writers.remove(&(client, handle));
+    }
+
+    /// The path between `client` and `executor` may be silent for longer than a writer is awaited.
+    pub fn record_path_fault(&mut self, client: ProcessIndex, executor: ProcessIndex) {
+        self.writers.retain(|key, writer| (key.0, writer.executor) != (client, executor));
+    }
+
+    pub fn record_outage(&mut self, executor: ProcessIndex, height: Height) {
+        self.outage_heights.insert(executor, height);
+    }
+}
+
+impl Checker {
+    /// Called when the executor of `number` has opened a writer's channel.
+    pub fn record_writer(
+        &mut self,
+        client: ProcessIndex,
+        handle: HandleId,
+        number: DelegationNumber,
+    ) {
+        let info = self.find_delegation(number).expect("an opened delegation exists");
+        let (executor, height) = (find_executor(&info.executor), self.get_height());
+        let writer = ServedWriter { delegation: number, executor, height };
+        self.revokes.writers.insert((client, handle), writer);
+    }
+
+    /// Runs before the latest block's ends are removed from the active delegations.
+    pub(super) fn check_automatic_revokes(&self, counters: &mut Counters) {
+        let RevokeHistory { explicit_origins, writers, outage_heights } = &self.revokes;
+        for info in self.list_active_delegations().iter().filter_map(|it| self.find_delegation(*it))
+        {
+            let number = info.assignment.number;
+            let Some(revoke_height) =
+                info.revoke_height.filter(|_| !explicit_origins.contains(&info.assignment.origin))
+            else {
+                continue;
+            };
+            if revoke_height == self.get_height() {
+                *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
+                let served = writers.iter().find(|(_, writer)| {
+                    writer.delegation == number && writer.height + DECISION_BLOCKS < revoke_height
+                });
+                assert!(
+                    served.is_none(),
+                    "P5: delegation {number} is revoked although writer {:?} can reach its executor",
+                    served.map(|(key, _)| key)
+                );
+            }
+            if info.end.is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked) {
+                let outage_height = outage_heights.get(&find_executor(&info.executor));
+                assert!(
+                    outage_height.is_some_and(|&height| revoke_height <= height + REPORT_BLOCKS),
+                    "P5: a degraded client link reverts delegation {number} of a reachable executor"
+                );
+            }
+        }
+    }
+}
