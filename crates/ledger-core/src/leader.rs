@@ -15,8 +15,8 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{Credit, Error, NodeIndex, Time, TransactionId};
 
-use crate::builder::{Builder, OPEN_DURATION, OpenBlock, Outcome};
-use crate::{BlockRecord, Command, ConnectionId, Output, PerClass, Requester};
+use crate::builder::{Allotment, Builder, OPEN_DURATION, OpenBlock, Outcome};
+use crate::{BlockRecord, Command, Output, PerClass, Requester};
 
 /// After a slow commit, the time for the executors to report their demand.
 const REPORT_DURATION: Duration = Duration::from_millis(20);
@@ -32,7 +32,7 @@ enum Phase {
     Idle(Time),
     /// The credits are sent in a step of their own, because opening takes time, which their
     /// deadlines must not include.
-    Crediting(OpenBlock, Vec<(ConnectionId, u32)>),
+    Crediting(OpenBlock, Vec<Allotment>),
     Open(OpenBlock),
     /// The results are withheld until the block commits, which makes refusals linearizable.
     Proposed {
@@ -135,10 +135,13 @@ impl Leader {
                 self.seal_time = self.seal_time.max(self.delay_step(now, MIN_CREDIT_DURATION));
                 let height = state.get_height() + 1;
                 let deadline_in_us = (self.seal_time - CREDIT_MARGIN - now).as_micros() as u32;
-                outputs.extend(credits.into_iter().map(|(connection, write_count)| {
-                    let credit = Credit { height, write_count, deadline_in_us };
-                    Output::Respond { connection, response: LedgerResponse::Credit(credit) }
-                }));
+                outputs.extend(credits.into_iter().map(
+                    |Allotment { connection, write_count, large_write_count }| {
+                        let credit =
+                            Credit { height, write_count, large_write_count, deadline_in_us };
+                        Output::Respond { connection, response: LedgerResponse::Credit(credit) }
+                    },
+                ));
                 Phase::Open(block)
             }
             Phase::Open(block) => {

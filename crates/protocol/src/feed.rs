@@ -1,4 +1,4 @@
-//! What an executor and the ledger exchange about one lease: its feed, its demand and its credits.
+//! What the ledger tells an executor about one lease: its feed and its grants.
 
 use std::sync::Arc;
 
@@ -107,54 +107,4 @@ pub struct Grant {
     pub records: Arc<RecordSet>,
     /// One per record. That of an absent record has no meaning.
     pub versions: Vec<Version>,
-}
-
-/// The checkpoints that an executor would send for the block after `height`, excluding those in
-/// flight. It replaces the previous report. Costs are in thousandths of a write.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Demand {
-    /// The last feed block that the executor has processed.
-    pub height: Height,
-    /// Final, explicit and moved checkpoints.
-    pub urgent_milliwrites: u64,
-    /// The part of `urgent_milliwrites` that is for revoked delegations.
-    pub revoked_milliwrites: u64,
-    /// Periodic checkpoints, by descending age.
-    pub periodic: Vec<DemandBucket>,
-    /// The cost of a commit with only the most overdue checkpoint. A smaller credit is useless.
-    pub min_write_count: u32,
-    /// One checkpoint of every delegation that is changing, for admission control.
-    pub round_milliwrites: u64,
-}
-
-impl Demand {
-    /// Drops the work that is not among the first `write_count` writes.
-    pub fn limit_writes(&mut self, write_count: u32) {
-        let mut remaining = u64::from(write_count) * 1000;
-        let periodic = self.periodic.iter_mut().map(|bucket| &mut bucket.milliwrites);
-        for milliwrites in [&mut self.urgent_milliwrites].into_iter().chain(periodic) {
-            *milliwrites = remaining.min(*milliwrites);
-            remaining -= *milliwrites;
-        }
-        self.periodic.retain(|bucket| bucket.milliwrites > 0);
-        self.revoked_milliwrites = self.revoked_milliwrites.min(self.urgent_milliwrites);
-        self.min_write_count = self.min_write_count.min(write_count);
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DemandBucket {
-    /// The age of the oldest uncommitted transaction, multiplied by the delegation's weight.
-    pub weighted_age_ms: u32,
-    pub milliwrites: u64,
-}
-
-/// The leader's permission to send commits for one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Credit {
-    pub height: Height,
-    /// Includes the write of a renewal, if one is due.
-    pub write_count: u32,
-    /// The time from sending this message until the leader needs the commits.
-    pub deadline_in_us: u32,
 }

@@ -6,6 +6,7 @@
 mod block;
 mod budget;
 mod checkpoint;
+mod credit;
 mod delegation;
 mod error;
 mod feed;
@@ -35,6 +36,7 @@ pub mod wire;
 pub use block::*;
 pub use budget::*;
 pub use checkpoint::*;
+pub use credit::*;
 pub use delegation::*;
 pub use error::*;
 pub use feed::*;

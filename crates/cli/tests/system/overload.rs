@@ -148,3 +148,40 @@ fn reverts_nothing_during_ten_lease_durations_at_twenty_times_the_budget() {
         },
     );
 }
+
+#[test]
+fn keeps_small_matches_current_and_refuses_new_names_after_empty_delegations_grow() {
+    let configure = |options: &mut leasehold_cluster::ClusterOptions| {
+        options.parameters.budget.writes_per_s = 100;
+        options.parameters.max_checkpoint_interval_s = 20;
+    };
+    run_system(configure, async |system| {
+        let delegate = |name: String, executor| {
+            let builder = system.client.delegate(&name).keys([&name]);
+            builder.placement(require_executor(executor)).into_future()
+        };
+        let large = (0..250).map(|index| delegate(format!("large/{index}"), EXECUTORS[0]));
+        let large = futures_util::future::try_join_all(large).await?;
+        let small = EXECUTORS.map(|executor| delegate(format!("small/{executor}"), executor));
+        let small = futures_util::future::try_join_all(small).await?;
+        // One round of these checkpoints takes 40 s, or 100 blocks.
+        let mut value = vec![0; 64 * 1024];
+        for handle in &large {
+            rand::fill(&mut value[..]);
+            handle.apply(Transaction::new().put(handle.get_keys().get_key(0), &value)).await?;
+        }
+        system.wait_for_blocks(5).await?;
+        let refused = system.client.without_overload_retry().delegate("new").keys(["new"]).await;
+        assert_eq!(get_error_code(refused), "overloaded");
+
+        let start_height = system.client.get_height().await?;
+        for handle in &small {
+            let write = Transaction::new().put(handle.get_keys().get_key(0), "1");
+            handle.apply(write.clone()).await?.committed().await?;
+            handle.finish(write).await?;
+        }
+        let block_count = system.client.get_height().await?.count_since(start_height);
+        assert!(block_count < 30, "four small checkpoints took {block_count} blocks");
+        Ok(())
+    });
+}

@@ -6,14 +6,14 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Commit, Credit, DeltaEncoder, Ending, Height, LeaseId, Time, Transaction,
+    Body, Commit, Credit, DeltaEncoder, Ending, Height, LeaseId, SizeClass, Time, Transaction,
 };
 
 use super::commits::{Commits, SentCheckpoint, SentCommit};
 use super::delegations::{DelegationIndex, Delegations};
 use super::lease::Renewal;
 use super::packer::{Packer, count_milliwrites, count_minimum_writes};
-use super::schedule::Candidate;
+use super::schedule::{Candidate, Schedule};
 use super::voters::Voters;
 use super::{Counters, EngineConfig};
 
@@ -23,7 +23,7 @@ const VALIDITY_BLOCKS: u64 = 3;
 const SLICE_BYTES: usize = 48 * 1024;
 /// What a checkpoint counts toward a slice, besides its record bytes.
 const CHECKPOINT_BYTES: usize = 512;
-/// A plan ends after this many encoded checkpoints did not fit.
+/// A step ends after this many encoded checkpoints did not fit.
 const MAX_OVERSIZED_CHECKPOINTS: u32 = 8;
 /// Covers scheduling delays between the planned start and the leader's receipt.
 const START_MARGIN: Duration = Duration::from_millis(10);
@@ -59,15 +59,29 @@ impl CommitContext<'_> {
     }
 }
 
+/// A plan spends its writes in these steps, each in order of urgency and age.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    /// Small checkpoints, without the writes that were granted for large ones.
+    Small,
+    Large,
+    /// Small checkpoints again, with whatever is left.
+    Remainder,
+}
+
 /// The spending of one credit or of one renewal.
 struct Plan {
     target_height: Height,
     is_renewal: bool,
     /// The writes that no sealed commit has used.
     write_count: u32,
+    large_write_count: u32,
     start_at: Time,
-    /// Both are set when the first slice runs.
+    step: Step,
+    /// Set by the first slice of each step.
     candidates: Option<BinaryHeap<Candidate>>,
+    /// Whether the first step passed over a large checkpoint.
+    has_large_candidates: bool,
     started_at: Time,
     spent_write_count: u32,
     oversized_count: u32,
@@ -80,13 +94,41 @@ impl Plan {
             target_height,
             is_renewal: false,
             write_count,
+            large_write_count: 0,
             start_at,
+            step: Step::Small,
             candidates: None,
+            has_large_candidates: false,
             started_at: start_at,
             spent_write_count: 0,
             oversized_count: 0,
             packer: Packer::default(),
         }
+    }
+
+    fn get_step_writes(&self) -> u32 {
+        let is_reserving = self.step == Step::Small && self.has_large_candidates;
+        self.write_count.saturating_sub(if is_reserving { self.large_write_count } else { 0 })
+    }
+
+    fn list_candidates(&mut self, schedule: &Schedule, now: Time) -> BinaryHeap<Candidate> {
+        let class = if self.step == Step::Large { SizeClass::Large } else { SizeClass::Small };
+        let is_selected = |candidate: &Candidate| {
+            self.has_large_candidates |= candidate.get_size_class() == SizeClass::Large;
+            candidate.get_size_class() == class
+        };
+        schedule.iterate_candidates(now).filter(is_selected).collect()
+    }
+
+    /// Returns false if the plan has ended.
+    fn start_next_step(&mut self) -> bool {
+        self.oversized_count = 0;
+        self.step = match self.step {
+            Step::Small if self.has_large_candidates => Step::Large,
+            Step::Large => Step::Remainder,
+            Step::Small | Step::Remainder => return false,
+        };
+        self.write_count > 0
     }
 }
 
@@ -101,7 +143,7 @@ pub(super) struct Checkpointer {
     /// Is added to `START_MARGIN`.
     extra_margin: Duration,
     next_demand_at: Time,
-    /// That of the last report.
+    /// The sum over the backlogs of the last report.
     min_write_count: u32,
     commit_count: u64,
 }
@@ -139,11 +181,13 @@ impl Checkpointer {
             count_minimum_writes(&budget, milliwrites).min(budget.get_max_transaction_writes())
         });
         demand.height = context.height;
-        demand.limit_writes(context.count_uplink_writes(demand.min_write_count));
-        self.min_write_count = demand.min_write_count;
-        let has_demand = demand.min_write_count > 0;
+        self.min_write_count = 0;
+        for backlog in [&mut demand.backlogs.small, &mut demand.backlogs.large] {
+            backlog.limit_writes(context.count_uplink_writes(backlog.min_write_count));
+            self.min_write_count += backlog.min_write_count;
+        }
         context.voters.send_to_leader(LedgerRequest::Demand(demand));
-        has_demand
+        self.min_write_count > 0
     }
 
     pub fn accept_credit(&mut self, context: &mut CommitContext<'_>, credit: Credit) {
@@ -163,7 +207,11 @@ impl Checkpointer {
             Some(time_per_write) => deadline - margin - time_per_write * write_count * 3 / 2,
             None => context.now,
         };
-        self.plan = (write_count > 0).then(|| Plan::new(credit.height, write_count, start_at));
+        let plan = Plan {
+            large_write_count: credit.large_write_count,
+            ..Plan::new(credit.height, write_count, start_at)
+        };
+        self.plan = (write_count > 0).then_some(plan);
     }
 
     /// Returns how long before its deadline the next plan should end.
@@ -209,18 +257,21 @@ impl Checkpointer {
     fn run_slice(&mut self, context: &mut CommitContext<'_>, plan: &mut Plan) -> bool {
         let budget = context.delegations.get_budget();
         let mut candidates = plan.candidates.take().unwrap_or_else(|| {
-            plan.started_at = context.now;
-            context.delegations.schedule.iterate_candidates(context.now).collect()
+            if plan.step == Step::Small {
+                plan.started_at = context.now;
+            }
+            plan.list_candidates(&context.delegations.schedule, context.now)
         });
         let mut work_bytes = 0;
         while work_bytes < SLICE_BYTES {
-            if plan.write_count == 0 || plan.oversized_count >= MAX_OVERSIZED_CHECKPOINTS {
-                return false;
-            }
-            let Some(candidate) = candidates.pop() else { return false };
+            let write_count = plan.get_step_writes();
+            let has_room = write_count > 0 && plan.oversized_count < MAX_OVERSIZED_CHECKPOINTS;
+            let Some(candidate) = candidates.pop().filter(|_| has_room) else {
+                return plan.start_next_step();
+            };
             (candidates.peek().and_then(|next| context.delegations.get(next.get_index())))
                 .inspect(|delegation| delegation.prefetch_checkpoint_pages());
-            let free_milliwrites = plan.packer.get_free_milliwrites(&budget, plan.write_count);
+            let free_milliwrites = plan.packer.get_free_milliwrites(&budget, write_count);
             if candidate.milliwrites <= free_milliwrites {
                 work_bytes += self.pack_checkpoint(context, plan, candidate.get_index());
             } else {
@@ -260,7 +311,7 @@ impl Checkpointer {
         if !plan.is_renewal && plan.packer.is_oversized_with(&budget, bytes) {
             self.seal_commit(context, plan);
         }
-        if plan.packer.count_writes_with(&budget, bytes) > plan.write_count {
+        if plan.packer.count_writes_with(&budget, bytes) > plan.get_step_writes() {
             plan.oversized_count += 1;
             return work_bytes;
         }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::{Demand, DemandBucket, Terms, Time};
+use leasehold_protocol::{Demand, DemandBucket, PerSize, SizeClass, Terms, Time};
 
 use super::delegations::DelegationIndex;
 
@@ -95,6 +95,10 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
+    pub fn get_size_class(&self) -> SizeClass {
+        SizeClass::classify(self.milliwrites)
+    }
+
     pub fn get_index(&self) -> DelegationIndex {
         self.index.0 as DelegationIndex
     }
@@ -220,25 +224,29 @@ impl Schedule {
         }
         let width_ms = (u64::from(max_age_ms) / DEMAND_BUCKET_COUNT as u64 + 1)
             .max(MIN_BUCKET_WIDTH_MS) as u32;
-        let mut buckets =
-            [DemandBucket { weighted_age_ms: 0, milliwrites: 0 }; DEMAND_BUCKET_COUNT];
-        let mut first = None;
+        let empty = [DemandBucket { weighted_age_ms: 0, milliwrites: 0 }; DEMAND_BUCKET_COUNT];
+        let mut buckets = PerSize { small: empty, large: empty };
+        let mut firsts = PerSize::<Option<Candidate>>::default();
         for candidate in self.iterate_candidates(snapshot_time) {
-            first = first.max(Some(candidate));
-            let milliwrites = u64::from(candidate.milliwrites);
+            let (class, milliwrites) =
+                (candidate.get_size_class(), u64::from(candidate.milliwrites));
+            firsts[class] = firsts[class].max(Some(candidate));
             if candidate.urgency == Urgency::Periodic {
-                let bucket = &mut buckets[(candidate.weighted_age_ms / width_ms) as usize];
+                let bucket = &mut buckets[class][(candidate.weighted_age_ms / width_ms) as usize];
                 bucket.weighted_age_ms = bucket.weighted_age_ms.max(candidate.weighted_age_ms);
                 bucket.milliwrites += milliwrites;
             } else {
-                demand.urgent_milliwrites += milliwrites;
+                demand.backlogs[class].urgent_milliwrites += milliwrites;
                 if candidate.urgency == Urgency::Revoked {
-                    demand.revoked_milliwrites += milliwrites;
+                    demand.backlogs[class].revoked_milliwrites += milliwrites;
                 }
             }
         }
-        demand.periodic = buckets.into_iter().rev().filter(|b| b.milliwrites > 0).collect();
-        demand.min_write_count = first.map_or(0, |first| count_writes(first.milliwrites));
+        for class in SizeClass::ALL {
+            let (backlog, buckets) = (&mut demand.backlogs[class], buckets[class].into_iter());
+            backlog.periodic = buckets.rev().filter(|bucket| bucket.milliwrites > 0).collect();
+            backlog.min_write_count = firsts[class].map_or(0, |it| count_writes(it.milliwrites));
+        }
         demand
     }
 }
@@ -250,12 +258,13 @@ mod tests {
     #[test]
     fn reports_demand_in_the_order_that_the_snapshots_will_have() {
         let at = |milliseconds| Time::ZERO + Duration::from_millis(milliseconds);
-        let large = Entry { changed_at: at(0), milliwrites: 129_000, ..Entry::UNUSED };
+        let large = Entry { changed_at: at(0), milliwrites: 3900, ..Entry::UNUSED };
         let small = Entry { changed_at: at(2300), milliwrites: 200, weight: 4, ..Entry::UNUSED };
         let mut schedule = Schedule { entries: vec![large, small], ..Schedule::default() };
         // The weighted ages are 3 s and 2.8 s now, and the small checkpoint is about to overtake.
         let demand = schedule.compute_demand(at(3000), |milliwrites| milliwrites.div_ceil(1000));
-        let costs: Vec<_> = demand.periodic.iter().map(|bucket| bucket.milliwrites).collect();
-        assert_eq!(costs, [200, 129_000]);
+        let costs: Vec<_> =
+            demand.backlogs.small.periodic.iter().map(|bucket| bucket.milliwrites).collect();
+        assert_eq!(costs, [200, 3900]);
     }
 }

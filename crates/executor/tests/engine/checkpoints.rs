@@ -71,10 +71,25 @@ fn asks_for_the_credit_that_a_grown_checkpoint_needs() {
     fixture.apply(&mut writer, &encode_put(0, &create_value(0, 60_000))).unwrap();
     fixture.run_blocks(2);
     assert_eq!(fixture.get_info(assignment).committed_sequence, 0);
-    assert_eq!(fixture.demand.min_write_count, 15);
+    assert_eq!(fixture.demand.backlogs.large.min_write_count, 15);
     fixture.credit = 15;
     fixture.run_blocks(1);
     assert_eq!(fixture.get_info(assignment).committed_sequence, 1);
+}
+
+#[test]
+fn spends_each_part_of_a_credit_on_its_size_class() {
+    let mut fixture = Fixture::new();
+    let mut matches = open_matches(&mut fixture, &[1; 60]);
+    let (large, small) = matches.split_at_mut(10);
+    fixture.credit = 0;
+    run_tick(&mut fixture, large, 60_000);
+    let count_committed = |fixture: &Fixture, matches: &[(Assignment, Writer)]| {
+        matches.iter().filter(|it| fixture.get_info(it.0).committed_sequence > 0).count()
+    };
+    (fixture.credit, fixture.large_credit) = (20, 15);
+    assert_eq!(run_tick(&mut fixture, small, 3900), 20);
+    assert_eq!([&large, &small].map(|matches| count_committed(&fixture, matches)), [1, 5]);
 }
 
 #[test]
@@ -226,7 +241,7 @@ fn returns_a_revoked_delegation_ahead_of_older_checkpoints() {
     let (assignment, writer) = &mut matches[9];
     fixture.submit(Body::Revoke(vec![assignment.number])).unwrap();
     assert_eq!(fixture.apply(writer, &[]), Err(Error::Ending(assignment.number)));
-    assert_eq!(fixture.demand.revoked_milliwrites, 1000);
+    assert_eq!(fixture.demand.backlogs.small.revoked_milliwrites, 1000);
     fixture.run_blocks(1);
     assert_eq!(get_end_reason(&fixture, *assignment), Some((EndReason::Revoked, false)));
     assert_eq!(fixture.get_info(*assignment).committed_sequence, 1);

@@ -28,6 +28,7 @@ pub struct Fixture {
     pub leader: NodeIndex,
     /// The writes that the executor is granted for each block.
     pub credit: u32,
+    pub large_credit: u32,
     /// The executor's messages are lost in both directions.
     pub is_partitioned: bool,
     /// Commits are kept in `held_commits` instead of entering a block.
@@ -78,6 +79,7 @@ impl Fixture {
             state: State::from_genesis(&genesis, None).unwrap(),
             leader: 2,
             credit: 400,
+            large_credit: 0,
             is_partitioned: false,
             holds_commits: false,
             holds_feed: false,
@@ -155,7 +157,12 @@ impl Fixture {
     fn run_block(&mut self, extra: Option<&SignedTransaction>) -> Option<Result<Receipt, Error>> {
         self.advance_time(CREDIT_DELAY);
         let height = self.state.get_height() + 1;
-        let credit = Credit { height, write_count: self.credit, deadline_in_us: 140_000 };
+        let credit = Credit {
+            height,
+            write_count: self.credit,
+            large_write_count: self.large_credit,
+            deadline_in_us: 140_000,
+        };
         self.respond(self.leader, LedgerResponse::Credit(credit));
         self.advance_time(BLOCK_TIME - CREDIT_DELAY);
         let mut block = self.state.begin_block();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::{Demand, Height, LeaseId, Time};
+use leasehold_protocol::{Backlog, Demand, Height, LeaseId, PerSize, SizeClass, Time};
 
 use super::Allowance;
 use crate::ConnectionId;
@@ -13,20 +13,30 @@ use crate::ConnectionId;
 /// An executor reports after every block, so one that has missed two reports gets no credit.
 const REPORT_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(3);
 const MILLIWRITES: u64 = 1000;
+/// Bounds how far one size class gets ahead of the other. It exceeds the largest checkpoint.
+const MAX_BALANCE_WRITES: i64 = 256;
 
-/// The latest report of one executor, and the credit that it holds.
-struct Account {
-    connection: ConnectionId,
-    demand: Demand,
-    report_time: Time,
-    /// The part of `demand` that earlier credits cover, if no newer report replaced it.
+/// The reported checkpoints of one executor and size class, and the credit for them.
+#[derive(Default)]
+struct Line {
+    backlog: Backlog,
+    /// The part of `backlog` that earlier credits cover, if no newer report replaced it.
     covered_milliwrites: u64,
     /// The writes granted for the open block.
     credit: u32,
-    /// The part of `credit` for which the open block has no room.
-    overcommitted: u32,
-    /// Whether `credit` includes room for the executor's first checkpoint in line.
+    /// Whether `credit` includes room for the first checkpoint in line.
     covers_first_checkpoint: bool,
+}
+
+/// The latest report of one executor, and the credit that it holds.
+#[derive(Default)]
+struct Account {
+    connection: ConnectionId,
+    lines: PerSize<Line>,
+    round_milliwrites: u64,
+    report_time: Time,
+    /// The part of the credit for which the open block has no room.
+    overcommitted: u32,
     /// The last block for which the executor had credit for its demand.
     credited_height: Height,
     /// It had credit for its demand, and has sent no commit since.
@@ -40,43 +50,61 @@ pub(super) enum Purpose {
     Periodic,
 }
 
+/// One executor's credit for the open block.
+#[derive(Debug)]
+pub(crate) struct Allotment {
+    pub connection: ConnectionId,
+    pub write_count: u32,
+    pub large_write_count: u32,
+}
+
 #[derive(Default)]
 pub(super) struct Credits {
     accounts: BTreeMap<LeaseId, Account>,
+    /// For each `Purpose`, the writes recently granted to small checkpoints less those granted to
+    /// large ones. Small ones go first while it is negative, so they always get half if they need it.
+    balances: [i64; 2],
     /// The cost of one checkpoint of every changing delegation, as of the last `begin_block`.
     round_milliwrites: u64,
 }
 
-impl Account {
+impl Line {
     fn get_covered_milliwrites(&self) -> u64 {
         self.covered_milliwrites + u64::from(self.credit) * MILLIWRITES
     }
 
+    fn get_next_grant(&self) -> u32 {
+        if self.covers_first_checkpoint { 1 } else { self.backlog.min_write_count.max(1) }
+    }
+}
+
+impl Account {
+    fn get_credit(&self) -> u32 {
+        self.lines.small.credit + self.lines.large.credit
+    }
+
     /// Returns the priority of the first work that no credit covers, or `None` without such work.
-    fn get_priority(&self, purpose: Purpose, now: Time) -> Option<u64> {
+    fn get_priority(&self, class: SizeClass, purpose: Purpose, now: Time) -> Option<u64> {
+        let line @ Line { backlog, .. } = &self.lines[class];
         // An executor that reports demand but cannot upload would otherwise absorb the budget
         // until its lease expires, because its checkpoints become the oldest.
-        if self.has_unused_credit && self.covers_first_checkpoint {
+        if self.has_unused_credit && line.covers_first_checkpoint {
             return None;
         }
-        let covered = self.get_covered_milliwrites();
+        let covered = line.get_covered_milliwrites();
         if purpose == Purpose::Urgent {
-            let is_revoked = covered < self.demand.revoked_milliwrites;
-            let round_robin = u64::from(u32::MAX - self.credit);
-            return (covered < self.demand.urgent_milliwrites)
+            let is_revoked = covered < backlog.revoked_milliwrites;
+            let round_robin = u64::from(u32::MAX - line.credit);
+            return (covered < backlog.urgent_milliwrites)
                 .then_some(u64::from(is_revoked) << 32 | round_robin);
         }
-        let mut skipped = covered.saturating_sub(self.demand.urgent_milliwrites);
-        let bucket = self.demand.periodic.iter().find(|bucket| {
+        let mut skipped = covered.saturating_sub(backlog.urgent_milliwrites);
+        let bucket = backlog.periodic.iter().find(|bucket| {
             let is_uncovered = skipped < bucket.milliwrites;
             skipped = skipped.saturating_sub(bucket.milliwrites);
             is_uncovered
         })?;
         Some(u64::from(bucket.weighted_age_ms) + (now - self.report_time).as_millis() as u64)
-    }
-
-    fn get_next_grant(&self) -> u32 {
-        if self.covers_first_checkpoint { 1 } else { self.demand.min_write_count.max(1) }
     }
 }
 
@@ -86,21 +114,16 @@ impl Credits {
         now: Time,
         lease: LeaseId,
         connection: ConnectionId,
-        demand: Demand,
+        mut demand: Demand,
     ) {
-        let account = self.accounts.entry(lease).or_insert_with(|| Account {
-            connection,
-            demand: Demand::default(),
-            report_time: now,
-            covered_milliwrites: 0,
-            credit: 0,
-            overcommitted: 0,
-            covers_first_checkpoint: false,
-            credited_height: Height(0),
-            has_unused_credit: false,
-        });
-        (account.connection, account.demand) = (connection, demand);
-        (account.report_time, account.covered_milliwrites) = (now, 0);
+        let account = self.accounts.entry(lease).or_default();
+        (account.connection, account.report_time) = (connection, now);
+        account.round_milliwrites = demand.round_milliwrites;
+        for class in SizeClass::ALL {
+            let line = &mut account.lines[class];
+            line.backlog = std::mem::take(&mut demand.backlogs[class]);
+            line.covered_milliwrites = 0;
+        }
     }
 
     pub fn record_commit(&mut self, lease: LeaseId) {
@@ -118,11 +141,13 @@ impl Credits {
     /// Withdraws the previous block's credits, and forgets silent executors and ended leases.
     pub fn begin_block(&mut self, now: Time, is_live: impl Fn(LeaseId) -> bool) {
         self.accounts.retain(|lease, account| {
-            (account.credit, account.overcommitted) = (0, 0);
-            account.covers_first_checkpoint = false;
+            account.overcommitted = 0;
+            for line in [&mut account.lines.small, &mut account.lines.large] {
+                (line.credit, line.covers_first_checkpoint) = (0, false);
+            }
             now - account.report_time < REPORT_TIMEOUT && is_live(*lease)
         });
-        let costs = self.accounts.values().map(|account| account.demand.round_milliwrites);
+        let costs = self.accounts.values().map(|account| account.round_milliwrites);
         self.round_milliwrites = costs.fold(0, u64::saturating_add);
     }
 
@@ -131,8 +156,9 @@ impl Credits {
         let mut granted = 0;
         for lease in leases {
             if let Some(account) = self.accounts.get_mut(&lease).filter(|_| granted < limit) {
-                account.credit = 1;
-                account.covers_first_checkpoint = account.demand.min_write_count <= 1;
+                let line = &mut account.lines.small;
+                (line.credit, line.covers_first_checkpoint) =
+                    (1, line.backlog.min_write_count <= 1);
                 granted += 1;
             }
         }
@@ -143,23 +169,30 @@ impl Credits {
     /// delegations, or the greatest weighted age. Returns the writes granted.
     pub fn grant_demand(&mut self, now: Time, purpose: Purpose, allowance: Allowance) -> u32 {
         let mut accounts: Vec<&mut Account> = self.accounts.values_mut().collect();
-        let rank = |index: usize, account: &Account| {
-            Some((account.get_priority(purpose, now)?, Reverse(account.credited_height), index))
+        let rank = |class, index: usize, account: &Account| {
+            let priority = account.get_priority(class, purpose, now)?;
+            Some((priority, Reverse(account.credited_height), index))
         };
-        let mut heap: BinaryHeap<_> = accounts
-            .iter()
-            .enumerate()
-            .filter_map(|(index, account)| rank(index, account))
-            .collect();
-        let mut granted = 0;
-        while let Some((_, _, index)) = heap.pop().filter(|_| granted < allowance.write_count) {
-            let account = &mut *accounts[index];
-            let write_count = account.get_next_grant();
+        let mut heaps = PerSize::<BinaryHeap<_>>::default();
+        for class in SizeClass::ALL {
+            heaps[class]
+                .extend(accounts.iter().enumerate().filter_map(|(i, it)| rank(class, i, it)));
+        }
+        let (balance, mut granted) = (&mut self.balances[purpose as usize], 0);
+        while granted < allowance.write_count {
+            let is_small_owed = *balance < 0 && !heaps.small.is_empty();
+            let is_small_next = is_small_owed || heaps.small.peek() > heaps.large.peek();
+            let class = if is_small_next { SizeClass::Small } else { SizeClass::Large };
+            let Some((_, _, index)) = heaps[class].pop() else { break };
+            let line = &mut accounts[index].lines[class];
+            let write_count = line.get_next_grant();
             if write_count <= allowance.write_count - granted {
                 granted += write_count;
-                account.credit += write_count;
-                account.covers_first_checkpoint = true;
-                heap.extend(rank(index, account));
+                line.credit += write_count;
+                line.covers_first_checkpoint = true;
+                heaps[class].extend(rank(class, index, accounts[index]));
+                let change = i64::from(write_count) * if is_small_next { 1 } else { -1 };
+                *balance = (*balance + change).clamp(-MAX_BALANCE_WRITES, MAX_BALANCE_WRITES);
             } else if !allowance.may_skip {
                 break;
             }
@@ -169,43 +202,46 @@ impl Credits {
 
     /// Grants up to `write_count` writes beyond the block's room, to periodic work.
     pub fn overcommit(&mut self, now: Time, write_count: u32) {
-        let reserved: Vec<_> = self.accounts.values().map(|account| account.credit).collect();
+        let reserved: Vec<_> = self.accounts.values().map(Account::get_credit).collect();
         self.grant_demand(now, Purpose::Periodic, Allowance { write_count, may_skip: true });
         for (account, reserved_writes) in self.accounts.values_mut().zip(reserved) {
-            account.overcommitted = account.credit - reserved_writes;
+            account.overcommitted = account.get_credit() - reserved_writes;
         }
     }
 
     pub fn has_demand(&self, now: Time, purpose: Purpose) -> bool {
-        self.accounts.values().any(|account| account.get_priority(purpose, now).is_some())
+        self.accounts.values().any(|account| {
+            SizeClass::ALL.iter().any(|&class| account.get_priority(class, purpose, now).is_some())
+        })
     }
 
     /// Adds an even part of `spare_writes` to every credit, for work that appears after the
-    /// reports. Returns each executor's connection and credit.
-    pub fn issue_credits(&mut self, height: Height, spare_writes: u32) -> Vec<(ConnectionId, u32)> {
+    /// reports. Returns the credits that are not 0.
+    pub fn issue_credits(&mut self, height: Height, spare_writes: u32) -> Vec<Allotment> {
         let account_count = self.accounts.len() as u64;
         let spare_writes = u64::from(spare_writes);
-        let mut credits = Vec::new();
+        let mut allotments = Vec::new();
         for (index, account) in self.accounts.values_mut().enumerate() {
-            let demand = &account.demand;
-            if account.credit > 0 && (demand.urgent_milliwrites > 0 || !demand.periodic.is_empty())
-            {
+            let PerSize { small, large } = &mut account.lines;
+            if [&small, &large].iter().any(|line| line.credit > 0 && !line.backlog.is_empty()) {
                 (account.credited_height, account.has_unused_credit) = (height, true);
             }
             // The remainder rotates, because there may be more executors than spare writes.
             let position = (index as u64 + height.0.wrapping_mul(spare_writes)) % account_count;
-            account.credit += ((spare_writes + position) / account_count) as u32;
-            account.covered_milliwrites = account.get_covered_milliwrites();
-            if account.credit > 0 {
-                credits.push((account.connection, account.credit));
-            }
+            small.credit += ((spare_writes + position) / account_count) as u32;
+            small.covered_milliwrites = small.get_covered_milliwrites();
+            large.covered_milliwrites = large.get_covered_milliwrites();
+            let (large_write_count, write_count) = (large.credit, account.get_credit());
+            let allotment =
+                Allotment { connection: account.connection, write_count, large_write_count };
+            allotments.extend((write_count > 0).then_some(allotment));
         }
-        credits
+        allotments
     }
 
     /// Returns the part of the lease's credit for which the open block has room.
     pub fn get_reserved_credit(&self, lease: LeaseId) -> u32 {
-        self.accounts.get(&lease).map_or(0, |account| account.credit - account.overcommitted)
+        self.accounts.get(&lease).map_or(0, |account| account.get_credit() - account.overcommitted)
     }
 
     pub fn get_round_writes(&self) -> u64 {
@@ -227,14 +263,17 @@ mod tests {
             milliwrites: write_count * MILLIWRITES,
         };
         let periodic = buckets.iter().map(to_bucket).collect();
-        let demand = Demand { periodic, min_write_count, ..Demand::default() };
+        let mut demand = Demand::default();
+        demand.backlogs[SizeClass::classify(min_write_count * 1000)] =
+            Backlog { periodic, min_write_count, ..Backlog::default() };
         credits.record_demand(NOW, LeaseId(lease), lease, demand);
     }
 
     fn plan_block(credits: &mut Credits, write_count: u32, may_skip: bool) -> Vec<(u64, u32)> {
         credits.begin_block(NOW, |_| true);
         credits.grant_demand(NOW, Purpose::Periodic, Allowance { write_count, may_skip });
-        credits.issue_credits(Height(1), 0)
+        let allotments = credits.issue_credits(Height(1), 0).into_iter();
+        allotments.map(|allotment| (allotment.connection, allotment.write_count)).collect()
     }
 
     #[test]
@@ -267,6 +306,28 @@ mod tests {
         assert_eq!(plan_block(&mut credits, 130, false), [(1, 130)]);
     }
 
+    /// Returns the writes of leases 1 and 2 over 100 blocks.
+    fn share_blocks(small_age_ms: u32, small_writes: u64, large_age_ms: u32) -> [u32; 2] {
+        let (mut credits, mut totals) = (Credits::default(), [0; 2]);
+        for _ in 0..100 {
+            report(&mut credits, 1, 1, &[(small_age_ms, small_writes)]);
+            report(&mut credits, 2, 130, &[(large_age_ms, 100_000)]);
+            for (lease, write_count) in plan_block(&mut credits, 800, true) {
+                credits.record_commit(LeaseId(lease));
+                totals[lease as usize - 1] += write_count;
+            }
+        }
+        totals
+    }
+
+    #[test]
+    fn gives_small_checkpoints_up_to_half_while_large_ones_are_older() {
+        assert_eq!(share_blocks(400, 3, 200_000), [300, 79_700]);
+        let [small, large] = share_blocks(400, 100_000, 200_000);
+        assert!(small + large == 80_000 && small.abs_diff(large) < 800, "{small} and {large}");
+        assert_eq!(share_blocks(200_000, 100_000, 400), [80_000, 0]);
+    }
+
     #[test]
     fn distributes_exactly_the_spare_writes() {
         let mut credits = Credits::default();
@@ -274,7 +335,7 @@ mod tests {
         for (height, spare_writes) in [(1, 3), (2, 7), (3, 100)] {
             credits.begin_block(NOW, |_| true);
             let issued = credits.issue_credits(Height(height), spare_writes);
-            assert_eq!(issued.iter().map(|(_, count)| count).sum::<u32>(), spare_writes);
+            assert_eq!(issued.iter().map(|it| it.write_count).sum::<u32>(), spare_writes);
         }
     }
 }

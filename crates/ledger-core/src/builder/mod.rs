@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use commit_queue::{CommitKind, CommitQueue, QueuedCommit};
+pub(crate) use credits::Allotment;
 use credits::Credits;
 use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
@@ -193,12 +194,8 @@ impl Builder {
         self.credits.remove_account(lease, connection);
     }
 
-    /// Starts the block after `state`. Also returns each executor's connection and credit.
-    pub fn open_block(
-        &mut self,
-        now: Time,
-        state: &State,
-    ) -> (OpenBlock, Vec<(ConnectionId, u32)>) {
+    /// Starts the block after `state`. Also returns the executors' credits.
+    pub fn open_block(&mut self, now: Time, state: &State) -> (OpenBlock, Vec<Allotment>) {
         let mut block = OpenBlock {
             pending: state.begin_block(),
             outcomes: Vec::new(),

@@ -2,7 +2,7 @@
 
 use leasehold_ledger_core::Class;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Body, Demand, DemandBucket, KeyList, Operation};
+use leasehold_protocol::{Backlog, Body, Demand, DemandBucket, KeyList, Operation, PerSize};
 
 use crate::fixture::*;
 
@@ -11,13 +11,14 @@ fn flood_writes(node: &mut Node, principal: usize, count: u32) {
 }
 
 fn report_demand(node: &mut Node, urgent_writes: u64, round_writes: u64) {
-    let demand = Demand {
+    let small = Backlog {
         urgent_milliwrites: urgent_writes * 1000,
         periodic: vec![DemandBucket { weighted_age_ms: 5000, milliwrites: round_writes * 1000 }],
         min_write_count: 1,
-        round_milliwrites: round_writes * 1000,
-        ..Demand::default()
+        ..Backlog::default()
     };
+    let backlogs = PerSize { small, ..PerSize::default() };
+    let demand = Demand { backlogs, round_milliwrites: round_writes * 1000, ..Demand::default() };
     node.send_request(EXECUTOR, LedgerRequest::Demand(demand));
 }
 
