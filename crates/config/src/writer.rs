@@ -1,8 +1,7 @@
 //! Replaces files atomically.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde::Serialize;
@@ -42,13 +41,23 @@ fn replace_file(
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(&path);
         fs::create_dir_all(directory)?;
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(directory)?;
+        let mut file = create_temporary_file(directory, mode)?;
         file.write_all(contents)?;
         sync_file(file.as_file())?;
         file.persist(&path)?;
         sync_file(&File::open(directory)?)
     };
     write().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+#[cfg(unix)]
+fn create_temporary_file(directory: &Path, mode: u32) -> io::Result<tempfile::NamedTempFile> {
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
+    tempfile::Builder::new().permissions(permissions).tempfile_in(directory)
+}
+
+/// Only clients run on other systems, and they write no files.
+#[cfg(not(unix))]
+fn create_temporary_file(_: &Path, _: u32) -> io::Result<tempfile::NamedTempFile> {
+    Err(io::Error::new(io::ErrorKind::Unsupported, "file modes need a Unix system"))
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
@@ -33,7 +32,10 @@ impl ListenerLimits {
     /// Lowers `max_connections` until `listener_count` full listeners fit the process's limit on
     /// open files. Otherwise clients could cause `EMFILE` for a log segment or a link to a voter.
     pub fn fit_open_file_limit(self, listener_count: usize) -> Self {
-        let limit = getrlimit(Resource::Nofile).current;
+        #[cfg(unix)]
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        #[cfg(not(unix))]
+        let limit = None::<u64>;
         let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
         self.fit_descriptors(listener_count, limit)
     }

@@ -46,8 +46,8 @@ pub(crate) fn report_eviction() -> io::Error {
 }
 
 /// Disables Nagle's algorithm, and enables keepalive so that a vanished peer frees its permit.
-pub fn configure_socket(socket: &impl std::os::fd::AsFd) -> io::Result<()> {
-    let socket = SockRef::from(socket);
+pub fn configure_socket<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
+    let socket = socket.into();
     socket.set_tcp_nodelay(true)?;
     let keepalive = TcpKeepalive::new()
         .with_time(Duration::from_secs(30))

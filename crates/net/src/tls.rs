@@ -4,7 +4,6 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -111,7 +110,11 @@ pub fn read_private_file(path: &Path) -> io::Result<String> {
     let read = || {
         let mut file = File::open(path)?;
         let metadata = file.metadata()?;
-        let mode = metadata.permissions().mode() & 0o777;
+        #[cfg(unix)]
+        let mode = std::os::unix::fs::MetadataExt::mode(&metadata) & 0o777;
+        // Only clients run on other systems, whose files have no mode.
+        #[cfg(not(unix))]
+        let mode = 0;
         // Reading a directory fails with a better message.
         if mode & 0o027 != 0 && !metadata.is_dir() {
             let message = format!("mode {mode:o} exposes the key to other users; run chmod 600");

@@ -8,11 +8,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
 use leasehold_net::{Connector, Stream};
-use leasehold_os::read_clock;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Driver;
+use super::native::read_clock;
 use leasehold_client_core::ConnectionId;
 
 const READ_BUFFER_BYTES: usize = 64 * 1024;

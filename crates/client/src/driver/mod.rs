@@ -288,7 +288,7 @@ impl Shared {
         match self.platform {
             Platform::Hosted(now) => now,
             #[cfg(feature = "native")]
-            Platform::Native(_) => leasehold_os::read_clock(),
+            Platform::Native(_) => native::read_clock(),
         }
     }
 

@@ -1,11 +1,13 @@
 //! The sockets and the timer on tokio: one task per connection, and one for the timer.
 
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::task::Waker;
+use std::time::{Duration, Instant};
 
 use leasehold_client_core::{Action, ConnectionId, Core, CoreConfig, Peer};
 use leasehold_net::Connector;
+use leasehold_protocol::Time;
 use slotmap::SecondaryMap;
 use tokio::task::AbortHandle;
 
@@ -31,6 +33,13 @@ impl Client {
     }
 }
 
+/// The standard library's clock, which every system has. No promise depends on a client's clock.
+pub(super) fn read_clock() -> Time {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    // The core subtracts durations from the time, which saturates at zero.
+    Time::ZERO + Duration::from_secs(24 * 3600) + ORIGIN.elapsed()
+}
+
 fn to_configuration_error(error: impl std::fmt::Display) -> Error {
     Error::Configuration(format!("{error:#}"))
 }
@@ -51,7 +60,7 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
     let driver = Arc::new_cyclic(|driver| {
         let (driver, runtime, tasks) = (driver.clone(), runtime.clone(), SecondaryMap::new());
         let sockets = Sockets { driver, runtime, connector, ledger_addresses, tasks };
-        Driver::new(config, Platform::Native(sockets), leasehold_os::read_clock())
+        Driver::new(config, Platform::Native(sockets), read_clock())
     });
     runtime.spawn(run_timer(Arc::downgrade(&driver)));
     Ok(driver)
