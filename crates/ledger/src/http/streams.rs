@@ -117,10 +117,10 @@ async fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64
     let own_height = server.get_recovered_height()?.0;
     let after = after.unwrap_or(own_height);
     if after > own_height {
-        // The watch would find this out by itself, but too late for the response's status.
+        // A linearizable read brings the node up to a height that came from another node.
         server.run_query(None, protocol::Query::Parameters).await?;
-        server.node.get_view().state.check_position(Counter::Height, after)?;
     }
+    server.node.get_view().state.check_position(Counter::Height, after)?;
     let first_height = Height(after).saturating_add(1);
     let events = stream::try_unfold((server.clone(), filter, first_height), async |state| {
         let (server, filter, height) = state;
