@@ -110,6 +110,12 @@ impl Cluster {
         self.partition(&[node.into()], &[Endpoint::Clients])
     }
 
+    /// Cuts a node from every other node and from the clients.
+    pub fn isolate_node(&self, node: NodeId) -> Result<Partition> {
+        let nodes = self.list_ledgers().chain(self.list_executors()).map(Endpoint::from);
+        self.partition(&[node.into()], &nodes.chain([Endpoint::Clients]).collect::<Vec<_>>())
+    }
+
     /// Returns the controls of the link between the clients and `node`.
     pub fn get_client_link(&self, node: NodeId) -> Result<std::sync::Arc<crate::LinkFaults>> {
         self.network.get_link_faults((Endpoint::Clients, node.into()))

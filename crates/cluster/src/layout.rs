@@ -18,7 +18,7 @@ use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex, Permission, Principal};
 
 use crate::ports::PortRange;
-use crate::proxy::ProxyNetwork;
+use crate::proxy::{ProxyNetwork, get_executor_host};
 use crate::{ClusterOptions, Endpoint, NodeId, NodeInfo};
 
 const HOST: &str = "127.0.0.1";
@@ -176,10 +176,16 @@ impl<'a> Layout<'a> {
 
     fn get_address(&self, node: NodeId, service: Service) -> SocketAddr {
         let ledger_count = self.options.get_ledger_count();
-        self.ports.get_address(match node {
+        let mut address = self.ports.get_address(match node {
             NodeId::Ledger(index) => service as usize * ledger_count + index,
             NodeId::Executor(index) => 3 * ledger_count + 2 * index + service as usize,
-        })
+        });
+        if let (NodeId::Executor(index), Service::Client) = (node, service)
+            && self.options.proxies.client_to_executor
+        {
+            address.set_ip(get_executor_host(index).into());
+        }
+        address
     }
 
     fn get_url(&self, node: NodeId) -> String {

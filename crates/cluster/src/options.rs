@@ -77,6 +77,7 @@ pub enum BasePort {
 pub struct Proxies {
     pub ledger_to_ledger: bool,
     pub executor_to_ledger: bool,
+    /// Also covers the streams between executors.
     pub client_to_executor: bool,
     /// Covers the binary protocol, not HTTP.
     pub client_to_ledger: bool,

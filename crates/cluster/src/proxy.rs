@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -17,8 +17,9 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::NodeId;
+use crate::{MAX_EXECUTOR_COUNT, NodeId};
 
+const FIRST_EXECUTOR_HOST: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 const BUFFER_BYTES: usize = 32 * 1024;
 /// What a link with limited bandwidth delivers at a time.
 const SEGMENT_BYTES: usize = 1460;
@@ -26,7 +27,7 @@ const SEGMENT_BYTES: usize = 1460;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Endpoint {
     Node(NodeId),
-    /// Everything that connects to the addresses in a profile or in a lease.
+    /// Everything that connects to the addresses in a profile or in a lease, other than an executor.
     Clients,
 }
 
@@ -34,6 +35,18 @@ impl From<NodeId> for Endpoint {
     fn from(node: NodeId) -> Self {
         Self::Node(node)
     }
+}
+
+/// An executor behind a proxy listens on an address of its own, from which it also connects to other
+/// executors. That is how their proxies tell it from a client.
+pub(crate) fn get_executor_host(index: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_EXECUTOR_HOST.to_bits() + index as u32)
+}
+
+fn identify_executor(host: IpAddr) -> Option<Endpoint> {
+    let IpAddr::V4(host) = host else { return None };
+    let index = host.to_bits().checked_sub(FIRST_EXECUTOR_HOST.to_bits())? as usize;
+    (index < MAX_EXECUTOR_COUNT).then_some(NodeId::Executor(index).into())
 }
 
 /// The sender, then the receiver.
@@ -140,8 +153,9 @@ impl ProxyNetwork {
         tokio::spawn(async move {
             loop {
                 match listener.accept().await {
-                    Ok((source, _)) => {
+                    Ok((source, peer)) => {
                         let gate = Gate {
+                            direction: (identify_executor(peer.ip()).unwrap_or(link.0), link.1),
                             connection_number: gate.faults.add_connection(),
                             ..gate.clone()
                         };
@@ -162,7 +176,13 @@ impl ProxyNetwork {
     pub fn block_directions(&self, directions: Vec<Direction>) -> Result<Partition> {
         let proxied = self.proxied_directions.lock().expect("never poisoned");
         for direction in &directions {
-            ensure!(proxied.contains_key(direction), "`proxies` puts no proxy on {direction:?}");
+            let route = match *direction {
+                (Endpoint::Node(NodeId::Executor(_)), to @ Endpoint::Node(NodeId::Executor(_))) => {
+                    (Endpoint::Clients, to)
+                }
+                direction => direction,
+            };
+            ensure!(proxied.contains_key(&route), "`proxies` puts no proxy on {direction:?}");
         }
         self.block_counts.send_modify(|counts| {
             directions.iter().for_each(|direction| *counts.entry(*direction).or_default() += 1);
@@ -283,6 +303,24 @@ mod tests {
         let mut received = Vec::new();
         server.read_to_end(&mut received).await.unwrap();
         assert_eq!(received, [1]);
+    }
+
+    #[tokio::test]
+    async fn tells_another_executor_from_a_client() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let network = ProxyNetwork::new(Handle::current());
+        let address = network.add_proxy(LINK, listener.local_addr().unwrap()).unwrap();
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind((get_executor_host(1), 0).into()).unwrap();
+        let mut peer = socket.connect(address).await.unwrap();
+        let (mut server, _) = listener.accept().await.unwrap();
+
+        let _clients = network.block_directions(vec![LINK]).unwrap();
+        peer.write_u8(1).await.unwrap();
+        assert_eq!(server.read_u8().await.unwrap(), 1);
+        let _peer = network.block_directions(vec![(NodeId::Executor(1).into(), LINK.1)]).unwrap();
+        peer.write_u8(2).await.unwrap();
+        assert!(is_silent(&mut server).await);
     }
 
     #[tokio::test]

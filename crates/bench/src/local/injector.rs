@@ -207,6 +207,7 @@ impl Injector<'_> {
             Action::PartitionClients => {
                 return nodes_iter.map(|node| cluster.isolate_from_clients(node)).collect();
             }
+            Action::Isolate => return nodes_iter.map(|node| cluster.isolate_node(node)).collect(),
             _ => bail!("{action:?} is not a fault"),
         }
         Ok(Vec::new())
@@ -214,7 +215,7 @@ impl Injector<'_> {
 
     fn end_fault(&self, action: Action, nodes: &[NodeId]) -> Result<()> {
         nodes.iter().try_for_each(|&node| match action {
-            Action::Partition | Action::PartitionClients => Ok(()),
+            Action::Partition | Action::PartitionClients | Action::Isolate => Ok(()),
             Action::Pause => self.cluster.resume_node(node),
             _ if self.run.is_over() => Ok(()),
             _ => self.cluster.restart_node(node),

@@ -157,12 +157,15 @@ fn write_import(plan: &Plan, directory: &Path, path: &Path) -> Result<()> {
 fn select_proxies(scenario: &Scenario) -> Proxies {
     let events = scenario.list_fault_sequences().concat();
     let is_cut = |action, is_ledger| {
-        let mut targets = events.iter().filter(|e| e.action == action).filter_map(|e| e.target);
+        let mut targets = events
+            .iter()
+            .filter(|e| [action, Action::Isolate].contains(&e.action))
+            .filter_map(|e| e.target);
         targets.any(|target| target.is_ledger() == is_ledger)
     };
     Proxies {
         ledger_to_ledger: is_cut(Action::Partition, true),
-        executor_to_ledger: is_cut(Action::Partition, false),
+        executor_to_ledger: is_cut(Action::Partition, false) || is_cut(Action::Isolate, true),
         client_to_ledger: is_cut(Action::PartitionClients, true),
         client_to_executor: is_cut(Action::PartitionClients, false),
     }

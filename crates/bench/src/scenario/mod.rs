@@ -219,6 +219,7 @@ pub enum Action {
     Pause,
     Partition,
     PartitionClients,
+    Isolate,
     Drain,
     StartMatches,
     EndMatches,
