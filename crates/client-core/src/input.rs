@@ -133,7 +133,9 @@ impl Core {
                 return Ok(());
             }
             ExecutorResponse::Disconnect(error) => return Err(*error),
+            ExecutorResponse::Replicated(_) | ExecutorResponse::Promoted { .. } => return Ok(()),
             ExecutorResponse::Committed { channel, .. }
+            | ExecutorResponse::Standby { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,
             ExecutorResponse::Opened { channel, .. } => {
                 link.observe_answer(now, channel);

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GrantNotice, GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, PublicKey, Sequence};
+use crate::{
+    GrantNotice, GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, PublicKey, Sequence, SlotIndex,
+};
 
 /// A group's row on the ledger. A group starts without a standby, and never merges with another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,12 +40,14 @@ pub enum GroupAction {
 
 /// What a promoted standby is told about one active delegation. If it lacks the committed
 /// checkpoint, which is the base of the next delta, it reads that as it reads a grant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PromotedMember {
     /// Counts toward the lease's intake limit, as that of a `Granted` does.
     pub notice: GrantNotice,
     pub committed_sequence: Sequence,
     pub committed_height: Height,
+    /// Each slot's count in that checkpoint, so that the standby can serve before it has read it.
+    pub committed_counts: Vec<(SlotIndex, u64)>,
     pub is_revoked: bool,
 }
 

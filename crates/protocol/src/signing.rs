@@ -12,6 +12,8 @@ pub enum SignaturePurpose {
     Token,
     /// Proves possession of a key to one connection, whose `Hello` nonce is the message.
     Connection,
+    /// Proves to a standby that a stream is from its group's primary.
+    Stream,
 }
 
 impl SignaturePurpose {
@@ -22,6 +24,7 @@ impl SignaturePurpose {
             Self::Transaction => "leasehold 1 transaction",
             Self::Token => "leasehold 1 token",
             Self::Connection => "leasehold 1 connection",
+            Self::Stream => "leasehold 1 stream",
         };
         blake3::derive_key(context, message)
     }

@@ -64,6 +64,7 @@ fn wire_format_is_pinned() {
         .add_type::<LedgerResponse>("ledger response")
         .add_type::<ExecutorRequest>("executor request")
         .add_type::<ExecutorResponse>("executor response")
+        .add_type::<StreamRecord>("stream record")
         .assert_pinned();
 }
 

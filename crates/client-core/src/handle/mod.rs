@@ -340,7 +340,11 @@ impl Handle {
             ExecutorResponse::Opened { opened, .. } => self.handle_opened(context, *opened),
             ExecutorResponse::Snapshot { snapshot, .. } => self.handle_snapshot(context, *snapshot),
             ExecutorResponse::Closed { reason, .. } => self.handle_closed(context, *reason),
-            ExecutorResponse::Heartbeat { .. } | ExecutorResponse::Disconnect(_) => {}
+            ExecutorResponse::Heartbeat { .. }
+            | ExecutorResponse::Disconnect(_)
+            | ExecutorResponse::Standby { .. }
+            | ExecutorResponse::Replicated(_)
+            | ExecutorResponse::Promoted { .. } => {}
         }
     }
 
@@ -359,7 +363,7 @@ impl Handle {
     }
 
     fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
-        let Opened { keys, snapshot, watermark, writer } = opened;
+        let Opened { keys, snapshot, watermark, writer, .. } = opened;
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         let Channel::Opening(address) = *channel else { return };
         let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);

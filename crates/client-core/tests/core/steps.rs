@@ -58,6 +58,7 @@ pub fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
     for open in &opens {
         let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
         let opened = Opened {
+            standby: None,
             keys: KeyTable::new(KeyList::new(["count"]).unwrap()),
             snapshot: Snapshot {
                 sequence,

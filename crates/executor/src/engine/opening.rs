@@ -136,6 +136,7 @@ impl Opening<'_> {
             snapshot: delegation.machine.take_snapshot(),
             watermark: delegation.committed.get_watermark(slot),
             writer,
+            standby: None,
         });
         self.channels.send_message(address, &ExecutorResponse::Opened { channel: id, opened });
         Ok(())

@@ -110,6 +110,12 @@ impl Turn<'_> {
                 self.channels.connections[self.connection].release_window(channel, cost);
                 self.channels.connections.queue_output(self.connection, Priority::Response);
             }
+            ExecutorRequest::OpenStream(_) => {
+                let error =
+                    Error::Invalid("OpenStream must be a connection's only request".to_owned());
+                self.channels.disconnect_client(self.delegations, self.connection, error);
+            }
+            ExecutorRequest::AwaitPromotion { .. } => {}
             ExecutorRequest::Ping => {
                 self.channels.connections[self.connection].contact_time = Some(self.now);
             }

@@ -163,6 +163,7 @@ impl PendingBlock {
                 notice: row.to_notice(),
                 committed_sequence: row.sequence,
                 committed_height: row.committed_height,
+                committed_counts: row.slots.iter().map(|slot| (slot.slot, slot.count)).collect(),
                 is_revoked: row.revoke_height.is_some(),
             });
         }

@@ -5,16 +5,18 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::{OpenStream, StreamStatus};
 use crate::varint::Reader;
 use crate::{
-    Assignment, End, Error, Height, HolderRank, KeyTable, LeaseId, Origin, RecordSet, Sequence,
-    SlotIndex, Version,
+    Assignment, End, Error, GroupEpoch, GroupId, Height, HolderRank, KeyTable, LeaseId, Origin,
+    RecordSet, Sequence, SlotIndex, Version,
 };
 
 /// Chosen by the client, and unique among the connection's open channels. The executor indexes a
 /// table with it, so it is below `MAX_CHANNELS`, and a client reuses it after `Closed`.
 pub type ChannelId = u32;
 pub const MAX_CHANNELS: u32 = 1 << 17;
+pub const MAX_AWAITED_GROUPS: usize = 64;
 /// While updates of this cost are unconsumed, a channel's next update waits on the executor, with
 /// all later messages of that channel. It bounds how long one channel can delay the others.
 pub const UPDATE_WINDOW: u32 = 128 * 1024;
@@ -61,6 +63,12 @@ pub enum ExecutorRequest<'a> {
     Consumed { channel: ChannelId, cost: u32 },
     /// Shows that the client hears the executor on this connection. It has no answer.
     Ping,
+    /// From another executor, as the connection's only request. Answered with `Replicated` or
+    /// `Disconnect`. All later payloads are parts of the group's stream.
+    OpenStream(Box<OpenStream>),
+    /// Answered with `Promoted` as soon as the executor is the group's primary. It needs no token.
+    /// A connection waits for the last `MAX_AWAITED_GROUPS` groups that it named.
+    AwaitPromotion { group: GroupId },
 }
 
 impl<'a> ExecutorRequest<'a> {
@@ -160,6 +168,18 @@ pub enum ExecutorResponse<'a> {
     },
     /// The executor closes the connection after this message.
     Disconnect(Box<Error>),
+    /// The channel's delegation gained or lost its standby.
+    Standby {
+        channel: ChannelId,
+        standby: Option<Box<StandbyAddress>>,
+    },
+    /// For the sender of `OpenStream`.
+    Replicated(StreamStatus),
+    /// The executor answers opens for the members of `group`.
+    Promoted {
+        group: GroupId,
+        term: GroupEpoch,
+    },
 }
 
 /// The delegation's last committed checkpoint.
@@ -177,6 +197,18 @@ pub struct Opened {
     pub snapshot: Snapshot,
     pub watermark: Watermark,
     pub writer: Option<SlotGrant>,
+    pub standby: Option<StandbyAddress>,
+}
+
+/// An attached standby, which continues the delegation if its executor fails.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyAddress {
+    pub group: GroupId,
+    /// That of the present primary.
+    pub term: GroupEpoch,
+    pub lease: LeaseId,
+    pub executor: String,
+    pub address: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,10 +8,12 @@
 
 mod executor;
 mod ledger;
+mod stream;
 
 pub use executor::*;
 pub use ledger::*;
 use serde::{Deserialize, Serialize};
+pub use stream::*;
 
 use crate::{ChainId, Error, check_limit};
 
