@@ -10,6 +10,7 @@ libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
     let keys = KeyTable::new(KeyList::new(["a", "b", "c"]).unwrap());
     let constraints = Constraints {
         keys: &keys,
+        allows_credits: true,
         allows_overlapping_transfers: false,
         check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),
         has_version: |record, _| record == 0,

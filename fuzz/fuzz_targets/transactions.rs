@@ -42,7 +42,9 @@ fn create_state() -> State {
         keys: KeyList::new(["a", "b"]).unwrap(),
         operations: Default::default(),
         placement: Placement::default(),
-        duration_blocks: 5,
+        unlocked_keys: Default::default(),
+refunds: Default::default(),
+duration_blocks: 5,
         checkpoint_interval_ms: 1000,
         weight: 1,
     });

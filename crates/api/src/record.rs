@@ -18,6 +18,11 @@ pub struct Record {
     pub delegation: Option<u64>,
     /// That delegation's committed sequence.
     pub sequence: Option<u64>,
+    /// The sum of the credits that will be added to the record once it is free, in decimal.
+    /// Omitted if none is held.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(example = "250")]
+    pub held_credit: Option<String>,
 }
 
 /// Records at one height, in the order of the request.
@@ -68,6 +73,7 @@ impl Record {
             version: metadata.version.map(|version| version.to_string()),
             delegation: metadata.delegation.map(|(number, _)| number.0),
             sequence: metadata.delegation.map(|(_, sequence)| sequence.0),
+            held_credit: (metadata.held_credit > 0).then(|| metadata.held_credit.to_string()),
         }
     }
 }

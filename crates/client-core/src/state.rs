@@ -26,6 +26,8 @@ pub struct Record<'a> {
     pub version: Option<Version>,
     /// The active delegation that locks the key, and the sequence of its last checkpoint.
     pub delegation: Option<(DelegationNumber, Sequence)>,
+    /// The sum of the credits that will be added to the record once it is free.
+    pub held_credit: u64,
 }
 
 impl Records {
@@ -36,6 +38,7 @@ impl Records {
             value,
             version: metadata.version,
             delegation: metadata.delegation,
+            held_credit: metadata.held_credit,
         })
     }
 

@@ -70,6 +70,13 @@ impl Transaction {
         self.push(operation)
     }
 
+    /// Moves `amount` to a record that may be locked or outside the delegation: the ledger holds
+    /// the credit until `target` is free. On an executor, only the owner's finish may have one.
+    pub fn credit(mut self, source: impl AsRef<str>, target: impl AsRef<str>, amount: u64) -> Self {
+        let record = self.intern_key(source.as_ref());
+        self.push(Operation::Credit { record, target: target.as_ref(), amount })
+    }
+
     pub fn expect_value(mut self, key: impl AsRef<str>, value: impl AsRef<[u8]>) -> Self {
         let record = self.intern_key(key.as_ref());
         self.push(Operation::ExpectValue { record, value: value.as_ref() })
@@ -125,6 +132,7 @@ impl Transaction {
                 | Operation::Put { record, .. }
                 | Operation::Delete { record }
                 | Operation::Add { record, .. }
+                | Operation::Credit { record, .. }
                 | Operation::ExpectValue { record, .. }
                 | Operation::ExpectVersion { record, .. }
                 | Operation::ExpectAbsent { record } => resolve(record),
@@ -132,6 +140,18 @@ impl Transaction {
             buffer.push(operation);
         }
         Ok(buffer)
+    }
+
+    /// Returns the keys that the operations name besides `locked_keys`, and the operations as
+    /// indexes into `locked_keys` followed by those.
+    pub fn resolve_with_unlocked_keys(
+        &self,
+        locked_keys: &KeyList,
+    ) -> Result<(KeyList, TransactionBuffer)> {
+        let mut unlocked = self.indexes.clone();
+        locked_keys.iter().for_each(|key| _ = unlocked.remove(key));
+        let all_keys = KeyList::new(locked_keys.iter().chain(unlocked.keys().map(String::as_str)))?;
+        Ok((KeyList::new(unlocked.keys())?, self.resolve_keys(&all_keys)?))
     }
 
     /// Returns the index by which an operation for [`push`](Self::push) names `key`. An index beyond
@@ -198,6 +218,11 @@ impl TransactionBuffer {
             target_offset: 0,
             amount,
         })
+    }
+
+    /// As [`Transaction::credit`].
+    pub fn credit(&mut self, source: RecordIndex, target: &str, amount: u64) -> &mut Self {
+        self.push(Operation::Credit { record: source, target, amount })
     }
 
     #[inline]

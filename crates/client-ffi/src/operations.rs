@@ -25,11 +25,13 @@ pub enum OperationKind {
     /// The expected version, as text.
     ExpectVersion,
     ExpectAbsent,
+    /// A 64-bit amount, and the target's key.
+    Credit,
 }
 
-const KINDS: [OperationKind; 8] = {
+const KINDS: [OperationKind; 9] = {
     use OperationKind::*;
-    [Patch, Put, Delete, Add, Transfer, ExpectValue, ExpectVersion, ExpectAbsent]
+    [Patch, Put, Delete, Add, Transfer, ExpectValue, ExpectVersion, ExpectAbsent, Credit]
 };
 const HEADER_BYTES: usize = 13;
 
@@ -102,6 +104,11 @@ fn take_operation<'a>(
             Operation::ExpectVersion { record, version: decode_text(value)?.parse::<Version>()? }
         }
         OperationKind::ExpectAbsent => Operation::ExpectAbsent { record },
+        OperationKind::Credit => {
+            let (amount, target) = value.split_first_chunk().ok_or_else(create_malformed_error)?;
+            let (target, amount) = (decode_text(target)?, u64::from_le_bytes(*amount));
+            Operation::Credit { record, target, amount }
+        }
     })
 }
 

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use leasehold_client::protocol::Error as Refusal;
 use leasehold_client::{Client, Error, Event, Result, Transaction, TransactionBuffer};
 use tokio::task::JoinSet;
 
@@ -13,7 +14,9 @@ const TICK_COUNT: u64 = 30;
 async fn main() -> Result<()> {
     let profile = std::env::var("LEASEHOLD_PROFILE").expect("LEASEHOLD_PROFILE names a profile");
     let season = std::env::args().nth(1).unwrap_or_else(|| "1".to_owned());
-    run_matches(&Client::from_file(profile)?, &season).await
+    let client = Client::from_file(profile)?;
+    client.write(Transaction::new().add("wallet/bob", 10 * MATCH_COUNT as i64)).await?;
+    run_matches(&client, &season).await
 }
 
 pub async fn run_matches(client: &Client, season: &str) -> Result<()> {
@@ -26,7 +29,7 @@ pub async fn run_matches(client: &Client, season: &str) -> Result<()> {
         let builder = client
             .delegate(name)
             .keys([&clock, &pool])
-            .transaction(Transaction::new().add(&pool, 10))
+            .fee("wallet/bob", &pool, 10)
             .replay(true)
             .events(&stream, index as u64);
         openings.spawn(async move { (index, builder.await) });
@@ -39,7 +42,9 @@ pub async fn run_matches(client: &Client, season: &str) -> Result<()> {
                 let ticks = game.get_snapshot().get_integer(game.get_keys().get_key(0));
                 matches[index] = Some((game, ticks.unwrap_or(0)));
             }
-            Err(Error::Ended(_)) => println!("match {index} ended before this process started"),
+            Err(Error::Ended(_) | Error::Refused(Refusal::NameUsed { .. })) => {
+                println!("match {index} ended before this process started");
+            }
             Err(error) => return Err(error),
         }
     }
@@ -53,7 +58,7 @@ pub async fn run_matches(client: &Client, season: &str) -> Result<()> {
                 let result = if *ticks + 1 < TICK_COUNT {
                     game.submit(&tick)
                 } else {
-                    game.submit_finish(&tick, b"prize/ann")
+                    game.submit_finish(&tick, b"wallet/ann")
                 };
                 // A refusal is final for this tick: the match is finishing, or an event follows.
                 *ticks += u64::from(result.is_ok());

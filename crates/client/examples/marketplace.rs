@@ -21,16 +21,15 @@ pub async fn sell_item(
     price: u64,
 ) -> Result<bool> {
     loop {
-        let records = client.wait_until_writable([item, seller, buyer]).await?;
-        if records.get_value(item) != Some(seller.as_bytes()) {
-            return Ok(false);
-        }
-        let sale = Transaction::new().expect_unchanged(&records);
-        match client.write(sale.put(item, buyer).transfer(buyer, seller, price)).await {
+        // The seller's wallet may be in a match: the ledger holds its credit until that ends.
+        client.wait_until_writable([item, buyer]).await?;
+        let sale = Transaction::new().expect_value(item, seller).put(item, buyer);
+        match client.write(sale.credit(buyer, seller, price)).await {
             Ok(_) => return Ok(true),
-            // A match or another sale came first. The guards are the first three operations.
+            Err(Error::Refused(Refusal::OperationFailed { operation_index: 0, .. })) => {
+                return Ok(false);
+            }
             Err(Error::Refused(Refusal::Delegated { .. })) => {}
-            Err(Error::Refused(Refusal::OperationFailed { operation_index: 0..3, .. })) => {}
             Err(error) => return Err(error),
         }
     }

@@ -1,7 +1,9 @@
-//! Pays each finished match's pool to the record that its result names, exactly once, however
+//! Pays each finished match's pool to the wallet that its result names, exactly once, however
 //! often the service crashes and however many copies of it run.
+//!
+//! A match that times out or is abandoned needs nothing from it: the ledger refunds each `fee`.
 
-use leasehold_client::protocol::{Error as Refusal, Outcome};
+use leasehold_client::protocol::{Error as Refusal, Outcome, PrincipalInfo, check_key};
 use leasehold_client::{Client, Error, Result, Transaction};
 
 const CURSOR: &str = "payout/cursor";
@@ -9,32 +11,50 @@ const CURSOR: &str = "payout/cursor";
 #[tokio::main]
 async fn main() -> Result<()> {
     let profile = std::env::var("LEASEHOLD_PROFILE").expect("LEASEHOLD_PROFILE names a profile");
-    let client = Client::from_file(profile)?;
+    run_service(&Client::from_file(profile)?).await
+}
+
+pub async fn run_service(client: &Client) -> Result<()> {
+    let owner = client.get_own_principal().await?;
     loop {
-        pay_next_match(&client).await?;
+        match pay_next_matches(client, &owner).await {
+            // Another copy came first, or the ledger is down. The next round reads the cursor again.
+            Err(Error::Refused(Refusal::OperationFailed { .. } | Refusal::Delegated { .. }))
+            | Err(Error::Refused(Refusal::Unavailable(_) | Refusal::Overloaded { .. }))
+            | Err(Error::Timeout(_) | Error::OutcomeUnknown { .. }) => {}
+            result => result?,
+        }
     }
 }
 
-pub async fn pay_next_match(client: &Client) -> Result<()> {
-    let owner = client.get_own_principal().await?.id;
+async fn pay_next_matches(client: &Client, owner: &PrincipalInfo) -> Result<()> {
     let stored = client.read([CURSOR]).await?;
-    let cursor = stored.get_integer(CURSOR).unwrap_or(0);
-    let entry = client.follow_outcomes(Some(owner), cursor).next_outcome().await?;
+    let cursor = stored.get_integer(CURSOR).expect("the cursor is an integer");
+    let entries = client.follow_outcomes(Some(owner.id), cursor).next_outcomes(1000).await?;
+    let is_writable = |key: &str| check_key(key).is_ok() && owner.principal.may_write(key);
+    let get_pool = |name: &str| format!("{name}/pool");
+    let keys = entries.iter().map(|entry| get_pool(&entry.name)).filter(|key| is_writable(key));
+    let pools = client.read(keys).await?;
 
-    // The cursor advances with the payment, under a guard, so a repeat is refused as a whole.
-    let mut payment = Transaction::new().expect_unchanged(&stored);
-    payment = payment.put(CURSOR, entry.cursor.to_le_bytes());
-    if let Outcome::Finished { result } = &entry.outcome
-        && !result.is_empty()
-    {
-        let pool = format!("{}/pool", entry.name);
-        let amount = client.read([&pool]).await?.get_integer(&pool).unwrap_or(0);
-        payment = payment.transfer(&pool, String::from_utf8_lossy(result), amount);
+    // The cursor advances with the payments, under a guard, so a repeat is refused as a whole.
+    let last_cursor = entries[entries.len() - 1].cursor;
+    let guarded = Transaction::new().expect_unchanged(&stored);
+    let (mut payments, mut report) = (guarded.put(CURSOR, last_cursor.to_le_bytes()), Vec::new());
+    for entry in &entries {
+        let pool = get_pool(&entry.name);
+        let Some(amount @ 1..) = pools.get_integer(&pool) else { continue };
+        if let Outcome::Finished { result } = &entry.outcome
+            && let Some(winner) = str::from_utf8(result).ok().filter(|key| is_writable(key))
+            && pools.get_record(&pool).is_some_and(|record| record.delegation.is_none())
+        {
+            // If the winner is in another match, the ledger holds the credit until that ends.
+            payments = payments.credit(&pool, winner, amount);
+            report.push(format!("paid {amount} from {pool:?} to {winner:?}"));
+        } else {
+            report.push(format!("left {amount} in {pool:?} after {:?}", entry.outcome));
+        }
     }
-    match client.write(payment).await {
-        Ok(_) => println!("settled {}", entry.name),
-        Err(Error::Refused(Refusal::OperationFailed { operation_index: 0, .. })) => {}
-        Err(error) => return Err(error),
-    }
+    client.write(payments).await?;
+    report.iter().for_each(|line| println!("{line}"));
     Ok(())
 }

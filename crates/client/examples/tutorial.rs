@@ -17,8 +17,8 @@ pub async fn play_match(client: &Client, tick_count: u64) -> Result<()> {
 
     let game = client
         .delegate(format!("match/{id}"))
-        .keys([&pool, &score, "wallet/ann", "wallet/bob"])
-        .transfer("wallet/ann", &pool, 10)
+        .keys([&pool, &score])
+        .fee("wallet/ann", &pool, 10)
         .auto_resume(true)
         .await?;
     println!("delegation {} is on {}", game.get_number(), game.get_placement().executor);
@@ -27,7 +27,7 @@ pub async fn play_match(client: &Client, tick_count: u64) -> Result<()> {
     let checkpoint = applied.committed().await?;
     println!("sequence {} is in block {}", checkpoint.sequence, checkpoint.height);
 
-    let refusal = client.write(Transaction::new().add("wallet/ann", 1)).await.unwrap_err();
+    let refusal = client.write(Transaction::new().add(&score, 1)).await.unwrap_err();
     println!("a direct write fails: {refusal}");
 
     let mut points: u64 = 1;
@@ -37,7 +37,7 @@ pub async fn play_match(client: &Client, tick_count: u64) -> Result<()> {
             points += 1;
             game.apply(Transaction::new().put(&score, points.to_le_bytes())).await.map(|_| false)
         } else {
-            game.finish(Transaction::new().transfer(&pool, "wallet/bob", 10)).await.map(|_| true)
+            game.finish(Transaction::new().credit(&pool, "wallet/bob", 10)).await.map(|_| true)
         };
         match result {
             Ok(true) => break,

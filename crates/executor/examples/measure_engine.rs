@@ -217,7 +217,11 @@ fn start_harness(match_count: usize) -> Harness {
         height: Height(0),
         transfers: Default::default(),
         feed_id: 0,
-        events: vec![LeaseEvent::OwnerKeys { owner: PrincipalId(0), keys: vec![signer] }],
+        events: vec![LeaseEvent::OwnerKeys {
+            owner: PrincipalId(0),
+            keys: vec![signer],
+            write_prefixes: Vec::new(),
+        }],
         task_time: Duration::ZERO,
         longest_task: Duration::ZERO,
     };

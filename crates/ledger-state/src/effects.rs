@@ -80,6 +80,10 @@ impl EffectLog {
         self.reverts.push(Revert { lease, executor, reason, delegation_count });
     }
 
+    pub fn push_write(&mut self, key: &str) {
+        self.writes.push((KeyList::new([key]).expect("the caller checked the key"), vec![0]));
+    }
+
     pub fn push_event(&mut self, lease: LeaseId, event: LeaseEvent) {
         self.lease_events.entry(lease).or_default().push(event);
     }

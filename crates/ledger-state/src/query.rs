@@ -86,8 +86,8 @@ impl State {
             .iterate_from(after.unwrap_or_default().max(prefix).as_bytes())
             .skip_while(|&(key, _)| Some(key) == after.map(str::as_bytes))
             .take_while(|(key, _)| key.starts_with(prefix.as_bytes()))
-            .map(|(key, entry)| (key, reader.resolve_entry(entry)))
-            .filter(|(_, view)| view.value.is_some());
+            .map(|(key, entry)| (key, reader.read_entry(key, entry)))
+            .filter(|(_, view)| view.value.is_some() || view.held_credit > 0);
         let (mut keys, mut views, mut value_bytes) = (Vec::new(), Vec::new(), 0);
         while keys.len() < limit
             && value_bytes < MAX_LISTING_BYTES

@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::store::Cursor;
+use crate::state::HeldCredit;
+use crate::store::{ByteMap, Cursor};
 use crate::usage::Charge;
 
 /// A value that no principal is charged for: an imported one, or one from a block of version 2.
@@ -98,21 +99,41 @@ pub struct RecordView<'a> {
     pub index: RecordIndex,
     /// The principal that is charged for the record.
     pub payer: Option<PrincipalId>,
+    pub held_credit: u64,
 }
 
 /// Reads records. A run of one delegation's keys in their order costs a single lookup.
 pub struct RecordReader<'a> {
     state: &'a State,
     cursor: Cursor<'a>,
+    /// `None` while no credit is held.
+    credit_cursor: Option<Cursor<'a>>,
     previous: Option<(&'a Delegation, RecordIndex)>,
 }
 
 impl<'a> RecordReader<'a> {
     pub fn new(state: &'a State) -> Self {
-        Self { state, cursor: state.maps.records.create_cursor(), previous: None }
+        let credits = &state.maps.held_credits;
+        let credit_cursor = (credits.len() > 0).then(|| credits.create_cursor());
+        Self { state, cursor: state.maps.records.create_cursor(), credit_cursor, previous: None }
     }
 
     pub fn read_record(&mut self, key: &str) -> RecordView<'a> {
+        RecordView { held_credit: self.read_held_credit(key.as_bytes()), ..self.read_value(key) }
+    }
+
+    /// `entry` is that of `key` in the record map.
+    pub fn read_entry(&mut self, key: &[u8], entry: &'a [u8]) -> RecordView<'a> {
+        RecordView { held_credit: self.read_held_credit(key), ..self.resolve_entry(entry) }
+    }
+
+    fn read_held_credit(&mut self, key: &[u8]) -> u64 {
+        let entry = self.credit_cursor.as_mut().and_then(|cursor| cursor.get_value(key));
+        let amount = entry.map_or(0, |entry| ByteMap::decode_stored::<HeldCredit>(entry).amount);
+        amount.try_into().unwrap_or(u64::MAX)
+    }
+
+    fn read_value(&mut self, key: &str) -> RecordView<'a> {
         // Only an active or resumable delegation is certain to hold all of its keys.
         if let Some((holder, index)) = self.previous
             && (holder.is_active() || holder.is_resumable())
@@ -125,7 +146,7 @@ impl<'a> RecordReader<'a> {
         entry.map(|entry| self.resolve_entry(entry)).unwrap_or_default()
     }
 
-    pub fn resolve_entry(&mut self, entry: &'a [u8]) -> RecordView<'a> {
+    fn resolve_entry(&mut self, entry: &'a [u8]) -> RecordView<'a> {
         let Some((origin, index)) = decode_lock(entry) else {
             return decode_value(entry).expect("an entry is a lock or a value");
         };
@@ -147,6 +168,7 @@ impl<'a> RecordReader<'a> {
             holder: Some(holder),
             index,
             payer: Some(holder.lineage.owner),
+            held_credit: 0,
         }
     }
 }
@@ -204,6 +226,7 @@ pub fn collect_records(views: &[RecordView<'_>]) -> Records {
             .holder
             .filter(|holder| holder.is_locking())
             .map(|holder| (holder.get_number(), holder.sequence)),
+        held_credit: view.held_credit,
     });
     Records { values: collect_values(views), metadata: metadata.collect() }
 }

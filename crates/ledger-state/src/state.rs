@@ -146,6 +146,12 @@ define_maps! {
     retired_names,
     /// `(generation)` to the height and the outcome cursor of its backup: see `generation`.
     restores,
+    /// Key to [`HeldCredit`]: see `execute::credits`.
+    held_credits,
+    /// The set of `(origin)` followed by a key of that name's delegations that has a held credit.
+    waiting_credits,
+    /// `encode_owner` followed by `(origin)` to the list of [`Refund`], until the name's outcome.
+    refunds,
     /// `(group)` to `GroupInfo`.
     groups,
     /// The set of `(lease, group)`, for primaries and standbys.
@@ -163,6 +169,21 @@ pub(crate) struct NameEntry {
     pub lineage_digest: Digest,
     /// The request wrote records. It is assumed of every request in a block of version 2.
     pub has_writes: bool,
+}
+
+/// The sum of the credits that have yet to land on one record.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeldCredit {
+    /// The principal that is charged for the entry, and for the record if the credit creates it.
+    pub payer: PrincipalId,
+    pub amount: u128,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Refund {
+    pub source: String,
+    pub target: String,
+    pub amount: u64,
 }
 
 pub(crate) fn encode_owner(owner: PrincipalId) -> [u8; 4] {

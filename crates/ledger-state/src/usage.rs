@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::State;
 use crate::delegation::Delegation;
 use crate::records::measure_entry;
-use crate::state::{Maps, StoredReceipt};
+use crate::state::{HeldCredit, Maps, StoredReceipt};
 use crate::store::{ByteMap, SharedRow, encode_tuple};
 
 /// What a retained entry costs beyond its key and value: its cleanup task, its index entry, and
@@ -61,6 +61,17 @@ impl ChargedMap {
         select: |maps| &mut maps.retired_names,
         measure: measure_owned,
     };
+    pub const HELD_CREDITS: Self = Self {
+        kind: UsageKind::Records,
+        select: |maps| &mut maps.held_credits,
+        // The key is also in `Maps::waiting_credits`.
+        measure: |key, value| {
+            let held: HeldCredit = ByteMap::decode_stored(value);
+            (Some(held.payer), key.len() as u64 + count_retained_bytes(key, value))
+        },
+    };
+    pub const REFUNDS: Self =
+        Self { kind: UsageKind::Names, select: |maps| &mut maps.refunds, measure: measure_owned };
     pub const ARCHIVE: Self = Self {
         kind: UsageKind::Names,
         select: |maps| &mut maps.archive,
@@ -90,6 +101,8 @@ impl ChargedMap {
         Self::NAMES,
         Self::USED_NAMES,
         Self::RETIRED_NAMES,
+        Self::HELD_CREDITS,
+        Self::REFUNDS,
         Self::ARCHIVE,
         Self::OUTCOMES,
         Self::RECEIPTS,

@@ -1,6 +1,5 @@
 //! One delegation's applied state.
 
-use bytes::Bytes;
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::wire::{SlotClaim, SlotGrant, Snapshot};
 use leasehold_protocol::{
@@ -142,6 +141,7 @@ impl DelegationMachine {
             has_version,
             check_size,
             allows_overlapping_transfers: false,
+            allows_credits: result.is_some(),
         };
         let changes = transition.apply_operations(&mut self.records, operations, &constraints)?;
         let sequence = self.sequence + 1;
@@ -150,16 +150,22 @@ impl DelegationMachine {
         for index in indexes {
             versions[usize::from(index)] = CompactVersion::from_sequence(sequence);
         }
-        let origin = self.complete_transaction(slot, result);
-        let entry = TransactionEntry { sequence, origin, writes: changes.write_set, result };
+        let (writes, credits) = (changes.write_set, changes.credits);
+        let origin = self.complete_transaction(slot, result, credits);
+        let entry = TransactionEntry { sequence, origin, writes, result, credits };
         Ok(Applied { entry, write_count })
     }
 
     #[inline(always)]
-    fn complete_transaction(&mut self, slot: SlotPosition, result: Option<&[u8]>) -> Origin {
+    fn complete_transaction(
+        &mut self,
+        slot: SlotPosition,
+        result: Option<&[u8]>,
+        credits: &[u8],
+    ) -> Origin {
         self.sequence += 1;
         if let Some(result) = result {
-            self.stop_applying(Ending::Finished { result: Bytes::copy_from_slice(result) });
+            self.stop_applying(Ending::new_finish(result, credits));
         }
         self.slots.count_transaction(slot, self.sequence)
     }
@@ -201,7 +207,13 @@ impl DelegationMachine {
             Error::Invalid(format!("the entry does not follow sequence {sequence} of {number}"))
         };
         match *entry {
-            LogEntry::Transaction(TransactionEntry { sequence, origin, writes, result }) => {
+            LogEntry::Transaction(TransactionEntry {
+                sequence,
+                origin,
+                writes,
+                result,
+                credits,
+            }) => {
                 let Origin::Slot { slot, number } = origin;
                 let slot = self.find_slot(slot).filter(|_| sequence == self.sequence + 1);
                 let slot = slot.ok_or_else(|| create_error(self))?;
@@ -209,7 +221,7 @@ impl DelegationMachine {
                 apply_write_set(&mut self.records, &self.keys, writes, |index| {
                     self.versions[usize::from(index)] = CompactVersion::from_sequence(sequence);
                 })?;
-                self.complete_transaction(slot, result);
+                self.complete_transaction(slot, result, credits);
             }
             LogEntry::SlotClaimed(claim) => _ = self.claim_slot(&claim)?,
             LogEntry::SlotReleased(slot) => {

@@ -22,6 +22,8 @@ pub struct Constraints<'a, V, S> {
     pub check_size: S,
     /// True only for a block of format version 2, which was logged before they were refused.
     pub allows_overlapping_transfers: bool,
+    /// Whether the caller pays [`Changes::credits`].
+    pub allows_credits: bool,
 }
 
 /// Reusable buffers for [`Transition::apply_operations`].
@@ -29,12 +31,15 @@ pub struct Constraints<'a, V, S> {
 pub struct Transition {
     undo_log: UndoLog,
     write_set: Vec<u8>,
+    credits: Vec<u8>,
 }
 
 /// What a transaction wrote.
 pub struct Changes<'a> {
     /// In the format of [`leasehold_protocol::apply_write_set`].
     pub write_set: &'a [u8],
+    /// The encoded credits, whose sources are debited, and are indexes instead of IDs.
+    pub credits: &'a [u8],
     undo_log: &'a UndoLog,
 }
 
@@ -80,6 +85,7 @@ impl Transition {
         check_limit("the operations' size in bytes", operations.len(), MAX_OPERATION_BYTES)?;
         self.undo_log.start_transaction(operations.len());
         self.write_set.clear();
+        self.credits.clear();
         let result = self.apply_each(records, operations, constraints).and_then(|verbatim| {
             (constraints.check_size)(records.get_value_bytes()).map(|()| verbatim)
         });
@@ -92,7 +98,7 @@ impl Transition {
             self.write_set.extend_from_slice(write_set);
             write_set = &self.write_set;
         }
-        Ok(Changes { write_set, undo_log: &self.undo_log })
+        Ok(Changes { write_set, credits: &self.credits, undo_log: &self.undo_log })
     }
 
     /// Returns the last operations, which follow `self.write_set` unchanged in the write set.
@@ -186,6 +192,14 @@ impl Transition {
                 )?;
                 self.add_integer(records, (record, index), offset, -i128::from(amount))?;
                 self.add_integer(records, (target, target_index), target_offset, amount.into())?;
+            }
+            Operation::Credit { record, target, amount } if constraints.allows_credits => {
+                self.add_integer(records, (record, index), 0, -i128::from(amount))?;
+                Operation::Credit { record: index, target, amount }.encode(&mut self.credits);
+            }
+            Operation::Credit { .. } => {
+                let message = "on an executor, only the transaction of a finish may have a credit";
+                return Err(Error::Invalid(message.to_owned()).into());
             }
             Operation::ExpectValue { value, .. } => {
                 require(records.get_value(index) == Some(value), OperationFailure::ValueMismatch)?;

@@ -25,6 +25,7 @@ fn apply_encoding(records: &mut RecordSet, encoding: &[u8]) -> Result<Vec<Record
         keys: &KeyTable::new(keys),
         has_version: |_, version| version == VERSION,
         check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),
+        allows_credits: true,
         allows_overlapping_transfers: false,
     };
     let (mut replica, mut replica_indexes) = (records.clone(), Vec::new());
@@ -67,6 +68,9 @@ fn apply_to_model(mut values: Values, operations: &[Operation<'_>]) -> Option<Va
                 (record != target || distance == 0 || distance >= 8).then_some(())?;
                 add_in_model(&mut values, record, offset, -i128::from(amount))?;
                 add_in_model(&mut values, target, target_offset, amount.into())?;
+            }
+            Operation::Credit { record, amount, .. } => {
+                add_in_model(&mut values, record, 0, -i128::from(amount))?
             }
             Operation::ExpectValue { value: expected, .. } => {
                 (value.as_deref() == Some(expected)).then_some(())?

@@ -55,6 +55,22 @@ impl Budget {
         compute_rate(self) < compute_rate(&Self::default())
     }
 
+    /// Checks that a final checkpoint with these credits still fits a block.
+    pub fn check_final_credits(
+        &self,
+        value_bytes: usize,
+        credit_bytes: usize,
+        credit_count: usize,
+    ) -> Result<(), crate::Error> {
+        let bytes = (value_bytes + credit_bytes + MAX_CHECKPOINT_OVERHEAD_BYTES) as u32;
+        let footprint = Footprint { bytes, items: 1 + credit_count as u32, delegations: 1 };
+        crate::check_limit(
+            "the greatest cost in writes of the final checkpoint with its credits",
+            self.count_writes(footprint) as usize,
+            self.get_max_transaction_writes() as usize,
+        )
+    }
+
     pub fn count_writes(&self, footprint: Footprint) -> u32 {
         let by_bytes = footprint.bytes.div_ceil(self.max_write_bytes);
         let by_items = footprint.items.div_ceil(ITEMS_PER_WRITE);

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, PrincipalId,
-    PromotedMember, PublicKey, RecordSet, Sequence, SlotState, Terms, TransactionId, Version,
+    Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, Permission,
+    Principal, PrincipalId, PromotedMember, PublicKey, RecordSet, Sequence, SlotState, Terms,
+    TransactionId, Version,
 };
 
 /// The events of one lease in one committed block, in order. Every height has one, even if empty.
@@ -21,10 +22,12 @@ pub struct FeedBlock {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LeaseEvent {
-    /// Precedes an owner's grants in each block, and goes to every lease when the keys change.
+    /// Precedes an owner's grants in each block, and goes to every lease when they change.
     OwnerKeys {
         owner: PrincipalId,
         keys: Vec<PublicKey>,
+        /// Those of the keys that the owner may write, and so credit.
+        write_prefixes: Vec<String>,
     },
     /// The executor reads the delegation's state with `LedgerRequest::ReadGrants`.
     Granted(GrantNotice),
@@ -107,4 +110,14 @@ pub struct Grant {
     pub records: Arc<RecordSet>,
     /// One per record. That of an absent record has no meaning.
     pub versions: Vec<Version>,
+}
+
+impl LeaseEvent {
+    pub fn describe_owner(owner: PrincipalId, principal: &Principal) -> Self {
+        let prefixes = principal.permissions.iter().filter_map(|permission| match permission {
+            Permission::Write(prefix) => Some(prefix.clone()),
+            _ => None,
+        });
+        Self::OwnerKeys { owner, keys: principal.keys.clone(), write_prefixes: prefixes.collect() }
+    }
 }

@@ -20,6 +20,10 @@ pub const MAX_SLOTS: usize = 64;
 /// The sum over all slots of one delegation.
 pub const MAX_SLOT_EPOCHS: usize = 1024;
 pub const MAX_RESULT_BYTES: usize = 256;
+/// The credits to records in one transaction.
+pub const MAX_CREDITS: usize = 1024;
+/// The refunds of one delegation.
+pub const MAX_REFUNDS: usize = 128;
 pub const MAX_WEIGHT: u8 = 8;
 /// The encoded operations of one transaction: enough to replace every record of a delegation.
 pub const MAX_OPERATION_BYTES: usize = MAX_DELEGATION_BYTES + 64 * 1024;

@@ -27,6 +27,9 @@ pub struct TransactionEntry<'a> {
     /// Present if the transaction finished the delegation.
     #[serde(with = "serde_bytes")]
     pub result: Option<&'a [u8]>,
+    /// The encoded credits of such a transaction. Their sources are record indexes.
+    #[serde(with = "serde_bytes")]
+    pub credits: &'a [u8],
 }
 
 /// What caused a transaction.

@@ -54,6 +54,13 @@ pub enum Operation<'a> {
     ExpectAbsent {
         record: RecordId,
     },
+    /// Subtracts `amount` from the integer at offset 0. The ledger then adds it to that of the key
+    /// `target`, once that is free. On an executor, only the owner's finish may have it.
+    Credit {
+        record: RecordId,
+        target: &'a str,
+        amount: u64,
+    },
 }
 
 /// The discriminant is the first byte of an encoded operation.
@@ -67,6 +74,7 @@ pub enum OperationKind {
     ExpectValue,
     ExpectVersion,
     ExpectAbsent,
+    Credit,
 }
 
 /// Returns whether two integers of one record share some of their bytes, but not all.
@@ -88,6 +96,7 @@ impl<'a> Operation<'a> {
             Self::ExpectValue { record, .. } => (OperationKind::ExpectValue, record),
             Self::ExpectVersion { record, .. } => (OperationKind::ExpectVersion, record),
             Self::ExpectAbsent { record } => (OperationKind::ExpectAbsent, record),
+            Self::Credit { record, .. } => (OperationKind::Credit, record),
         }
     }
 
@@ -127,6 +136,10 @@ impl<'a> Operation<'a> {
             Self::Transfer { offset, target, target_offset, amount, .. } => {
                 write_fields(&[offset.into(), target.into(), target_offset.into(), amount]);
             }
+            Self::Credit { target, amount, .. } => {
+                write_varint(output, amount);
+                write_bytes(output, target.as_bytes());
+            }
             Self::ExpectVersion { version: Version::Ledger { height, index }, .. } => {
                 write_fields(&[0, height.0, index.into()])
             }
@@ -160,6 +173,11 @@ impl<'a> Operation<'a> {
             5 => Self::ExpectValue { record, value: reader.read_bytes()? },
             6 => Self::ExpectVersion { record, version: decode_version(reader)? },
             7 => Self::ExpectAbsent { record },
+            8 => Self::Credit {
+                record,
+                amount: reader.read_varint()?,
+                target: str::from_utf8(reader.read_bytes()?).map_err(|_| DecodeError)?,
+            },
             _ => return Err(DecodeError),
         })
     }

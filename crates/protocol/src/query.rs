@@ -25,7 +25,8 @@ pub enum Consistency {
 pub enum Query {
     /// `Records`, in the order of the keys.
     Records(KeyList),
-    /// `Listing`: present records in key order. A page may be shorter than `limit`.
+    /// `Listing`: the records that are present or have a held credit, in key order.
+    /// A page may be shorter than `limit`.
     ListRecords { prefix: String, after: Option<String>, limit: u32 },
     /// `Delegations`, in the order of the numbers.
     Delegations { numbers: Vec<DelegationNumber>, with_keys: bool },
@@ -99,6 +100,8 @@ pub struct RecordMetadata {
     pub version: Option<Version>,
     /// The active or reserved delegation that locks the key, and its committed sequence.
     pub delegation: Option<(DelegationNumber, Sequence)>,
+    /// The sum of the credits that have yet to land on the record, up to `u64::MAX`.
+    pub held_credit: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

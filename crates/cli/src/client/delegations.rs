@@ -10,6 +10,7 @@ use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Height, P
 use serde_json::json;
 
 use super::output::{Failure, Result, format_outcome, format_rows, format_table, format_variant};
+use super::records::{PAYMENT_NAMES, parse_payments};
 use super::{Context, NoArguments};
 
 #[derive(Args)]
@@ -20,6 +21,15 @@ pub struct DelegateArguments {
     /// Repeating a name changes nothing, and prints its delegation [default: a random name]
     #[arg(long)]
     name: Option<String>,
+    /// Move an amount together with the lock. A record that is no KEY stays unlocked.
+    #[arg(long = "transfer", value_names = PAYMENT_NAMES)]
+    transfers: Vec<String>,
+    /// Pay TARGET from the KEY SOURCE if the delegation times out or is abandoned.
+    #[arg(long = "refund", value_names = PAYMENT_NAMES)]
+    refunds: Vec<String>,
+    /// A transfer, and its refund.
+    #[arg(long = "fee", value_names = ["WALLET", "POOL", "AMOUNT"])]
+    fees: Vec<String>,
     /// Use this executor, or fail [default: the least loaded]
     #[arg(long, value_name = "NAME")]
     executor: Option<String>,
@@ -64,11 +74,20 @@ fn require_executor(executor: Option<String>) -> Placement {
 
 pub(super) async fn delegate_records(context: &Context, arguments: DelegateArguments) -> Result {
     let name = arguments.name.unwrap_or_else(|| format!("cli/{:016x}", rand::random::<u64>()));
-    let builder = (context.client.delegate(name).keys(arguments.keys))
+    let mut builder = (context.client.delegate(name).keys(arguments.keys))
         .placement(require_executor(arguments.executor))
         .duration(arguments.duration)
         .checkpoint_interval(arguments.interval)
         .weight(arguments.weight);
+    for (source, target, amount) in parse_payments(&arguments.transfers)? {
+        builder = builder.transfer(source, target, amount);
+    }
+    for (wallet, pool, amount) in parse_payments(&arguments.fees)? {
+        builder = builder.fee(wallet, pool, amount);
+    }
+    for (source, target, amount) in parse_payments(&arguments.refunds)? {
+        builder = builder.refund(source, target, amount);
+    }
     print_result(context, builder.detached().await?.assignment.number).await
 }
 

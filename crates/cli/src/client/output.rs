@@ -193,6 +193,10 @@ impl RecordFormat {
                 None => format!("{} (not an 8-byte integer)", format_value(&value.0)),
             },
         };
+        let value = match &record.held_credit {
+            Some(amount) => format!("{value} (and a held credit of {amount})"),
+            None => value,
+        };
         [
             record.key.clone(),
             format_optional(record.version.as_ref()),

@@ -20,11 +20,13 @@ use super::output::{Failure, RECORD_HEADINGS, RecordFormat, Result};
 pub struct PutArguments {
     /// Pairs of a key and its new value.
     #[arg(value_names = ["KEY", "VALUE"], num_args = 1.., allow_negative_numbers = true)]
-    #[arg(required_unless_present = "deleted_keys")]
+    #[arg(required_unless_present_any = ["deleted_keys", "transfers", "credits"])]
     pairs: Vec<OsString>,
     #[command(flatten)]
     options: TransactionOptions,
 }
+
+pub const PAYMENT_NAMES: [&str; 3] = ["SOURCE", "TARGET", "AMOUNT"];
 
 /// The parts of a transaction that `put`, `apply` and `undelegate` have in common.
 #[derive(Args)]
@@ -32,6 +34,12 @@ pub struct TransactionOptions {
     /// Also delete this record.
     #[arg(long = "delete", value_name = "KEY")]
     deleted_keys: Vec<String>,
+    /// Also move an amount between two integers.
+    #[arg(long = "transfer", value_names = PAYMENT_NAMES)]
+    transfers: Vec<String>,
+    /// Also pay a record that may be locked or outside the delegation. Not with `apply`.
+    #[arg(long = "credit", value_names = PAYMENT_NAMES)]
+    credits: Vec<String>,
     /// Change nothing unless the record has this value.
     #[arg(long = "expect", value_name = "KEY=VALUE")]
     expected_values: Vec<OsString>,
@@ -72,7 +80,8 @@ pub struct ListArguments {
 }
 
 impl TransactionOptions {
-    /// Returns the guards, then the `puts` of a key and a value each, then the deletions.
+    /// Returns the guards, then the `puts` of a key and a value each, then the transfers, the
+    /// credits and the deletions.
     pub fn build_transaction<'a>(
         &self,
         puts: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
@@ -84,6 +93,12 @@ impl TransactionOptions {
         }
         for (key, value) in puts {
             transaction = transaction.put(decode_key(key)?, self.decode_value(value)?);
+        }
+        for (source, target, amount) in parse_payments(&self.transfers)? {
+            transaction = transaction.transfer(source, target, amount);
+        }
+        for (source, target, amount) in parse_payments(&self.credits)? {
+            transaction = transaction.credit(source, target, amount);
         }
         Ok(self.deleted_keys.iter().fold(transaction, Transaction::delete))
     }
@@ -102,6 +117,19 @@ impl TransactionOptions {
         (STANDARD.decode(value))
             .map_err(|error| Failure::invalid(format!("a value is not valid base64: {error}")))
     }
+}
+
+/// `words` are the values of an option that takes `PAYMENT_NAMES`.
+pub fn parse_payments(words: &[String]) -> Result<Vec<(&str, &str, u64)>> {
+    let payments =
+        words.as_chunks().0.iter().map(|[source, target, amount]| match amount.parse() {
+            Ok(amount) => Ok((source.as_str(), target.as_str(), amount)),
+            Err(_) => Err(Failure::invalid(format!(
+                "AMOUNT {amount:?} is not an integer from 0 to {}",
+                u64::MAX
+            ))),
+        });
+    payments.collect()
 }
 
 fn decode_key(key: &[u8]) -> Result<&str> {

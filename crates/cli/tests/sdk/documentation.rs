@@ -7,9 +7,6 @@ mod game_server;
 #[path = "../../../client/examples/marketplace.rs"]
 mod marketplace;
 #[expect(dead_code, reason = "main runs only in the example's own binary")]
-#[path = "../../../client/examples/payout_service.rs"]
-mod payout_service;
-#[expect(dead_code, reason = "main runs only in the example's own binary")]
 #[path = "../../../client/examples/tokens.rs"]
 mod tokens;
 #[expect(dead_code, reason = "main runs only in the example's own binary")]
@@ -75,24 +72,21 @@ async fn completes_the_tutorial_although_its_executor_is_killed() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn runs_the_game_server_payout_service_marketplace_and_token_examples() -> Result<()> {
+async fn runs_the_game_server_marketplace_and_token_examples() -> Result<()> {
     let fixture = Fixture::start(|_| {})?;
     let client = &fixture.client;
+    client.write(Transaction::new().add("wallet/bob", 205)).await?;
     with_timeout(game_server::run_matches(client, "1")).await?;
     with_timeout(game_server::run_matches(client, "1")).await?;
     assert_eq!(fixture.read_integer("match/1/0/clock").await?, 30);
-
-    // Two copies of the service pay the first match once, and the second at most once.
-    let pay = || payout_service::pay_next_match(client);
-    tokio::try_join!(pay(), pay())?;
-    let paid_count = fixture.read_integer("payout/cursor").await?;
-    assert_eq!(fixture.read_integer("prize/ann").await?, 10 * paid_count);
-    assert!((1..=2).contains(&paid_count));
+    assert_eq!(fixture.read_integer("wallet/bob").await?, 5);
 
     client.write(Transaction::new().put("sword", "ann").add("bob", 30).add("eve", 30)).await?;
+    let sellers_match = client.delegate("ann's match").keys(["ann"]).await?;
     let sell = |buyer| marketplace::sell_item(client, "sword", "ann", buyer, 30);
     let (is_sold_to_bob, is_sold_to_eve) = tokio::try_join!(sell("bob"), sell("eve"))?;
     assert_ne!(is_sold_to_bob, is_sold_to_eve);
+    sellers_match.finish(Transaction::new()).await?;
     assert_eq!(fixture.read_integer("ann").await?, 30);
 
     with_timeout(tokens::share_match(client, &fixture.create_keyless_client()?)).await?;

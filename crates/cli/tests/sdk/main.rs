@@ -6,4 +6,5 @@ mod fixture;
 mod handles;
 mod ledger;
 mod links;
+mod payouts;
 mod recovery;

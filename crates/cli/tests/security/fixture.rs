@@ -85,6 +85,8 @@ impl Fixture {
             keys: KeyList::new(keys.iter().copied())?,
             operations: Bytes::new(),
             placement: Placement::default(),
+            unlocked_keys: Default::default(),
+            refunds: Default::default(),
             duration_blocks: 10_000,
             checkpoint_interval_ms: 400,
             weight: 1,

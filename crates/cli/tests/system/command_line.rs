@@ -413,3 +413,33 @@ fn demo_shows_each_step_and_removes_its_directory() -> Result<()> {
     assert_eq!(directory.path().read_dir()?.count(), 0);
     Ok(())
 }
+
+#[test]
+fn takes_fees_from_unlocked_wallets_and_pays_credits_and_refunds() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        let read_balance = |key: &str| {
+            let record = &cli.run_json(&format!("get --integer {key}"))["records"][0];
+            json!([record["integer"], record["held_credit"]])
+        };
+        cli.run_json("put --integer ann 100 bob 100");
+        cli.run_json("delegate pool --transfer ann pool 10 --transfer bob pool 10");
+        cli.run_json("delegate ann side-pool --fee bob side-pool 5");
+        cli.assert_fails("delegate x --transfer ann x 1", "delegated", "ann");
+        cli.assert_fails("delegate x --refund x ann ten", "invalid", "ten");
+        cli.assert_fails("apply 1 --credit pool ann 1", "invalid", "finish");
+        cli.assert_fails("undelegate 1 --credit pool ann 21", "operation_failed", "pool");
+        cli.run_json("undelegate 1 --credit pool ann 19 --credit pool treasury 1");
+        cli.run_json("put --credit bob ann 5");
+        let expected = [json!(["90", "24"]), json!(["80", null]), json!(["1", null])];
+        assert_eq!(["ann", "bob", "treasury"].map(read_balance), expected);
+        assert!(cli.run_text("get ann").contains("held credit of 24"));
+        let response = system.create_http(NodeId::Ledger(0)).get_json("/v1/records?key=ann")?;
+        assert_eq!(response["records"][0]["held_credit"], "24");
+
+        cli.run_json("revoke 2");
+        cli.run_json("close 2");
+        assert_eq!(["ann", "bob"].map(read_balance), [json!(["114", null]), json!(["85", null])]);
+        Ok(())
+    });
+}

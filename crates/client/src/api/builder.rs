@@ -30,6 +30,9 @@ pub struct NewDelegation {
     name: String,
     keys: Result<KeyList>,
     transaction: Transaction,
+    /// Each is a wallet, a pool and an amount. They run after `transaction`.
+    fees: Vec<(String, String, u64)>,
+    refunds: Transaction,
     placement: Placement,
     duration: Duration,
     checkpoint_interval: Duration,
@@ -52,6 +55,8 @@ impl Client {
             name: name.into(),
             keys: Ok(KeyList::default()),
             transaction: Transaction::new(),
+            fees: Vec::new(),
+            refunds: Transaction::new(),
             placement: Placement::default(),
             duration: Duration::from_secs(30 * 60),
             checkpoint_interval: Duration::from_secs(1),
@@ -193,7 +198,8 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
-    /// Sets the transaction that runs on the ledger atomically with the lock.
+    /// Sets the transaction that runs on the ledger atomically with the lock. It may also name
+    /// records outside [`keys`](Self::keys), which stay unlocked.
     pub fn transaction(mut self, transaction: Transaction) -> Self {
         self.subject.transaction = transaction;
         self
@@ -208,6 +214,20 @@ impl HandleBuilder<NewDelegation> {
     ) -> Self {
         self.subject.transaction = self.subject.transaction.transfer(source, target, amount);
         self
+    }
+
+    /// Has the ledger credit `amount` from the locked record `source` to `target`, once, if the
+    /// delegation times out or is abandoned. The committed balance of `source` caps it.
+    pub fn refund(mut self, source: impl AsRef<str>, target: impl AsRef<str>, amount: u64) -> Self {
+        self.subject.refunds = self.subject.refunds.credit(source, target, amount);
+        self
+    }
+
+    /// Moves `amount` from `wallet` to `pool` with the lock, and declares its
+    /// [`refund`](Self::refund).
+    pub fn fee(mut self, wallet: impl AsRef<str>, pool: impl AsRef<str>, amount: u64) -> Self {
+        self.subject.fees.push((wallet.as_ref().to_owned(), pool.as_ref().to_owned(), amount));
+        self.refund(pool, wallet, amount)
     }
 
     /// Prefers the executor with this name. Another is used if it is unavailable.
@@ -253,6 +273,11 @@ impl HandleBuilder<NewDelegation> {
 impl NewDelegation {
     fn to_body(&self) -> Result<Delegate> {
         let keys = self.keys.clone()?;
+        let mut transaction = self.transaction.clone();
+        for (wallet, pool, amount) in &self.fees {
+            transaction = transaction.transfer(wallet, pool, *amount);
+        }
+        let (unlocked_keys, operations) = transaction.resolve_with_unlocked_keys(&keys)?;
         let interval_ms = self.checkpoint_interval.as_millis();
         let checkpoint_interval_ms = u32::try_from(interval_ms).map_err(|_| {
             let limit = u32::MAX;
@@ -262,7 +287,9 @@ impl NewDelegation {
         })?;
         Ok(Delegate {
             name: self.name.clone(),
-            operations: Bytes::copy_from_slice(self.transaction.resolve_keys(&keys)?.as_bytes()),
+            unlocked_keys,
+            operations: Bytes::copy_from_slice(operations.as_bytes()),
+            refunds: Bytes::copy_from_slice(self.refunds.resolve_keys(&keys)?.as_bytes()),
             keys,
             placement: self.placement.clone(),
             duration_blocks: count_blocks(self.duration),

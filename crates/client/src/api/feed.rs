@@ -79,6 +79,14 @@ pub struct OutcomeFeed {
 }
 
 impl OutcomeFeed {
+    /// Waits for the next outcome, and returns it with those that were read together with it, up to
+    /// `max_count` in all but at least one. Otherwise as [`next_outcome`](Self::next_outcome).
+    pub async fn next_outcomes(&mut self, max_count: usize) -> Result<Vec<OutcomeEntry>> {
+        let first = self.next_outcome().await?;
+        let count = self.entries.len().min(max_count.saturating_sub(1));
+        Ok([first].into_iter().chain(self.entries.drain(..count)).collect())
+    }
+
     /// Waits for the next outcome. Fails with `Gap` if it is no longer retained, and with
     /// `ChainMismatch` or `BeyondEnd` if the cursor is not of this chain. The feed stays usable after
     /// an error. Cancel safe.

@@ -12,7 +12,7 @@ use leasehold_protocol::{
 use super::commits::{Commits, SentCheckpoint, SentCommit};
 use super::delegations::{DelegationIndex, Delegations};
 use super::lease::Renewal;
-use super::packer::{Packer, count_milliwrites, count_minimum_writes};
+use super::packer::{CheckpointSize, Packer, count_minimum_writes};
 use super::schedule::{Candidate, Schedule};
 use super::voters::Voters;
 use super::{Counters, EngineConfig};
@@ -306,17 +306,17 @@ impl Checkpointer {
         if context.delegations.schedule.is_ending(index) {
             checkpoint.ending.get_or_insert(Ending::Moved);
         }
-        let bytes = checkpoint.get_encoded_length() as u32;
-        context.delegations.schedule.set_cost(index, count_milliwrites(&budget, bytes, 1));
-        if !plan.is_renewal && plan.packer.is_oversized_with(&budget, bytes) {
+        let size = CheckpointSize::new(&checkpoint);
+        context.delegations.schedule.set_cost(index, size.count_milliwrites(&budget));
+        if !plan.is_renewal && plan.packer.is_oversized_with(&budget, size) {
             self.seal_commit(context, plan);
         }
-        if plan.packer.count_writes_with(&budget, bytes) > plan.get_step_writes() {
+        if plan.packer.count_writes_with(&budget, size) > plan.get_step_writes() {
             plan.oversized_count += 1;
             return work_bytes;
         }
         context.delegations.start_checkpoint(index, urgency, checkpoint.ending.as_ref());
-        plan.packer.push_checkpoint(checkpoint, bytes, SentCheckpoint { number, index, state });
+        plan.packer.push_checkpoint(checkpoint, size, SentCheckpoint { number, index, state });
         if plan.packer.is_full(&budget) {
             self.seal_commit(context, plan);
         }

@@ -5,8 +5,8 @@ use std::ops::{Index, IndexMut};
 
 use leasehold_machine::{Applied, SlotPosition, Submission, Transition};
 use leasehold_protocol::{
-    Budget, DelegationNumber, Ending, Error, Grant, Height, Terms, Time, check_limit,
-    count_grant_bytes,
+    Budget, DelegationNumber, Ending, Error, Grant, Height, PrincipalId, RecordCredit, Terms, Time,
+    check_credits, check_limit, count_grant_bytes, iterate_credits,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -27,6 +27,8 @@ pub(super) struct Delegations {
     end_heights: BTreeSet<(Height, DelegationIndex)>,
     pub schedule: Schedule,
     pub capacity: Capacity,
+    /// Those of the keys that each owner may credit.
+    pub write_prefixes: FxHashMap<PrincipalId, Vec<String>>,
     /// Replaced by the chain's before the first registration.
     budget: Budget,
 }
@@ -39,6 +41,7 @@ impl Delegations {
             end_heights: BTreeSet::new(),
             schedule: Schedule::default(),
             capacity: Capacity::new(capacity_bytes),
+            write_prefixes: FxHashMap::default(),
             budget: Budget::default(),
         }
     }
@@ -105,8 +108,15 @@ impl Delegations {
 
     #[inline(always)]
     pub fn borrow_for_writing(&mut self, index: DelegationIndex) -> DelegationWriter<'_> {
-        let Self { table, schedule, capacity, budget, .. } = self;
-        DelegationWriter { delegation: &mut table[index], index, schedule, capacity, budget }
+        let Self { table, schedule, capacity, budget, write_prefixes, .. } = self;
+        DelegationWriter {
+            delegation: &mut table[index],
+            index,
+            schedule,
+            capacity,
+            budget,
+            write_prefixes,
+        }
     }
 
     /// Stops applying to a delegation, and schedules its final checkpoint.
@@ -182,6 +192,7 @@ pub(super) struct DelegationWriter<'a> {
     schedule: &'a mut Schedule,
     capacity: &'a mut Capacity,
     pub budget: &'a Budget,
+    write_prefixes: &'a FxHashMap<PrincipalId, Vec<String>>,
 }
 
 impl DelegationWriter<'_> {
@@ -195,6 +206,9 @@ impl DelegationWriter<'_> {
         submission: &Submission<'a>,
         now: Time,
     ) -> Result<Applied<'a>, Error> {
+        if submission.result.is_some() {
+            self.check_final_credits(submission.operations)?;
+        }
         let Delegation { machine, committed, changes, owner, granted_bytes, .. } = self.delegation;
         let old_bytes = machine.get_records().get_value_bytes();
         let get_usage =
@@ -228,6 +242,23 @@ impl DelegationWriter<'_> {
             self.schedule.raise_urgency(self.index, Urgency::Final);
         }
         Ok(applied)
+    }
+
+    /// A credit must not fail on the ledger, so its permission and its size are checked here.
+    #[inline(never)]
+    fn check_final_credits(&self, operations: &[u8]) -> Result<(), Error> {
+        let delegation = &*self.delegation;
+        let prefixes = self.write_prefixes.get(&delegation.owner).map_or(&[][..], Vec::as_slice);
+        let may_write = |key: &str| prefixes.iter().any(|prefix| key.starts_with(prefix));
+        let credit_count = check_credits(operations, may_write)?;
+        if credit_count == 0 {
+            return Ok(());
+        }
+        // An operation adds at most four times its own size to the values.
+        let value_bytes = (delegation.get_value_bytes() + 4 * operations.len())
+            .min(self.budget.get_max_delegation_bytes());
+        let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
+        self.budget.check_final_credits(value_bytes, credit_bytes, credit_count)
     }
 }
 

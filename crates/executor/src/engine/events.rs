@@ -152,7 +152,8 @@ impl Engine {
             LeaseEvent::Committed { id, expiry_height, failures } => {
                 return self.confirm_commit(id, height, expiry_height, &failures);
             }
-            LeaseEvent::OwnerKeys { owner, keys } => {
+            LeaseEvent::OwnerKeys { owner, keys, write_prefixes } => {
+                self.delegations.write_prefixes.insert(owner, write_prefixes);
                 let height = self.feed.get_height();
                 self.channels.set_owner_keys(&mut self.delegations, owner, keys, height);
             }

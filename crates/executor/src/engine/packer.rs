@@ -28,6 +28,28 @@ pub(super) fn count_minimum_writes(budget: &Budget, milliwrites: u32) -> u32 {
     (milliwrites + count_milliwrites(budget, MAX_COMMIT_OVERHEAD_BYTES, 0)).div_ceil(1000)
 }
 
+/// What one checkpoint adds to a commit.
+#[derive(Clone, Copy)]
+pub(super) struct CheckpointSize {
+    bytes: u32,
+    item_count: u32,
+}
+
+impl CheckpointSize {
+    pub fn new(checkpoint: &Checkpoint) -> Self {
+        let bytes = checkpoint.get_encoded_length() as u32;
+        Self { bytes, item_count: checkpoint.count_items() as u32 }
+    }
+
+    pub fn count_milliwrites(self, budget: &Budget) -> u32 {
+        count_milliwrites(budget, self.bytes, 1).max(count_item_milliwrites(self.item_count))
+    }
+}
+
+fn count_item_milliwrites(item_count: u32) -> u32 {
+    (item_count * 1000).div_ceil(ITEMS_PER_WRITE)
+}
+
 /// A commit that is being filled.
 #[derive(Default)]
 pub(super) struct Packer {
@@ -35,6 +57,7 @@ pub(super) struct Packer {
     /// Parallel to `checkpoints`.
     pub states: Vec<SentCheckpoint>,
     checkpoint_bytes: u32,
+    item_count: u32,
 }
 
 impl Packer {
@@ -46,24 +69,34 @@ impl Packer {
         self.checkpoint_bytes as usize
     }
 
-    pub fn push_checkpoint(&mut self, checkpoint: Checkpoint, bytes: u32, state: SentCheckpoint) {
+    pub fn push_checkpoint(
+        &mut self,
+        checkpoint: Checkpoint,
+        size: CheckpointSize,
+        state: SentCheckpoint,
+    ) {
         self.checkpoints.push(checkpoint);
         self.states.push(state);
-        self.checkpoint_bytes += bytes;
+        self.checkpoint_bytes += size.bytes;
+        self.item_count += size.item_count;
     }
 
-    /// Returns the commit's cost with one more checkpoint of `added_bytes`.
-    pub fn count_writes_with(&self, budget: &Budget, added_bytes: u32) -> u32 {
+    /// Returns the commit's cost with one more checkpoint of `size`.
+    pub fn count_writes_with(&self, budget: &Budget, size: CheckpointSize) -> u32 {
         let count = self.checkpoints.len() as u32 + 1;
-        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes + added_bytes;
-        budget.count_writes(Footprint { bytes, items: count, delegations: count })
+        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes + size.bytes;
+        budget.count_writes(Footprint {
+            bytes,
+            items: self.item_count + size.item_count,
+            delegations: count,
+        })
     }
 
-    /// Returns whether one more checkpoint of `added_bytes` would make the commit too large.
-    pub fn is_oversized_with(&self, budget: &Budget, added_bytes: u32) -> bool {
+    /// Returns whether one more checkpoint of `size` would make the commit too large.
+    pub fn is_oversized_with(&self, budget: &Budget, size: CheckpointSize) -> bool {
         !self.is_empty()
-            && (self.checkpoint_bytes + added_bytes > MAX_BYTES
-                || self.count_writes_with(budget, added_bytes)
+            && (self.checkpoint_bytes + size.bytes > MAX_BYTES
+                || self.count_writes_with(budget, size)
                     > MAX_WRITES.min(budget.get_max_transaction_writes()))
     }
 
@@ -76,6 +109,7 @@ impl Packer {
     fn get_milliwrites(&self, budget: &Budget) -> u32 {
         let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes;
         count_milliwrites(budget, bytes, self.checkpoints.len() as u32)
+            .max(count_item_milliwrites(self.item_count))
     }
 
     /// Returns whether sealing now would waste almost nothing.

@@ -332,6 +332,8 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         keys: KeyList::new((0..record_count).map(|index| format!("{name}/{index}"))).unwrap(),
         operations: Default::default(),
         placement: Placement::default(),
+        unlocked_keys: Default::default(),
+        refunds: Default::default(),
         duration_blocks: 10_000,
         checkpoint_interval_ms: 400,
         weight: 1,

@@ -37,6 +37,8 @@ pub fn create_delegate(name: &str) -> Body {
         keys: KeyList::new([name]).unwrap(),
         operations: Bytes::new(),
         placement: Placement::default(),
+        unlocked_keys: Default::default(),
+        refunds: Default::default(),
         duration_blocks: 1000,
         checkpoint_interval_ms: 1000,
         weight: 1,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::{
     Body, Checkpoint, CheckpointResult, Ending, Error, Height, LeaseId, PrincipalId,
-    SignedTransaction, SlotState, SlotUpdate, check_limit,
+    SignedTransaction, SlotState, SlotUpdate, check_credits, check_limit, iterate_credits,
 };
 
 use super::PendingBlock;
@@ -142,12 +142,19 @@ fn prepare_checkpoint(
 
 fn check_progress(state: &State, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {
     let Checkpoint { delegation, base_sequence, transaction_count, ending, .. } = checkpoint;
+    let credits = checkpoint.get_credits();
     let problem = match ending {
         _ if *base_sequence != row.sequence => {
             format!("has base sequence {base_sequence}, but the ledger has {}", row.sequence)
         }
         None if *transaction_count == 0 => "is not final and has no transaction".to_owned(),
-        Some(Ending::Finished { result }) => {
+        _ if iterate_credits(credits)
+            .any(|it| usize::from(it.source) >= row.lineage.keys.len()) =>
+        {
+            "has a credit whose source is not one of its records".to_owned()
+        }
+        Some(Ending::Finished { result } | Ending::FinishedWithCredits { result, .. }) => {
+            check_credits(credits, |_| true)?;
             return check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES);
         }
         Some(Ending::TimedOut) if state.get_height() < row.terms.end_height => {

@@ -76,7 +76,7 @@ impl PendingBlock {
         let number = checkpoint.delegation;
         let is_revoked = self.state.is_revoked(number);
         let (reason, continuation) = match ending {
-            Ending::Finished { result } => {
+            Ending::Finished { result } | Ending::FinishedWithCredits { result, .. } => {
                 let outcome = Outcome::Finished { result: result.to_vec().into() };
                 (EndReason::Finished, Continuation::Terminal(outcome))
             }
@@ -86,5 +86,6 @@ impl PendingBlock {
             Ending::Moved | Ending::Revoked => (EndReason::Revoked, Continuation::Resumable),
         };
         self.end_on_live_lease(number, false, reason, continuation);
+        self.pay_final_credits(&self.get_row(number), checkpoint.get_credits());
     }
 }

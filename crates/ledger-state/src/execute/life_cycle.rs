@@ -52,8 +52,8 @@ impl PendingBlock {
 
     pub(super) fn announce_owner(&mut self, lease: LeaseId, owner: PrincipalId) {
         if self.announced_owners.insert((lease, owner)) {
-            let keys = self.state.get_principal(owner).keys.clone();
-            self.log.push_event(lease, LeaseEvent::OwnerKeys { owner, keys });
+            let event = LeaseEvent::describe_owner(owner, self.state.get_principal(owner));
+            self.log.push_event(lease, event);
         }
     }
 
@@ -212,5 +212,6 @@ impl PendingBlock {
         self.state.maps.owner_outcomes.insert_tuple(&[entry.owner.0.into(), cursor]);
         let due_height = height + OUTCOME_RETENTION_BLOCKS;
         self.schedule_task(Task::ForgetOutcome, due_height, &cursor.to_be_bytes());
+        self.settle_delegation(row, outcome);
     }
 }

@@ -1,12 +1,15 @@
 //! The execution of blocks.
 //!
 //! Every handler makes all of its checks before its first change, so a refused transaction needs no
-//! undo and leaves no trace.
+//! undo and leaves no trace. The exception is in `take_records`: a transaction that fails after
+//! it has abandoned a delegation is in the block, with the error in its receipt.
 
 mod administrator;
+mod change;
 mod checkpoint;
 pub(crate) mod cleanup;
 mod commit;
+mod credits;
 mod executor_names;
 mod group;
 mod lease;
@@ -75,8 +78,8 @@ impl State {
         pending
     }
 
-    /// Executes a block that a leader built. A leader includes only transactions that succeed and
-    /// fit the budget, so an error means that this node has diverged and must stop.
+    /// Executes a block that a leader built. A leader includes only transactions that take
+    /// effect and fit the budget, so an error means that this node has diverged and must stop.
     pub fn apply_block(&self, block: &Block) -> Result<(State, BlockEffects), Error> {
         let height = block.height;
         if block.version < self.header.block_version {
@@ -223,12 +226,17 @@ impl PendingBlock {
         prepared: Vec<Option<PreparedCheckpoint>>,
     ) -> Result<Receipt, Error> {
         let Transaction { valid_until_height, ref body, .. } = signed.transaction;
-        let effect = match body {
-            Body::Expire(expiry) => self.apply_expiry(expiry)?,
-            _ => self.execute_body(signed, signer.expect("the caller found it"), prepared)?,
+        let outcome_cursor = self.state.header.last_outcome_cursor;
+        let result = match body {
+            Body::Expire(expiry) => self.apply_expiry(expiry),
+            _ => self.execute_body(signed, signer.expect("the caller found it"), prepared),
         };
-        let receipt =
-            Receipt { height: self.get_height(), index: self.get_next_index(), result: Ok(effect) };
+        if let Err(error) = &result
+            && self.state.header.last_outcome_cursor == outcome_cursor
+        {
+            return Err(error.clone());
+        }
+        let receipt = Receipt { height: self.get_height(), index: self.get_next_index(), result };
         let payer = signer.filter(|_| !self.state.is_replaying_version_2());
         let stored = StoredReceipt { payer, receipt };
         self.state.insert_charged(&ChargedMap::RECEIPTS, &signed.id.0, &stored);

@@ -6,8 +6,8 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
+use super::change::check_permission;
 use super::placement::PlacementRequest;
-use super::write::check_permission;
 use crate::delegation::Delegation;
 use crate::effects::ChangedRecords;
 

@@ -78,18 +78,20 @@ impl State {
         Ok(())
     }
 
-    /// Returns whether the principal existed with other keys.
+    /// Returns whether the principal existed with other keys or permissions.
     pub(crate) fn store_principal(&mut self, info: PrincipalInfo) -> bool {
-        let old = self.principals.get_row(info.id.0.into()).map(|old| &old.principal.keys);
-        let has_new_keys = old.is_some_and(|old| *old != info.principal.keys);
+        let old = self.principals.get_row(info.id.0.into()).map(|old| &old.principal);
+        let has_changed = old.is_some_and(|old| *old != info.principal);
         let maps = &mut self.maps;
-        old.into_iter().flatten().for_each(|key| maps.principal_keys.remove(&key.0));
+        old.into_iter()
+            .flat_map(|old| &old.keys)
+            .for_each(|key| maps.principal_keys.remove(&key.0));
         for key in &info.principal.keys {
             maps.principal_keys.insert_encoded(&key.0, &info.id);
         }
         maps.principal_names.insert_encoded(info.principal.name.as_bytes(), &info.id);
         self.principals.insert_row(info.into_shared());
-        has_new_keys
+        has_changed
     }
 }
 
@@ -115,8 +117,7 @@ impl PendingBlock {
         if is_withdrawal && !self.state.is_replaying_version_2() {
             self.start_withdrawal(changed.id);
         }
-        let event =
-            LeaseEvent::OwnerKeys { owner: changed.id, keys: changed.principal.keys.clone() };
+        let event = LeaseEvent::describe_owner(changed.id, &changed.principal);
         if self.state.store_principal(changed) {
             for lease in self.state.iterate_leases() {
                 self.log.push_event(lease.info.id, event.clone());

@@ -3,27 +3,63 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use leasehold_machine::{Constraints, Transition};
 use leasehold_protocol::{
-    AbandonCause, Delegate, DelegationNumber, Effect, Error, KeyList, KeyTable, Operation,
-    Principal, PrincipalId, RecordIndex, RecordSet, Sequence, Terms, check_limit,
-    decode_operations,
+    Delegate, DelegationNumber, Effect, Error, KeyList, PrincipalId, RecordSet, Sequence, Terms,
+    check_limit,
 };
 
 use super::PendingBlock;
+use super::change::{Change, Evaluation, check_permission};
 use super::cleanup::count_release_work;
 use super::placement::{PlacementRequest, Size};
+use crate::State;
 use crate::contents::Contents;
 use crate::delegation::{Delegation, Lineage};
-use crate::records::{RecordView, RecordWrite, collect_values, get_version_height, unpack_version};
+use crate::records::{PackedVersion, RecordView, get_version_height};
 use crate::state::{NameEntry, encode_name};
 use crate::usage::ChargedMap;
 
-/// An outcome is retained for a day, so it names no more changed keys than one write pays for.
-const MAX_CONFLICT_KEYS: usize = leasehold_protocol::limits::ITEMS_PER_WRITE as usize;
+/// The records of a `Delegate` after its operations.
+struct InitialRecords {
+    evaluation: Evaluation,
+    contents: Contents,
+    size: Size,
+    /// The result of `count_transferred_bytes`.
+    transfers: BTreeMap<DelegationNumber, u32>,
+}
 
-/// The keys that a transaction takes from each resumable delegation.
-type Conflicts = BTreeMap<DelegationNumber, Vec<String>>;
+impl InitialRecords {
+    /// `version` is that of the records that `change` writes.
+    fn new(
+        state: &State,
+        (change, views): (&Change<'_>, &[RecordView<'_>]),
+        locked_keys: &KeyList,
+        version: PackedVersion,
+    ) -> Result<Self, Error> {
+        let evaluation = change.run_operations(state, views)?;
+        let views = &views[..locked_keys.len()];
+        let values = RecordSet::copy_values(evaluation.values.iter().take(views.len()));
+        let max_bytes = state.get_parameters().budget.get_max_delegation_bytes();
+        check_limit("the total size of the records in bytes", values.get_value_bytes(), max_bytes)?;
+        let mut versions: Vec<_> = views.iter().map(|view| view.version).collect();
+        for &index in &change.written {
+            versions.get_mut(usize::from(index)).into_iter().for_each(|entry| *entry = version);
+        }
+        let size = Size::new(locked_keys, values.get_value_bytes());
+        let checksum = values.compute_checksum();
+        let contents = Contents::new(values, checksum, versions.as_slice().into(), |index| {
+            let view = &views[usize::from(index)];
+            let is_unchanged = versions[usize::from(index)] == view.version;
+            view.holder.filter(|_| is_unchanged)?.contents.find_shared(view.index)
+        });
+        Ok(Self {
+            transfers: count_transferred_bytes(views, &contents),
+            evaluation,
+            contents,
+            size,
+        })
+    }
+}
 
 impl PendingBlock {
     pub(super) fn apply_write(
@@ -32,26 +68,13 @@ impl PendingBlock {
         keys: &KeyList,
         operations: &[u8],
     ) -> Result<Effect, Error> {
-        let written = list_written_records(operations, keys.len())?;
-        let principal = self.state.get_principal(signer);
-        let mut written_keys = written.iter().map(|&index| keys.get_key(index));
-        check_permission(principal, written_keys.find(|key| !principal.may_write(key)))?;
-        let views = self.state.read_views(keys.iter());
-        let conflicts = check_locks(keys, &views, written.iter().copied())?;
-        let values = run_operations(&self.state, keys, &views, operations, usize::MAX)?;
-        let version = self.get_version();
-        let create_write = |&index: &RecordIndex| {
-            let (old, value) = (&views[usize::from(index)], values.get_value(index));
-            // Only growth moves the charge, so a principal at its quota can still update records.
-            let has_grown = value.map(<[u8]>::len) > old.value.map(<[u8]>::len);
-            let payer = if has_grown { Some(signer) } else { old.payer };
-            RecordWrite { key: keys.get_key(index), value, version, payer }
-        };
-        let writes: Vec<_> = written.iter().map(create_write).collect();
-
-        self.abandon_conflicts(conflicts);
-        self.state.store_records(&writes);
-        self.log.writes.push((keys.clone(), written));
+        let change = Change::new(&self.state, signer, (keys, 0), operations)?;
+        let evaluation = self.take_records(
+            &change,
+            |state, views| change.run_operations(state, views),
+            |_, evaluation| Ok(evaluation),
+        )?;
+        self.store_change(&change, &evaluation);
         Ok(Effect::Done)
     }
 
@@ -68,28 +91,20 @@ impl PendingBlock {
             return self.repeat_delegate(&lineage, &entry);
         }
         self.state.check_unused_name(owner, &request.name)?;
-        let views = self.state.read_views(keys.iter());
-        let conflicts = check_locks(keys, &views, 0..keys.len() as RecordIndex)?;
-        let max_bytes = self.state.get_parameters().budget.get_max_delegation_bytes();
-        let values =
-            run_operations(&self.state, keys, &views, &request.operations, max_bytes)?.to_compact();
-        let mut versions: Vec<_> = views.iter().map(|view| view.version).collect();
-        let written = list_written_records(&request.operations, keys.len())?;
-        let has_writes = !written.is_empty() || self.state.is_replaying_version_2();
-        for index in written {
-            versions[usize::from(index)] = self.get_version();
-        }
-        let size = Size::new(keys, values.get_value_bytes());
-        let checksum = values.compute_checksum();
-        let contents = Contents::new(values, checksum, versions.as_slice().into(), |index| {
-            let view = &views[usize::from(index)];
-            let is_unchanged = versions[usize::from(index)] == view.version;
-            view.holder.filter(|_| is_unchanged)?.contents.find_shared(view.index)
-        });
-        let transfers = count_transferred_bytes(&views, &contents);
-        let lease = self.choose_lease(&PlacementRequest::new(&request.placement), None, size)?;
+        let all_keys = match request.unlocked_keys.is_empty() {
+            true => keys.clone(),
+            false => KeyList::new(keys.iter().chain(request.unlocked_keys.iter()))
+                .and_then(|all_keys| all_keys.check_distinct().map(|()| all_keys))?,
+        };
+        let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
+        let refunds = self.state.check_refunds(owner, keys, &request.refunds)?;
+        let (placement, version) = (PlacementRequest::new(&request.placement), self.get_version());
+        let (lease, InitialRecords { evaluation, contents, transfers, .. }) = self.take_records(
+            &change,
+            |state, views| InitialRecords::new(state, (&change, views), keys, version),
+            |block, records| Ok((block.choose_lease(&placement, None, records.size)?, records)),
+        )?;
 
-        self.abandon_conflicts(conflicts);
         if !self.state.is_replaying_version_2() {
             for (number, byte_count) in transfers {
                 let transfer = |row: &mut Delegation| row.contents.transferred_bytes += byte_count;
@@ -98,6 +113,7 @@ impl PendingBlock {
         }
         let (assignment, executor) = self.assign_lease(lease, None);
         self.state.store_locks(keys, assignment.origin);
+        let has_writes = !change.written.is_empty() || self.state.is_replaying_version_2();
         let entry =
             NameEntry { origin: assignment.origin, lineage_digest: lineage.digest, has_writes };
         self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, &request.name), &entry);
@@ -125,6 +141,8 @@ impl PendingBlock {
         };
         self.created_work += count_release_work(&row) + 1;
         self.start_delegation(row);
+        self.declare_refunds(owner, assignment.origin, refunds);
+        self.store_change(&change, &evaluation);
         Ok(Effect::Delegated { assignment, is_new: true })
     }
 
@@ -135,12 +153,6 @@ impl PendingBlock {
         }
         let info = self.state.find_info(delegation, false).expect("a name goes with its last row");
         Ok(Effect::Delegated { assignment: info.assignment, is_new: false })
-    }
-
-    fn abandon_conflicts(&mut self, conflicts: Conflicts) {
-        for (number, keys) in conflicts {
-            self.abandon_delegation(number, AbandonCause::KeysChanged(keys));
-        }
     }
 }
 
@@ -161,74 +173,4 @@ fn count_transferred_bytes(
         }
     }
     byte_counts
-}
-
-pub(super) fn check_permission(
-    principal: &Principal,
-    forbidden_key: Option<&str>,
-) -> Result<(), Error> {
-    let Some(key) = forbidden_key else { return Ok(()) };
-    Err(Error::Unauthorized(format!("principal {:?} may not write key {key:?}", principal.name)))
-}
-
-/// Returns the distinct records that `operations` would write, in ascending order. They are needed
-/// before the operations run, so that a locked key is reported as such whatever its value.
-fn list_written_records(operations: &[u8], key_count: usize) -> Result<Vec<RecordIndex>, Error> {
-    let mut written = Vec::new();
-    for operation in decode_operations(operations) {
-        match operation? {
-            Operation::Transfer { record, target, .. } => written.extend([record, target]),
-            operation if operation.is_guard() => {}
-            operation => written.push(operation.get_header().1),
-        }
-    }
-    written.sort_unstable();
-    written.dedup();
-    // Running the operations reports an index that is out of range.
-    written.retain(|&index| usize::from(index) < key_count);
-    Ok(written)
-}
-
-fn check_locks(
-    keys: &KeyList,
-    views: &[RecordView<'_>],
-    indexes: impl Iterator<Item = RecordIndex>,
-) -> Result<Conflicts, Error> {
-    let mut conflicts = Conflicts::new();
-    for index in indexes {
-        let Some(holder) = views[usize::from(index)].holder else { continue };
-        let (key, delegation) = (keys.get_key(index), holder.get_number());
-        if holder.is_locking() {
-            return Err(Error::Delegated { key: key.to_owned(), delegation });
-        }
-        if holder.is_resumable() {
-            let changed_keys = conflicts.entry(delegation).or_default();
-            changed_keys.extend((changed_keys.len() < MAX_CONFLICT_KEYS).then(|| key.to_owned()));
-        }
-    }
-    Ok(conflicts)
-}
-
-fn run_operations(
-    state: &crate::State,
-    keys: &KeyList,
-    views: &[RecordView<'_>],
-    operations: &[u8],
-    max_value_bytes: usize,
-) -> Result<RecordSet, Error> {
-    let mut values = collect_values(views);
-    let has_version = |index: RecordIndex, expected| {
-        unpack_version(&views[usize::from(index)].version) == expected
-    };
-    let check_size =
-        |size| check_limit("the total size of the records in bytes", size, max_value_bytes);
-    let keys = &KeyTable::new(keys.clone());
-    let constraints = Constraints {
-        keys,
-        allows_overlapping_transfers: state.is_replaying_version_2(),
-        has_version,
-        check_size,
-    };
-    Transition::default().apply_operations(&mut values, operations, &constraints)?;
-    Ok(values)
 }

@@ -65,7 +65,9 @@ fn withdrawn_prefix_revokes_the_delegations_that_need_it() {
     let changes =
         [Withdraw(Permission::Write(String::new())), Grant(Permission::Write("a".to_owned()))];
     ledger.submit(ADMINISTRATOR, create_administer("owner", &changes)).unwrap();
-    assert_eq!(ledger.get_events(first.lease), [LeaseEvent::Revoked(first.number)]);
+    let (keys, write_prefixes) = (vec![OWNER], vec!["a".to_owned()]);
+    let owner_event = LeaseEvent::OwnerKeys { owner: OWNER_ID, keys, write_prefixes };
+    assert_eq!(ledger.get_events(first.lease), [owner_event, LeaseEvent::Revoked(first.number)]);
     let extend = Body::Extend(vec![(first.number, Height(99_999))]);
     assert_matches!(ledger.submit_batch(OWNER, extend), Err(Error::Ending(_)));
     ledger.commit_value(first, "1", Some(Ending::Revoked));

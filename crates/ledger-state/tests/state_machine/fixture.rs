@@ -61,7 +61,9 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
     Delegate {
         name: name.to_owned(),
         keys: KeyList::new(keys).unwrap(),
+        unlocked_keys: KeyList::default(),
         operations: Bytes::new(),
+        refunds: Bytes::new(),
         placement: Placement::default(),
         duration_blocks: 10_000,
         checkpoint_interval_ms: 1000,

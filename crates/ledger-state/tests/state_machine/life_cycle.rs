@@ -49,7 +49,7 @@ fn delegate_runs_its_operations_and_locks_all_keys_or_none() {
         [6_u64, 4].map(|balance| Some(balance.to_le_bytes())).into_iter().collect();
     assert_matches!(
         &ledger.get_events(first.lease)[..],
-        [LeaseEvent::OwnerKeys { owner: OWNER_ID, keys }, LeaseEvent::Granted(notice)]
+        [LeaseEvent::OwnerKeys { owner: OWNER_ID, keys, .. }, LeaseEvent::Granted(notice)]
             if *keys == [OWNER] && notice.number == second.number
     );
     let grant = ledger.state.find_grant(second.lease, second.number).unwrap();
@@ -204,7 +204,11 @@ fn resume_after_an_expiry_starts_from_the_last_checkpoint() {
     let successor = ledger.resume_delegation(first.number).unwrap();
     assert_eq!(ledger.resume_delegation(first.number), Ok(successor));
     assert_matches!(ledger.resume_delegation(successor.number), Err(Error::NotResumable { .. }));
-    let expected = RecordMetadata { version, delegation: Some((successor.number, Sequence(1))) };
+    let expected = RecordMetadata {
+        version,
+        delegation: Some((successor.number, Sequence(1))),
+        held_credit: 0,
+    };
     assert_eq!(ledger.read_records(&["a"]).metadata, [expected]);
     ledger.commit_value(successor, "later", None);
     assert_eq!(

@@ -2,6 +2,7 @@
 
 mod administrator;
 mod blocks;
+mod credits;
 mod fixture;
 mod groups;
 mod history;

@@ -47,6 +47,7 @@ impl Model {
         let metadata = records.clone().zip(keys).map(|(record, key)| RecordMetadata {
             version: record.map(|&(_, version)| version),
             delegation: self.find_lock(key),
+            held_credit: 0,
         });
         let values = records.clone().map(|record| record.map(|(value, _)| value)).collect();
         Records { values, metadata: metadata.collect() }

@@ -56,7 +56,11 @@ fn rotated_key_keeps_the_delegations_and_reaches_every_lease() {
     let (mut ledger, first) = Ledger::with_delegation();
     let rotation = [PrincipalChange::AddKey(NEW_KEY), PrincipalChange::RemoveKey(OWNER)];
     ledger.submit(ADMINISTRATOR, create_administer("owner", &rotation)).unwrap();
-    let expected = LeaseEvent::OwnerKeys { owner: OWNER_ID, keys: vec![NEW_KEY] };
+    let expected = LeaseEvent::OwnerKeys {
+        owner: OWNER_ID,
+        keys: vec![NEW_KEY],
+        write_prefixes: vec![String::new()],
+    };
     assert_eq!(ledger.get_events(first.lease), [expected]);
     assert_matches!(ledger.submit(OWNER, create_put("c", "1")), Err(Error::Unauthorized(_)));
     ledger.submit_batch(NEW_KEY, Body::Revoke(vec![first.number])).unwrap();

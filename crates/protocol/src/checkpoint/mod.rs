@@ -39,10 +39,27 @@ pub struct SlotUpdate {
 /// Why a checkpoint is the delegation's last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
-    Finished { result: Bytes },
+    Finished {
+        result: Bytes,
+    },
     TimedOut,
     Moved,
     Revoked,
+    /// The checkpoint has debited the sources of `credits`, which are encoded operations.
+    FinishedWithCredits {
+        result: Bytes,
+        credits: Bytes,
+    },
+}
+
+impl Ending {
+    pub fn new_finish(result: &[u8], credits: &[u8]) -> Self {
+        let result = Bytes::copy_from_slice(result);
+        match credits {
+            [] => Self::Finished { result },
+            _ => Self::FinishedWithCredits { result, credits: Bytes::copy_from_slice(credits) },
+        }
+    }
 }
 
 /// The records after a checkpoint.
@@ -62,6 +79,19 @@ pub fn truncate_checksum(checksum: u64) -> [u8; 4] {
 impl Checkpoint {
     pub fn get_sequence(&self) -> Sequence {
         self.base_sequence.saturating_add(self.transaction_count)
+    }
+
+    /// Returns the encoded credits that commit with this checkpoint.
+    pub fn get_credits(&self) -> &[u8] {
+        match &self.ending {
+            Some(Ending::FinishedWithCredits { credits, .. }) => credits,
+            _ => &[],
+        }
+    }
+
+    /// Counts its delegation and the target of each credit.
+    pub fn count_items(&self) -> usize {
+        1 + crate::iterate_credits(self.get_credits()).count()
     }
 
     /// Returns the length of this checkpoint inside a commit.

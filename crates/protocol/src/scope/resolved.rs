@@ -227,6 +227,7 @@ fn create_scope_error(operation: &Operation<'_>, keys: &KeyList) -> Error {
             "a transfer from offset {offset} of {key} to offset {target_offset} of {}",
             format_key(target)
         ),
+        Operation::Credit { .. } => format!("a credit from {key}, which only the owner may pay"),
         _ => format!("{kind:?} on {key}"),
     };
     Error::Unauthorized(format!("the token does not allow {description}"))

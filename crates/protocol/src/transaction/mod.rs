@@ -95,8 +95,12 @@ pub enum Body {
 pub struct Delegate {
     pub name: String,
     pub keys: KeyList,
-    /// Index `keys`, and run before the lock.
+    /// The other keys that `operations` name, such as the wallets that pay a fee.
+    pub unlocked_keys: KeyList,
+    /// Index `keys` followed by `unlocked_keys`, and run before the lock.
     pub operations: Bytes,
+    /// Encoded credits from `keys`, which the ledger pays if the name times out or is abandoned.
+    pub refunds: Bytes,
     pub placement: Placement,
     /// `end_height` is this far above the including block.
     pub duration_blocks: u64,
@@ -166,9 +170,12 @@ impl Body {
 
     /// Returns the counts of items and of delegations. A body that repeats one is invalid.
     fn count_items(&self) -> (usize, usize) {
+        let count_credits = |operations| crate::iterate_credits(operations).count();
         let delegation_count = match self {
-            Self::Write { keys, .. } | Self::Delegate(Delegate { keys, .. }) => {
-                return (keys.len(), 0);
+            Self::Write { keys, operations } => return (keys.len() + count_credits(operations), 0),
+            Self::Delegate(Delegate { keys, unlocked_keys, operations, refunds, .. }) => {
+                let credit_count = count_credits(operations) + count_credits(refunds);
+                return (keys.len() + unlocked_keys.len() + credit_count, 0);
             }
             Self::Reconfigure { changes, .. } => return (changes.len(), 0),
             Self::Extend(extensions) => extensions.len(),
@@ -178,7 +185,9 @@ impl Body {
             | Self::Resume { delegations, .. }
             | Self::Expire(Expiry::Reassign(delegations))
             | Self::Close(delegations) => delegations.len(),
-            Self::Commit(commit) => commit.checkpoints.len(),
+            Self::Commit(Commit { checkpoints, .. }) => {
+                return (checkpoints.iter().map(Checkpoint::count_items).sum(), checkpoints.len());
+            }
             Self::RevokeLease(_)
             | Self::ReportUnreachable(UnreachableReport::Lease(_))
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: None, .. })

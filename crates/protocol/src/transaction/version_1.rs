@@ -70,7 +70,9 @@ impl From<Body> for super::Body {
             Body::Delegate(old) => Self::Delegate(super::Delegate {
                 name: old.name,
                 keys: old.keys,
+                unlocked_keys: KeyList::default(),
                 operations: old.operations,
+                refunds: Bytes::new(),
                 placement: old.placement.into(),
                 duration_blocks: old.duration_blocks,
                 checkpoint_interval_ms: old.checkpoint_interval_ms,

@@ -160,6 +160,8 @@ impl Workload {
             keys: keys.clone(),
             operations: operations.as_bytes().to_vec().into(),
             placement: Placement::default(),
+            unlocked_keys: Default::default(),
+            refunds: Default::default(),
             duration_blocks: context.rng.random_range(20..100),
             checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
             weight: context.rng.random_range(1..=8),

@@ -1,0 +1,189 @@
+//! The operations of a ledger transaction on records that no active delegation locks.
+
+use std::collections::BTreeMap;
+
+use leasehold_machine::{Constraints, Transition};
+use leasehold_protocol::{
+    AbandonCause, DelegationNumber, Error, KeyList, KeyTable, Operation, Principal, PrincipalId,
+    RecordIndex, RecordSet, check_credits, decode_operations, iterate_credits,
+};
+
+use super::PendingBlock;
+use crate::State;
+use crate::records::{RecordView, RecordWrite, collect_values, unpack_version};
+
+/// An outcome is retained for a day, so it names no more changed keys than one write pays for.
+const MAX_CONFLICT_KEYS: usize = leasehold_protocol::limits::ITEMS_PER_WRITE as usize;
+
+/// The keys that a transaction takes from each resumable delegation.
+type Conflicts = BTreeMap<DelegationNumber, Vec<String>>;
+
+/// Operations that the signer is permitted to run.
+pub(super) struct Change<'a> {
+    signer: PrincipalId,
+    pub keys: &'a KeyList,
+    /// The transaction locks this many of the first keys, and stores their values itself.
+    locked_count: RecordIndex,
+    operations: &'a [u8],
+    /// The distinct records that the operations write, in ascending order.
+    pub written: Vec<RecordIndex>,
+}
+
+/// The records after a change's operations.
+pub(super) struct Evaluation {
+    /// Both have one element per key.
+    pub values: RecordSet,
+    payers: Vec<Option<PrincipalId>>,
+}
+
+impl<'a> Change<'a> {
+    /// The caller checks the permission for the keys that it locks.
+    pub fn new(
+        state: &State,
+        signer: PrincipalId,
+        (keys, locked_count): (&'a KeyList, usize),
+        operations: &'a [u8],
+    ) -> Result<Self, Error> {
+        let written = list_written_records(operations, keys.len())?;
+        let change = Self { signer, keys, locked_count: locked_count as _, operations, written };
+        let principal = state.get_principal(signer);
+        let mut written_keys = change.list_unlocked_writes().iter().map(|&i| keys.get_key(i));
+        check_permission(principal, written_keys.find(|key| !principal.may_write(key)))?;
+        check_credits(operations, |key| principal.may_write(key))?;
+        Ok(change)
+    }
+
+    fn list_unlocked_writes(&self) -> &[RecordIndex] {
+        &self.written[self.written.partition_point(|&index| index < self.locked_count)..]
+    }
+
+    /// Yields the records that the transaction locks or writes.
+    fn iterate_taken(&self) -> impl Iterator<Item = RecordIndex> {
+        (0..self.locked_count).chain(self.list_unlocked_writes().iter().copied())
+    }
+
+    fn find_conflicts(&self, views: &[RecordView<'_>]) -> Result<Conflicts, Error> {
+        let mut conflicts = Conflicts::new();
+        for index in self.iterate_taken() {
+            let Some(holder) = views[usize::from(index)].holder else { continue };
+            let (key, delegation) = (self.keys.get_key(index), holder.get_number());
+            if holder.is_locking() {
+                return Err(Error::Delegated { key: key.to_owned(), delegation });
+            }
+            if holder.is_resumable() {
+                let keys = conflicts.entry(delegation).or_default();
+                keys.extend((keys.len() < MAX_CONFLICT_KEYS).then(|| key.to_owned()));
+            }
+        }
+        Ok(conflicts)
+    }
+
+    /// `views` are those of the keys in `state`.
+    pub fn run_operations(
+        &self,
+        state: &State,
+        views: &[RecordView<'_>],
+    ) -> Result<Evaluation, Error> {
+        let mut values = collect_values(views);
+        let has_version = |index: RecordIndex, expected| {
+            unpack_version(&views[usize::from(index)].version) == expected
+        };
+        let constraints = Constraints {
+            keys: &KeyTable::new(self.keys.clone()),
+            allows_overlapping_transfers: state.is_replaying_version_2(),
+            allows_credits: true,
+            has_version,
+            check_size: |_| Ok(()),
+        };
+        Transition::default().apply_operations(&mut values, self.operations, &constraints)?;
+        // Only growth moves the charge, so a principal at its quota can still update records.
+        let choose_payer = |(old, value): (&RecordView<'_>, Option<&[u8]>)| {
+            let has_grown = value.map(<[u8]>::len) > old.value.map(<[u8]>::len);
+            if has_grown { Some(self.signer) } else { old.payer }
+        };
+        let payers = views.iter().zip(values.iter()).map(choose_payer).collect();
+        Ok(Evaluation { values, payers })
+    }
+}
+
+impl PendingBlock {
+    /// Abandons the resumable delegations whose keys `change` takes, if `prepare` and then `admit`
+    /// succeed. They make all remaining checks, and `prepare` gets the views of the keys.
+    ///
+    /// An abandonment can run refunds and land credits, and `change` must see their results. If it
+    /// fails only because of them, the abandonment stands, or else its guards could never hold.
+    pub(super) fn take_records<P, T>(
+        &mut self,
+        change: &Change<'_>,
+        prepare: impl Fn(&State, &[RecordView<'_>]) -> Result<P, Error>,
+        admit: impl Fn(&mut Self, P) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let views = self.state.read_views(change.keys.iter());
+        let conflicts = change.find_conflicts(&views)?;
+        let result = prepare(&self.state, &views).and_then(|prepared| admit(self, prepared));
+        if !conflicts.keys().any(|&number| self.state.has_pending_payments(&self.get_row(number))) {
+            return result.inspect(|_| self.abandon_conflicts(conflicts));
+        }
+        let abandon_and_retry = |block: &mut Self| {
+            block.abandon_conflicts(conflicts.clone());
+            let prepared = prepare(&block.state, &block.state.read_views(change.keys.iter()))?;
+            admit(block, prepared)
+        };
+        if result.is_err() {
+            abandon_and_retry(&mut Self::new(self.state.clone(), 0))?;
+        }
+        abandon_and_retry(self)
+    }
+
+    /// Stores the records that stay unlocked, and pays the credits. The others must be locked by now.
+    pub(super) fn store_change(&mut self, change: &Change<'_>, evaluation: &Evaluation) {
+        let (keys, written) = (change.keys, change.list_unlocked_writes());
+        let create_write = |&index: &RecordIndex| RecordWrite {
+            key: keys.get_key(index),
+            value: evaluation.values.get_value(index),
+            version: self.get_version(),
+            payer: evaluation.payers[usize::from(index)],
+        };
+        let writes: Vec<_> = written.iter().map(create_write).collect();
+        if !writes.is_empty() {
+            self.state.store_records(&writes);
+            self.log.writes.push((keys.clone(), written.to_vec()));
+        }
+        self.retry_credits(change.iterate_taken().map(|index| keys.get_key(index)));
+        for credit in iterate_credits(change.operations) {
+            self.pay_credit(change.signer, credit.target, credit.amount);
+        }
+    }
+
+    fn abandon_conflicts(&mut self, conflicts: Conflicts) {
+        for (number, keys) in conflicts {
+            self.abandon_delegation(number, AbandonCause::KeysChanged(keys));
+        }
+    }
+}
+
+pub(super) fn check_permission(
+    principal: &Principal,
+    forbidden_key: Option<&str>,
+) -> Result<(), Error> {
+    let Some(key) = forbidden_key else { return Ok(()) };
+    Err(Error::Unauthorized(format!("principal {:?} may not write key {key:?}", principal.name)))
+}
+
+/// They are needed before the operations run, so that a locked key is reported as such whatever
+/// its value.
+fn list_written_records(operations: &[u8], key_count: usize) -> Result<Vec<RecordIndex>, Error> {
+    let mut written = Vec::new();
+    for operation in decode_operations(operations) {
+        match operation? {
+            Operation::Transfer { record, target, .. } => written.extend([record, target]),
+            operation if operation.is_guard() => {}
+            operation => written.push(operation.get_header().1),
+        }
+    }
+    written.sort_unstable();
+    written.dedup();
+    // Running the operations reports an index that is out of range.
+    written.retain(|&index| usize::from(index) < key_count);
+    Ok(written)
+}
