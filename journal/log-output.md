@@ -6,7 +6,7 @@ Turning that report off fixes only the closed pipe. With a full one, whichever t
 | Option | Result |
 |---|---|
 | `O_NONBLOCK` on the descriptor | Rejected: the flag is shared with the shell and the other processes, cuts lines in half, and does nothing for a slow disk. |
-| `tracing-appender` | Rejected: it bounds lines and not bytes, and the exit path needs a flush with a timeout from a panic hook, which its guard does not offer. |
+| `tracing-appender` | Rejected: it bounds lines and not bytes, and when its queue is full at the exit, its guard calls `println!`, which can block or panic in turn. |
 | A queue of 1 MiB and a thread | Chosen: 120 lines. |
 
 The same kind of fault had four more instances. A node that failed printed its error directly, and so never exited, and was never restarted, behind
