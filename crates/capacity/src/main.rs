@@ -9,6 +9,7 @@ mod probe;
 mod workload;
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand, ValueEnum};
@@ -33,13 +34,20 @@ const MIN_MATCH_COUNT: usize = 32;
 struct Arguments {
     #[command(subcommand)]
     command: Option<Command>,
-    #[arg(long, value_delimiter = ',', default_value = "match-server,single-update,per-player")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "guarded,match-server,single-update,per-player"
+    )]
     shapes: Vec<Shape>,
-    #[arg(long, value_delimiter = ',', default_value = "leasehold,bare,valkey,valkey-snapshot")]
+    #[arg(long, value_delimiter = ',', default_value = "leasehold,bare,valkey,valkey-packed")]
     servers: Vec<Server>,
     /// The first load of every search. The default depends on the server and the shape.
     #[arg(long, value_name = "MATCHES")]
     start: Option<usize>,
+    /// The searches per server and shape. Their median is reported, with their range.
+    #[arg(long, default_value = "3")]
+    searches: NonZeroUsize,
     /// Measure only the first load.
     #[arg(long)]
     no_search: bool,
@@ -68,8 +76,10 @@ fn get_first_load(server: Server, shape: Shape) -> Option<usize> {
         (Server::Valkey, Shape::MatchServer) => 3000,
         (Server::Valkey, Shape::SingleUpdate) => 1200,
         (Server::Valkey, Shape::PerPlayer) => 640,
-        (Server::ValkeySnapshot, Shape::MatchServer) => 16_000,
-        (Server::ValkeySnapshot, _) => return None,
+        (Server::ValkeyPacked, Shape::MatchServer) => 50_000,
+        (Server::Leasehold, Shape::Guarded) => 50_000,
+        (Server::ValkeyPacked, Shape::Guarded) => 12_000,
+        (Server::ValkeyPacked, _) | (_, Shape::Guarded) => return None,
     })
 }
 
@@ -139,23 +149,27 @@ fn compare_capacities(arguments: &Arguments) -> Result<()> {
     reserve_cores(&[arguments.probe.core])?;
     let mut rows = Vec::new();
     for &shape in &arguments.shapes {
-        let mut capacities = [None; 4];
-        for &server in &arguments.servers {
-            capacities[server as usize] = find_capacity(arguments, server, shape)?;
+        let mut results: [Vec<usize>; 4] = Default::default();
+        // The servers alternate, so that a slow period of the machine affects all of them.
+        for &server in std::iter::repeat_n(&arguments.servers, arguments.searches.get()).flatten() {
+            results[server as usize].extend(find_capacity(arguments, server, shape)?);
         }
-        let [leasehold, bare, valkey, _] = capacities;
-        let ratios = [valkey, bare].map(|other| {
+        results.iter_mut().for_each(|counts| counts.sort_unstable());
+        let get_median = |counts: &Vec<usize>| counts.get(counts.len() / 2).copied();
+        let [leasehold, bare, valkey, packed] = results.each_ref().map(get_median);
+        let ratios = [valkey.max(packed), bare].map(|other| {
             leasehold.zip(other).map(|(own, other)| format!("{:.2}", own as f64 / other as f64))
         });
-        let cells =
-            capacities.map(|count| count.map(|count| count.to_string())).into_iter().chain(ratios);
-        let cells: Vec<_> = cells.map(Option::unwrap_or_default).collect();
+        let cells = results.iter().map(|counts| {
+            Some(format!("{} ({} to {})", get_median(counts)?, counts.first()?, counts.last()?))
+        });
+        let cells: Vec<_> = cells.chain(ratios).map(Option::unwrap_or_default).collect();
         rows.push(format!("| {} | {} |", get_name(shape), cells.join(" | ")));
     }
     println!("Matches per core at a p99 acknowledgement of {MAX_P99_MS} ms\n");
     println!(
-        "| Shape | Leasehold | Bare server | Valkey, per record | Valkey, one value per match \
-         (different work) | Leasehold / Valkey | Leasehold / bare |\n|---|---|---|---|---|---|---|\n{}",
+        "| Shape | Leasehold | Bare server | Valkey, per record | Valkey, packed \
+         | Leasehold / best Valkey | Leasehold / bare |\n|---|---|---|---|---|---|---|\n{}",
         rows.join("\n")
     );
     Ok(())

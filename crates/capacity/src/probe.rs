@@ -1,5 +1,6 @@
 //! Starts one server on one core, and measures it at one load.
 
+use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -9,7 +10,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 
 use crate::load::Load;
-use crate::workload::{PATCH_BYTES, RECORD_BYTES, RECORD_COUNT, Server, Shape, TICKS_PER_S};
+use crate::workload::{
+    GUARDED_TICK_FUNCTION, PATCH_BYTES, RECORD_BYTES, RECORD_COUNT, Server, Shape, TICKS_PER_S,
+    encode_command,
+};
 
 const START_TIMEOUT: Duration = Duration::from_secs(10);
 const VALKEY_SETTINGS: &str = "--bind 127.0.0.1 --appendonly no --io-threads 1 --maxclients 19000 \
@@ -53,6 +57,9 @@ impl ProbeOptions {
         }
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         let _process = self.start_server(server, address, match_count)?;
+        if shape == Shape::Guarded {
+            load_function(address)?;
+        }
         let (thread_count, duration) = (self.threads, Duration::from_secs(self.seconds));
         Load { address, server, shape, match_count, thread_count, duration }.measure_latency()
     }
@@ -87,14 +94,15 @@ impl ProbeOptions {
         let directory = tempfile::tempdir()?;
         let [scenario, report] = ["scenario.toml", "report.json"].map(|n| directory.path().join(n));
         let (warmup_s, duration_s) = (3 + match_count / DELEGATION_RATE, self.seconds);
-        let client = shape.get_scenario_name();
+        let (client, transfer_count) =
+            (shape.get_scenario_name(), u8::from(shape == Shape::Guarded));
         let text = format!(
             "name = 'capacity'\nseed = 1\nwarmup_s = {warmup_s}\nduration_s = {duration_s}\n\
              drain_s = 15\n[cluster]\nexecutor_count = 1\n[[match_group]]\ncount = {match_count}\n\
              lifetime_s = [300, 1800]\nrecord_count = [{RECORD_COUNT}, {RECORD_COUNT}]\n\
              record_bytes = [{RECORD_BYTES}, {RECORD_BYTES}]\nticks_per_s = {TICKS_PER_S}.0\n\
              update_fraction = 1.0\nupdate_bytes = {PATCH_BYTES}\nupdate_offset = 'fixed'\n\
-             client = '{client}'\n"
+             client = '{client}'\ntransfers_per_tick = {transfer_count}\n"
         );
         std::fs::write(&scenario, text)?;
         let output = Command::new(&self.leasehold)
@@ -118,4 +126,14 @@ impl ProbeOptions {
         );
         Ok(if is_served { get_figure("applied_p99_ms") } else { f64::INFINITY })
     }
+}
+
+fn load_function(address: SocketAddr) -> Result<()> {
+    let (mut socket, mut request, mut reply) =
+        (TcpStream::connect(address)?, Vec::new(), String::new());
+    encode_command(&["FUNCTION", "LOAD", GUARDED_TICK_FUNCTION].map(Vec::from), &mut request);
+    socket.write_all(&request)?;
+    BufReader::new(socket).read_line(&mut reply)?;
+    ensure!(reply.starts_with('$'), "Valkey refused the function: {reply}");
+    Ok(())
 }

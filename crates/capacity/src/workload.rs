@@ -14,9 +14,24 @@ pub const PATCH_BYTES: usize = 12;
 pub const TICKS_PER_S: u32 = 10;
 const PLAYER_COUNT: usize = 5;
 
+/// The value is the changing bytes, the guarded record and two integers. A first call creates it.
+pub const GUARDED_TICK_FUNCTION: &str = "#!lua name=game
+server.register_function('tick', function(keys, args)
+  local guarded = server.call('GETRANGE', keys[1], '600', '663')
+  if guarded == '' then server.call('SETRANGE', keys[1], '600', args[2])
+  elseif guarded ~= args[2] then return 0 end
+  server.call('SETRANGE', keys[1], '0', args[1])
+  server.call('BITFIELD', keys[1], 'OVERFLOW', 'FAIL',
+    'INCRBY', 'i64', '#83', '-1', 'INCRBY', 'i64', '#84', '1')
+  return 1
+end)";
+const _: () = assert!(RECORD_COUNT * PATCH_BYTES == 600 && RECORD_BYTES == 64);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Shape {
     MatchServer,
+    /// The same, and each tick also has a guard on one record and a transfer.
+    Guarded,
     SingleUpdate,
     PerPlayer,
 }
@@ -27,8 +42,9 @@ pub enum Server {
     Bare,
     /// Valkey's fastest form that addresses each record: `HSET`, or `SET` for single updates.
     Valkey,
-    /// One `SETRANGE` that overwrites the whole match, which is different work.
-    ValkeySnapshot,
+    /// Valkey's fastest form: the bytes that change are adjacent in one value, and a tick is one
+    /// `SETRANGE`, inside `GUARDED_TICK_FUNCTION` if it has a guard.
+    ValkeyPacked,
 }
 
 /// What one connection sends for one tick of one match, and the exact replies.
@@ -48,7 +64,7 @@ impl Shape {
     /// Returns the value of `client` in a scenario file.
     pub fn get_scenario_name(self) -> &'static str {
         match self {
-            Self::MatchServer => "match_server",
+            Self::MatchServer | Self::Guarded => "match_server",
             Self::SingleUpdate => "single_update",
             Self::PerPlayer => "per_player",
         }
@@ -82,8 +98,13 @@ pub fn encode_exchange(
                     records.flat_map(|r| [r.to_string().into(), create_bytes(RECORD_BYTES)]);
                 ([b"HSET".to_vec(), key].into_iter().chain(fields).collect(), ":0\r\n".to_owned())
             }
-            (Server::ValkeySnapshot, _) => {
-                let length = RECORD_COUNT * RECORD_BYTES;
+            (Server::ValkeyPacked, Shape::Guarded) => {
+                let values = [RECORD_COUNT * PATCH_BYTES, RECORD_BYTES].map(create_bytes);
+                let call = [b"FCALL".to_vec(), b"tick".to_vec(), b"1".to_vec(), key];
+                (call.into_iter().chain(values).collect(), ":1\r\n".to_owned())
+            }
+            (Server::ValkeyPacked, _) => {
+                let length = RECORD_COUNT * PATCH_BYTES;
                 let command = vec![b"SETRANGE".to_vec(), key, b"0".to_vec(), create_bytes(length)];
                 (command, format!(":{length}\r\n"))
             }
@@ -95,7 +116,7 @@ pub fn encode_exchange(
     exchange
 }
 
-fn encode_command(arguments: &[Vec<u8>], output: &mut Vec<u8>) {
+pub fn encode_command(arguments: &[Vec<u8>], output: &mut Vec<u8>) {
     write!(output, "*{}\r\n", arguments.len()).expect("a vector accepts every write");
     for argument in arguments {
         write!(output, "${}\r\n", argument.len()).expect("a vector accepts every write");
