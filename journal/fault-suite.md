@@ -111,3 +111,17 @@ A model that wrote none of these changes compared each changed test with its ear
 | `distributed/fleet.toml` | 50,000 reads/s instead of 10,000, on 500 executors instead of 508. The limits are unchanged. | As strict |
 | `clients/typescript/test/faults.test.js` | A guarded transaction must now be replayed. | Right, but **loses coverage**: it was the only TypeScript test of a replay that the successor rejects. The Rust SDK has one. `replay.test.js` has since restored it. |
 | `tests/http/schemathesis.toml` | The two read endpoints get ASCII input only. | **Weaker**: other keys are no longer fuzzed there, for server errors either. `key_encoding.rs` has since covered them. |
+
+## The bound on locked time could not fail
+
+`late_revert` clamped the locked time to the fault's end, because a probe that is refused later may have met a match that continued. So a
+kill of 4 s could never show more than 4 s. Now a refusal counts only if it names the interrupted delegation, and the clamp applies only
+if that delegation served its match again.
+
+The suite ran again on the servers of `a4b9bbc` with this check, on 8-core machines. `quick`, `executors`, `leader`, `followers`, `all-voters`,
+`outage` and `unusual-matches` passed, with at most 5.3 s locked. So did `random` with seeds 2 and 3 (176 and 167 faults, at most 5.6 s locked).
+
+Those two seeds also repeated the slow runs above, at 19.65 and 16.74 s until writable. **Lost quorum does not explain them.** In both, the clients
+were cut from one ledger node for 12 s while an executor failed, and their probes stayed unanswered until that cut ended: the SDK submitted only to
+the leader, although four followers answered it. The check missed this too, because it needs a refused probe. So every scenario with an executor
+fault now also has `max_writable_s = 15`, which both runs would have failed.
