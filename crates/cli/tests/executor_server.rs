@@ -116,7 +116,7 @@ async fn names_the_cause_of_bad_input_and_keeps_serving() -> Result<()> {
     assert!(response.starts_with("HTTP/1.1 400"), "{response}");
 
     assert_eq!(silent.read(&mut [0; 1])?, 0);
-    assert!(read_until_disconnected(truncated)?.0.to_string().contains("no more of a frame"));
+    assert!(read_until_disconnected(truncated)?.0.to_string().contains("not complete"));
     fixture.handle.finish(Transaction::new().put("a", "b")).await?;
     Ok(())
 }

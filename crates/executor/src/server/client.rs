@@ -14,6 +14,8 @@ use super::codec::Codec;
 use super::congestion::CongestionMeter;
 use crate::engine::{ConnectionId, Engine};
 
+/// A frame that arrives at this rate never times out. A slower drip would only hold its buffer.
+const MIN_FRAME_BYTES_PER_S: u32 = 1024;
 /// How long a disconnected client may take to read its last messages.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Above this much unsent output, nothing is read. Otherwise pings could grow it without bound.
@@ -160,8 +162,11 @@ impl Client {
         if self.phase != Phase::Handshake {
             if !self.codec.has_partial_payload() {
                 self.deadline = Time::MAX;
-            } else if length > 0 || self.deadline == Time::MAX {
+            } else if has_progress || self.deadline == Time::MAX {
                 self.deadline = *now + FRAME_TIMEOUT;
+            } else {
+                let extension = Duration::from_secs(length as u64) / MIN_FRAME_BYTES_PER_S;
+                self.deadline = (self.deadline + extension).min(*now + FRAME_TIMEOUT);
             }
         }
         result
@@ -223,7 +228,9 @@ impl Client {
             // The rest of the frame may be waiting for the executor.
             self.deadline = context.now + FRAME_TIMEOUT;
         } else {
-            let reason = format!("no more of a frame arrived for {FRAME_TIMEOUT:?}");
+            let reason = format!(
+                "a frame was not complete after {FRAME_TIMEOUT:?}, plus 1 s for each {MIN_FRAME_BYTES_PER_S} bytes"
+            );
             self.refuse_client(context, Error::Malformed(reason));
         }
         false
