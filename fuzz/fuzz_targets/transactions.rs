@@ -43,8 +43,8 @@ fn create_state() -> State {
         operations: Default::default(),
         placement: Placement::default(),
         unlocked_keys: Default::default(),
-refunds: Default::default(),
-duration_blocks: 5,
+        refunds: Default::default(),
+        duration_blocks: 5,
         checkpoint_interval_ms: 1000,
         weight: 1,
     });

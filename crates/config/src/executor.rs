@@ -37,11 +37,18 @@ pub struct ExecutorConfig {
     /// The most delegations that the ledger places here.
     #[serde(default = "get_default_capacity")]
     pub capacity: u32,
+    /// Learns models that shorten checkpoints. Off saves some processor time and gains nothing else.
+    #[serde(default = "get_true")]
+    pub checkpoint_models: bool,
     /// The processor core to which the event loop is pinned.
     pub core: Option<usize>,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub limits: ListenerLimits,
+}
+
+fn get_true() -> bool {
+    true
 }
 
 fn get_default_capacity() -> u32 {

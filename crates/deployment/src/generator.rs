@@ -102,6 +102,7 @@ impl Generator<'_> {
             http_listen: (network.listen, network.executor_http_port).into(),
             voters: self.list_voters(network.client_port),
             capacity: capacity.get(),
+            checkpoint_models: true,
             core: None,
             tls: Some(self.write_tls_files(NodeIdentity::Executor, host, &directory)?),
             limits: EXECUTOR_LIMITS,

@@ -206,6 +206,7 @@ fn start_harness(match_count: usize) -> Harness {
         address,
         capacity: 0,
         capacity_bytes: u64::MAX,
+        training_bytes: None,
         chain_id: CHAIN_ID,
         key,
         voter_count: 1,

@@ -50,6 +50,7 @@ impl Class {
             | Kind::Administer
             | Kind::Cordon
             | Kind::SetQuota
+            | Kind::PublishModel
             | Kind::ReportUnreachable
             | Kind::RetireNames => Self::Control,
         }

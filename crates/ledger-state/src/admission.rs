@@ -116,7 +116,7 @@ impl State {
             Body::Administer { principal, .. } => check_name("principal name", principal),
             Body::RetireNames { prefix } => check_name("name prefix", prefix),
             Body::Cordon { executor, .. } => check_name("executor name", executor),
-            Body::SetQuota(_) => Ok(()),
+            Body::SetQuota(_) | Body::PublishModel { .. } => Ok(()),
             Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
         }
     }
@@ -153,6 +153,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
     let (is_allowed, permission) = match body {
         Body::Register { .. }
         | Body::Commit(_)
+        | Body::PublishModel { .. }
         | Body::RevokeUnreachable(_)
         | Body::Reconfigure { .. } => (permissions.contains(&Permission::Execute), "execute"),
         Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {

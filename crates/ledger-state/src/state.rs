@@ -9,6 +9,7 @@ use leasehold_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
+use crate::execute::DecodedModels;
 use crate::store::{ByteMap, Digest, Row, Table, compute_digest, encode_tuple};
 
 /// A lease with no commit for longer is late. A punctual renewal can miss two blocks in transit.
@@ -23,6 +24,7 @@ pub struct State {
     /// Those that are active, and ended ones until cleanup moves them to `Maps::archive`.
     pub(crate) delegations: Table<Delegation>,
     pub(crate) maps: Maps,
+    pub(crate) decoded_models: DecodedModels,
     /// The hash that format version 1 gave this very state: see `get_recorded_hash`.
     pub(crate) version_1_hash: Option<StateHash>,
 }
@@ -138,6 +140,10 @@ define_maps! {
     reclaimed,
     /// `(owner)` to the least delegation number that is yet to be checked after a withdrawal.
     withdrawals,
+    /// The digest of a checkpoint model to its encoding.
+    models,
+    /// `(lease)` to the models in its slots: see `execute::models`.
+    lease_models,
     /// `encode_owner` to the cursor of the owner's latest outcome that is no longer retained.
     dropped_outcomes,
     /// The set of `encode_name` of forgotten names that must not repeat: see `execute::names`.
@@ -259,6 +265,7 @@ impl State {
             leases: Table::default(),
             delegations: Table::default(),
             maps: Maps::default(),
+            decoded_models: DecodedModels::default(),
             version_1_hash: None,
         }
     }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, Permission,
-    Principal, PrincipalId, PromotedMember, PublicKey, RecordSet, Sequence, SlotState, Terms,
-    TransactionId, Version,
+    Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, ModelSlot,
+    Permission, Principal, PrincipalId, PromotedMember, PublicKey, RecordSet, Sequence, SlotState,
+    Terms, TransactionId, Version,
 };
 
 /// The events of one lease in one committed block, in order. Every height has one, even if empty.
@@ -57,6 +58,11 @@ pub enum LeaseEvent {
     },
     /// The group has no members left.
     GroupEnded(GroupId),
+    /// The lease's checkpoints may name this model from the next block on.
+    ModelStored {
+        slot: ModelSlot,
+        encoding: Bytes,
+    },
     /// The lease and all its delegations ended. This is the feed's last event.
     LeaseExpired,
     /// The owner cannot reach the executor: see [`UnreachableReport`](crate::UnreachableReport).

@@ -13,6 +13,9 @@ use crate::context::{Context, ProcessIndex};
 use crate::genesis::{CHAIN_ID, get_executor_name, get_key};
 use crate::network::{ConnectionId, Payload, Side};
 
+/// Small, so that short runs publish, replace and inherit models.
+const TRAINING_BYTES: u64 = 300;
+
 pub struct ExecutorNode {
     process: ProcessIndex,
     pub engine: Engine,
@@ -29,6 +32,7 @@ impl ExecutorNode {
             address: format!("{process}:1"),
             capacity: 100,
             capacity_bytes: u64::MAX,
+            training_bytes: Some(TRAINING_BYTES),
             chain_id: CHAIN_ID,
             key: get_key(process),
             voter_count: VOTER_COUNT,
@@ -47,6 +51,7 @@ impl ExecutorNode {
     pub fn record_counters(&self, context: &mut Context) {
         let counters = self.engine.get_status(Time::ZERO).counters;
         for (name, count) in [
+            ("executor.modeled_checkpoint", counters.modeled_checkpoints),
             ("executor.suspended", counters.suspensions),
             ("executor.lease_lost", counters.lost_leases),
             ("executor.commit_expired", counters.expired_commits),
@@ -110,6 +115,9 @@ impl ExecutorNode {
         self.is_suspended = status.lease_margin == Duration::ZERO;
         if !self.is_suspended {
             context.checker.record_lease_holder(status.lease);
+        }
+        if let Some(job) = self.engine.poll_training_job() {
+            self.engine.finish_training(job.run());
         }
         while let Some(action) = self.engine.poll_ledger_action() {
             context.write_trace(self.process, format_args!("{action:?}"));

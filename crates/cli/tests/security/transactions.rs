@@ -84,6 +84,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         base_sequence: Sequence(0),
         transaction_count: 0,
         slots: Vec::new(),
+        model: None,
         checksum: truncate_checksum(records.compute_checksum()),
         ending: Some(Ending::Finished { result: Bytes::new() }),
         delta: delta.into(),

@@ -217,6 +217,7 @@ async fn sign_commit(
         base_sequence: Sequence(0),
         transaction_count: 1,
         slots: Vec::new(),
+        model: None,
         checksum: truncate_checksum(records.compute_checksum()),
         ending: None,
         delta: delta.clone().into(),

@@ -6,12 +6,13 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Commit, Credit, DeltaEncoder, Ending, Height, LeaseId, SizeClass, Time, Transaction,
+    Body, Commit, Credit, Ending, Height, LeaseId, SizeClass, Time, Transaction,
 };
 
 use super::commits::{Commits, SentCheckpoint, SentCommit};
 use super::delegations::{DelegationIndex, Delegations};
 use super::lease::Renewal;
+use super::modeler::{Modeler, PUBLICATION_VALIDITY_BLOCKS};
 use super::packer::{CheckpointSize, Packer, count_minimum_writes};
 use super::schedule::{Candidate, Schedule};
 use super::voters::Voters;
@@ -23,6 +24,8 @@ const VALIDITY_BLOCKS: u64 = 3;
 const SLICE_BYTES: usize = 48 * 1024;
 /// What a checkpoint counts toward a slice, besides its record bytes.
 const CHECKPOINT_BYTES: usize = 512;
+/// A record's byte counts this many times if a model encodes it.
+const MODELED_WORK_FACTOR: usize = 4;
 /// A step ends after this many encoded checkpoints did not fit.
 const MAX_OVERSIZED_CHECKPOINTS: u32 = 8;
 /// Covers scheduling delays between the planned start and the leader's receipt.
@@ -136,8 +139,7 @@ impl Plan {
 pub(super) struct Checkpointer {
     pub commits: Commits,
     plan: Option<Plan>,
-    encoder: DeltaEncoder,
-    buffer: Vec<u8>,
+    pub modeler: Modeler,
     /// The elapsed time per write of recent plans, transactions in between included.
     time_per_write: Option<Duration>,
     /// Is added to `START_MARGIN`.
@@ -212,6 +214,29 @@ impl Checkpointer {
             ..Plan::new(credit.height, write_count, start_at)
         };
         self.plan = (write_count > 0).then_some(plan);
+    }
+
+    /// Advances the training once per block, and publishes its result. If that transaction is
+    /// lost, the present model stays until the next training.
+    pub fn maintain_model(&mut self, context: &mut CommitContext<'_>) {
+        let &mut CommitContext { lease, height, config, .. } = context;
+        let budget = context.delegations.get_budget();
+        let Some((slot, encoding)) = (config.training_bytes).and_then(|training_bytes| {
+            self.modeler.complete_block(height, training_bytes, &budget)
+        }) else {
+            return;
+        };
+        context.counters.published_model_bytes += encoding.len() as u64;
+        let transaction = Transaction {
+            chain_id: config.chain_id,
+            signer: config.key.get_public_key(),
+            valid_until_height: height + PUBLICATION_VALIDITY_BLOCKS,
+            nonce: 0,
+            body: Body::PublishModel { lease, slot, encoding },
+        };
+        let (id, transaction) =
+            (context.voters.allocate_request_id(), transaction.sign(&config.key).encoding);
+        context.voters.send_to_leader(LedgerRequest::Submit { id, transaction });
     }
 
     /// Returns how long before its deadline the next plan should end.
@@ -297,12 +322,11 @@ impl Checkpointer {
         if !self.commits.upload.permits_checkpoint(number) {
             return 0;
         }
-        let work_bytes = CHECKPOINT_BYTES + delegation.get_value_bytes();
-        let (mut checkpoint, state) = delegation.committed.encode_checkpoint(
-            &delegation.machine,
-            &mut self.encoder,
-            &mut self.buffer,
-        );
+        let (mut checkpoint, state) =
+            delegation.committed.encode_checkpoint(&delegation.machine, &mut self.modeler, &budget);
+        let work_factor = if checkpoint.model.is_some() { MODELED_WORK_FACTOR } else { 1 };
+        let work_bytes = CHECKPOINT_BYTES + work_factor * delegation.get_value_bytes();
+        context.counters.modeled_checkpoints += u64::from(checkpoint.model.is_some());
         if context.delegations.schedule.is_ending(index) {
             checkpoint.ending.get_or_insert(Ending::Moved);
         }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress};
+use leasehold_model::Change;
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    Checkpoint, DeltaEncoder, Grant, Height, RecordSet, Sequence, apply_delta_in_place,
-    truncate_checksum,
+    Budget, Checkpoint, Grant, Height, RecordSet, Sequence, apply_delta_in_place, truncate_checksum,
 };
 use smallvec::SmallVec;
 
 use super::lookahead::{PREFETCH_RATIO, prefetch_record_pages, prefetch_records};
+use super::modeler::Modeler;
 
 /// The hardware's prefetcher keeps up with a scan of a larger buffer.
 const MAX_PREFETCH_BYTES: usize = 16 * 1024;
@@ -28,10 +29,16 @@ pub(super) struct CommittedState {
 
 /// What becomes the committed state if a checkpoint commits.
 pub(super) struct PendingState {
-    /// Smaller than a copy of the records, and lets the committed ones stay where they are.
-    delta: Bytes,
+    records: PendingRecords,
     sequence: Sequence,
     slots: SlotProgresses,
+}
+
+enum PendingRecords {
+    /// A plain delta is smaller than a copy, and lets the committed records stay where they are.
+    Delta(Bytes),
+    /// Copying takes less time than decoding a modeled delta.
+    Copy(Box<RecordSet>),
 }
 
 impl CommittedState {
@@ -61,18 +68,19 @@ impl CommittedState {
         prefetch_record_pages(&self.records);
     }
 
-    /// Encodes the change from this state to that of `machine`. `buffer` is scratch space.
+    /// Encodes the change from this state to that of `machine`.
     pub fn encode_checkpoint(
         &self,
         machine: &DelegationMachine,
-        encoder: &mut DeltaEncoder,
-        buffer: &mut Vec<u8>,
+        modeler: &mut Modeler,
+        budget: &Budget,
     ) -> (Checkpoint, PendingState) {
         let (records, sequence) = (machine.get_records(), machine.get_sequence());
         prefetch_records(&self.records, MAX_PREFETCH_BYTES);
         prefetch_records(records, MAX_PREFETCH_BYTES);
-        buffer.clear();
-        encoder.encode_delta(&self.records, records, buffer);
+        let transaction_count = sequence - self.sequence;
+        let change = Change { base: &self.records, current: records, transaction_count };
+        let (delta, model) = modeler.encode_delta(change, budget);
         let mut slots: Vec<_> = (machine.get_slots().iter().enumerate())
             .filter_map(|(position, slot)| slot.compute_update(self.get_slot_progress(position)))
             .collect();
@@ -80,21 +88,31 @@ impl CommittedState {
         let checkpoint = Checkpoint {
             delegation: machine.get_number(),
             base_sequence: self.sequence,
-            transaction_count: sequence - self.sequence,
+            transaction_count,
             slots,
             checksum: truncate_checksum(records.compute_checksum()),
             ending: machine.get_ending().cloned(),
-            delta: buffer.clone().into(),
+            model,
+            delta,
         };
         let slots = machine.get_slots().iter().map(Slot::get_progress).collect();
-        let state = PendingState { delta: checkpoint.delta.clone(), sequence, slots };
+        let records = match model {
+            None => PendingRecords::Delta(checkpoint.delta.clone()),
+            Some(_) => PendingRecords::Copy(Box::new(records.to_compact())),
+        };
+        let state = PendingState { records, sequence, slots };
         (checkpoint, state)
     }
 
     pub fn commit_state(&mut self, state: PendingState, height: Height) {
-        prefetch_records(&self.records, state.delta.len() * PREFETCH_RATIO);
-        apply_delta_in_place(&mut self.records, &state.delta)
-            .expect("the ledger applied this delta to the same records");
+        match state.records {
+            PendingRecords::Delta(delta) => {
+                prefetch_records(&self.records, delta.len() * PREFETCH_RATIO);
+                apply_delta_in_place(&mut self.records, &delta)
+                    .expect("the ledger applied this delta to the same records");
+            }
+            PendingRecords::Copy(records) => self.records = *records,
+        }
         (self.sequence, self.slots, self.height) = (state.sequence, state.slots, height);
     }
 }

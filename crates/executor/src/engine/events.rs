@@ -186,6 +186,12 @@ impl Engine {
             LeaseEvent::GroupChanged(_)
             | LeaseEvent::Promoted { .. }
             | LeaseEvent::GroupEnded(_) => {}
+            LeaseEvent::ModelStored { .. } if self.config.training_bytes.is_none() => {}
+            LeaseEvent::ModelStored { slot, encoding } => {
+                let work_bytes = encoding.len();
+                self.checkpointer.modeler.install_model(slot, encoding, height);
+                return work_bytes;
+            }
             LeaseEvent::LeaseExpired => self.abandon_lease(),
             LeaseEvent::ReportedUnreachable(number) => self.unreachable.add_report(number),
         }
@@ -211,6 +217,7 @@ impl Engine {
             && let Some((checkpointer, mut context)) = self.borrow_checkpointer(now)
         {
             checkpointer.commits.resend_commits(context.voters, false, now);
+            checkpointer.maintain_model(&mut context);
             let has_demand = checkpointer.report_demand(&mut context);
             let pending_reference = checkpointer.commits.get_pending_reference(height);
             self.lease.schedule_renewal(

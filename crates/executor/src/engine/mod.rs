@@ -31,6 +31,7 @@ mod lease;
 mod loader;
 mod lookahead;
 mod message_queue;
+mod modeler;
 mod opening;
 mod packer;
 mod rate_limit;
@@ -46,6 +47,7 @@ mod voters;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use leasehold_machine::Transition;
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest};
 use leasehold_protocol::{ChainId, Error, NodeIndex, SigningKey, Time};
@@ -56,6 +58,7 @@ pub use self::connection::ConnectionId;
 use self::delegations::Delegations;
 use self::feed::Feed;
 use self::lease::LeaseKeeper;
+pub use self::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
 pub use self::status::{Counters, EngineStatus};
 pub use self::turn::MAX_QUEUE_DELAY;
 use self::turn::Turn;
@@ -71,6 +74,8 @@ pub struct EngineConfig {
     pub capacity: u32,
     /// The limit on the sum of all value lengths, for placement and for growth.
     pub capacity_bytes: u64,
+    /// The bytes of deltas that precede each training of a model. `None` turns models off.
+    pub training_bytes: Option<u64>,
     pub chain_id: ChainId,
     pub key: SigningKey,
     pub voter_count: usize,
@@ -271,6 +276,15 @@ impl Engine {
         self.channels.connections[id].get_buffered_bytes()
     }
 
+    /// Returns work for another thread, whose result the driver passes to `finish_training`.
+    pub fn poll_training_job(&mut self) -> Option<TrainingJob> {
+        self.checkpointer.modeler.poll_training_job()
+    }
+
+    pub fn finish_training(&mut self, encoding: Option<Bytes>) {
+        self.checkpointer.modeler.finish_training(encoding);
+    }
+
     /// Moves every delegation to another executor, and asks for no new ones.
     pub fn start_drain(&mut self) {
         self.lease.start_drain();
@@ -298,6 +312,7 @@ impl Engine {
             is_draining: self.lease.is_draining(),
             delegation_count: self.delegations.len(),
             value_bytes: self.delegations.capacity.get_used_bytes(),
+            model_bytes: self.checkpointer.modeler.get_model_bytes(),
             connection_count: self.channels.connections.len(),
             commit_lag: now - self.delegations.schedule.find_oldest_change(),
             counters: Counters {

@@ -13,6 +13,9 @@ pub struct Counters {
     pub overloaded_transactions: u64,
     pub committed_checkpoints: u64,
     pub failed_checkpoints: u64,
+    /// Counts a checkpoint each time that it is encoded.
+    pub modeled_checkpoints: u64,
+    pub published_model_bytes: u64,
     pub commit_writes: u64,
     pub commit_bytes: u64,
     pub expired_commits: u64,
@@ -32,6 +35,8 @@ pub struct EngineStatus {
     pub delegation_count: usize,
     /// The sum of the lengths of all applied values.
     pub value_bytes: u64,
+    /// The size of the checkpoint model in use, or 0.
+    pub model_bytes: usize,
     pub connection_count: usize,
     /// The age of the oldest applied transaction that is not committed.
     pub commit_lag: Duration,

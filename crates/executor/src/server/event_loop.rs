@@ -22,6 +22,7 @@ use super::client::{Client, Context};
 use super::codec::Codec;
 use super::links::{LinkEvent, Links};
 use super::process::HugePagePolicy;
+use super::trainer::Trainer;
 use crate::engine::{Engine, LedgerAction};
 
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -110,13 +111,14 @@ impl EventLoop {
         })
     }
 
-    pub fn run_until_drained(mut self) -> io::Result<()> {
+    pub fn run_until_drained(mut self, trainer: &Trainer) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
         while !self.context.engine.is_drained() {
             if self.signal_count > 1 {
                 return Err(io::Error::other("a second signal ended the drain early"));
             }
             self.run_round(&mut events, Time::MAX)?;
+            trainer.exchange_work(&mut self.context.engine);
         }
         // Clients should learn the successors from here, which saves them a query to the ledger.
         let exit_at = self.context.now + EXIT_TIMEOUT;

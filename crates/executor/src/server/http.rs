@@ -90,6 +90,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("commit_lag_seconds", "The age of the oldest uncommitted transaction", status.commit_lag.as_secs_f64()),
         ("draining", "1 after SIGTERM", status.is_draining.into()),
         ("delegations", "Active delegations", status.delegation_count as f64),
+        ("model_bytes", "The size of the checkpoint model in use, or 0", status.model_bytes as f64),
         ("connections", "Client connections", status.connection_count as f64),
     ];
     let counters = [
@@ -99,6 +100,8 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("overloaded_transactions", "Transactions rejected as overload", totals.overloaded_transactions),
         ("committed_checkpoints", "Committed checkpoints", totals.committed_checkpoints),
         ("failed_checkpoints", "Checkpoints that the ledger refused", totals.failed_checkpoints),
+        ("modeled_checkpoints", "Checkpoints that were encoded with a model", totals.modeled_checkpoints),
+        ("published_model_bytes", "The size of the models that were sent to the ledger", totals.published_model_bytes),
         ("commit_writes", "The cost of the commits that were sent", totals.commit_writes),
         ("commit_bytes", "The size of the commits that were sent", totals.commit_bytes),
         ("expired_commits", "Commits that no block included", totals.expired_commits),

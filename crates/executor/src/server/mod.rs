@@ -13,6 +13,7 @@ mod links;
 mod mismatches;
 mod process;
 mod status_sampler;
+mod trainer;
 
 use std::io;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::event_loop::{EventLoop, WAKER_TOKEN};
 use self::links::{LinkEvent, Links};
 use self::mismatches::Mismatches;
-use crate::engine::{Engine, EngineConfig, EngineStatus};
+use crate::engine::{DEFAULT_TRAINING_BYTES, Engine, EngineConfig, EngineStatus};
 
 const EVENT_QUEUE_LENGTH: usize = 64;
 const HTTP_LIMITS: ListenerLimits =
@@ -56,6 +57,7 @@ impl EventSender {
 /// Serves until SIGTERM or SIGINT, then moves its delegations to other executors and returns.
 /// A second signal ends it at once, which reverts the remaining delegations.
 pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
+    let trainer = trainer::Trainer::start_thread()?;
     if let Some(core) = config.core {
         leasehold_os::pin_to_core(core)?;
     }
@@ -65,6 +67,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         address: config.advertised_address.clone(),
         capacity: config.capacity,
         capacity_bytes: u64::MAX,
+        training_bytes: config.checkpoint_models.then_some(DEFAULT_TRAINING_BYTES),
         chain_id: config.chain_id,
         key: config.load_key()?,
         voter_count: config.voters.len(),
@@ -95,8 +98,8 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     }
     let connector = Connector::new(config.load_client_tls()?);
     let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
-    let result =
-        EventLoop::new(&config, engine, poll, tls, links, events, huge_pages)?.run_until_drained();
+    let result = EventLoop::new(&config, engine, poll, tls, links, events, huge_pages)?
+        .run_until_drained(&trainer);
     runtime.shutdown_background();
     result
 }

@@ -11,6 +11,7 @@ use leasehold_protocol::*;
 
 pub const CHAIN_ID: ChainId = ChainId([7; 8]);
 pub const CAPACITY_BYTES: u64 = 32 * 1024 * 1024;
+const TRAINING_BYTES: u64 = 10_000;
 const CREDIT_DELAY: Duration = Duration::from_millis(250);
 
 pub fn create_key(seed: u8) -> SigningKey {
@@ -348,6 +349,7 @@ fn create_engine(seed: u64) -> Engine {
         address: "127.0.0.1:1".to_owned(),
         capacity: 10_000,
         capacity_bytes: CAPACITY_BYTES,
+        training_bytes: Some(TRAINING_BYTES),
         chain_id: CHAIN_ID,
         key: create_key(2),
         voter_count: VOTER_COUNT,

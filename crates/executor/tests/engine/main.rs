@@ -6,5 +6,6 @@ mod checkpoints;
 mod client;
 mod fixture;
 mod leases;
+mod models;
 mod subscriptions;
 mod tokens;

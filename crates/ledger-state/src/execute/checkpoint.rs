@@ -102,7 +102,7 @@ fn prepare_checkpoint(
     check_progress(state, base, checkpoint)?;
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
     let CheckpointResult { records, changed, checksum } =
-        checkpoint.apply_to(&base.contents.to_record_set())?;
+        state.decode_checkpoint(lease, checkpoint, &base.contents.to_record_set())?;
     check_limit(
         "the total size of the records in bytes",
         records.get_value_bytes(),

@@ -109,6 +109,7 @@ impl PendingBlock {
             ranking.insert_lease(&lease);
         }
         self.state.leases.insert_row(lease.into_shared());
+        self.inherit_model(id);
         Ok(Effect::Registered { lease: id, expiry_height })
     }
 
@@ -143,6 +144,7 @@ impl PendingBlock {
     pub(super) fn end_lease(&mut self, id: LeaseId) {
         self.fail_over_groups(id);
         let lease = self.state.leases.remove_row(id.0).expect("the caller found the lease");
+        self.state.remove_lease_models(id);
         if let Some(ranking) = &mut self.ranking {
             ranking.remove_lease(&lease);
         }

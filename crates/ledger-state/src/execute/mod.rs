@@ -14,6 +14,7 @@ mod executor_names;
 mod group;
 mod lease;
 mod life_cycle;
+mod models;
 mod names;
 mod owner;
 mod placement;
@@ -33,6 +34,7 @@ use leasehold_protocol::{
 
 use self::checkpoint::PreparedCheckpoint;
 use self::cleanup::Task;
+pub(crate) use self::models::DecodedModels;
 use self::placement::LeaseRanking;
 use crate::effects::{EffectLog, IncludedTransaction};
 use crate::parallel::map_inputs;
@@ -67,6 +69,7 @@ impl State {
         let mut state = Self { version_1_hash: None, ..self.clone() };
         state.header.block_version = version;
         state.header.height += 1;
+        state.decode_models();
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
         if self.header.block_version < version {
@@ -276,6 +279,9 @@ impl PendingBlock {
             Body::Administer { principal, changes } => self.apply_administer(principal, changes),
             Body::Cordon { executor, is_cordoned } => Ok(self.apply_cordon(executor, *is_cordoned)),
             Body::RetireNames { prefix } => Ok(self.apply_retire_names(signer, prefix)),
+            Body::PublishModel { lease, slot, encoding } => {
+                self.apply_publish_model(*lease, *slot, encoding)
+            }
             Body::SetQuota(change) => self.apply_quota_change(change),
             Body::Expire(_) => unreachable!("an expiry has no signer"),
         }

@@ -99,6 +99,7 @@ pub fn create_checkpoint(
         base_sequence,
         transaction_count: 1,
         slots: Vec::new(),
+        model: None,
         checksum: truncate_checksum(records.compute_checksum()),
         ending,
         delta: delta.into(),

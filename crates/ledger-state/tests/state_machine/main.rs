@@ -9,6 +9,7 @@ mod history;
 mod life_cycle;
 mod migration;
 mod model;
+mod models;
 mod permissions;
 mod placement;
 mod queries;

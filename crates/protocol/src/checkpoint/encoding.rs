@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Ending, SlotUpdate};
+use super::{Checkpoint, Ending, ModelSlot, SlotUpdate};
 use crate::{DelegationNumber, Sequence, SlotIndex};
 
 #[derive(Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub(super) struct EncodedCheckpoint {
     delta: Bytes,
 }
 
-/// The slots and the ending. Only `General` has new epochs or an ending.
+/// The slots, the ending and the model. Only the general forms have new epochs or an ending.
 #[derive(Serialize, Deserialize)]
 enum Progress {
     /// Slot 0 has sent every transaction, so its count is the new sequence.
@@ -31,6 +31,45 @@ enum Progress {
         slots: Vec<SlotUpdate>,
         ending: Option<Ending>,
     },
+    SoleWriterWithFirstModel,
+    SoleWriterWithSecondModel,
+    OneSlotWithModel {
+        slot: SlotIndex,
+        count: u64,
+        model: ModelSlot,
+    },
+    GeneralWithModel {
+        slots: Vec<SlotUpdate>,
+        ending: Option<Ending>,
+        model: ModelSlot,
+    },
+}
+
+impl Progress {
+    fn add_model(self, model: Option<ModelSlot>) -> Self {
+        match (self, model) {
+            (Self::SoleWriter, Some(ModelSlot::First)) => Self::SoleWriterWithFirstModel,
+            (Self::SoleWriter, Some(ModelSlot::Second)) => Self::SoleWriterWithSecondModel,
+            (Self::OneSlot { slot, count }, Some(model)) => {
+                Self::OneSlotWithModel { slot, count, model }
+            }
+            (Self::General { slots, ending }, Some(model)) => {
+                Self::GeneralWithModel { slots, ending, model }
+            }
+            (progress, _) => progress,
+        }
+    }
+
+    fn get_model(&self) -> Option<ModelSlot> {
+        match *self {
+            Self::SoleWriterWithFirstModel => Some(ModelSlot::First),
+            Self::SoleWriterWithSecondModel => Some(ModelSlot::Second),
+            Self::OneSlotWithModel { model, .. } | Self::GeneralWithModel { model, .. } => {
+                Some(model)
+            }
+            Self::SoleWriter | Self::OneSlot { .. } | Self::General { .. } => None,
+        }
+    }
 }
 
 impl From<Checkpoint> for EncodedCheckpoint {
@@ -47,6 +86,7 @@ impl From<Checkpoint> for EncodedCheckpoint {
             }
             _ => Progress::General { slots: checkpoint.slots, ending: checkpoint.ending },
         };
+        let progress = progress.add_model(checkpoint.model);
         Self { delegation, base_sequence, transaction_count, progress, checksum, delta }
     }
 }
@@ -57,14 +97,20 @@ impl From<EncodedCheckpoint> for Checkpoint {
             delegation, base_sequence, transaction_count, checksum, delta, ..
         } = encoded;
         let update_slot = |slot, count| (vec![SlotUpdate { slot, count, new_epochs: None }], None);
+        let model = encoded.progress.get_model();
         let (slots, ending) = match encoded.progress {
-            Progress::SoleWriter => {
+            Progress::SoleWriter
+            | Progress::SoleWriterWithFirstModel
+            | Progress::SoleWriterWithSecondModel => {
                 update_slot(0, base_sequence.saturating_add(transaction_count).0)
             }
-            Progress::OneSlot { slot, count } => update_slot(slot, count),
-            Progress::General { slots, ending } => (slots, ending),
+            Progress::OneSlot { slot, count } | Progress::OneSlotWithModel { slot, count, .. } => {
+                update_slot(slot, count)
+            }
+            Progress::General { slots, ending }
+            | Progress::GeneralWithModel { slots, ending, .. } => (slots, ending),
         };
-        Self { delegation, base_sequence, transaction_count, slots, checksum, ending, delta }
+        Self { delegation, base_sequence, transaction_count, slots, checksum, ending, model, delta }
     }
 }
 
@@ -85,11 +131,20 @@ mod tests {
                 slots: vec![SlotUpdate { slot, count, new_epochs: None }],
                 checksum: [1; 4],
                 ending,
+                model: None,
                 delta: Bytes::new(),
             };
             let encoding = encode_value(&checkpoint);
             assert_eq!([encoding.len(), checkpoint.get_encoded_length()], [expected_length; 2]);
-            assert_eq!(decode_value(&encoding), Ok(checkpoint));
+            for model in [None, Some(ModelSlot::First), Some(ModelSlot::Second)] {
+                let checkpoint = Checkpoint { model, ..checkpoint.clone() };
+                let encoding = encode_value(&checkpoint);
+                assert_eq!(
+                    encoding.len(),
+                    expected_length + usize::from(model.is_some() && expected_length > 9)
+                );
+                assert_eq!(decode_value(&encoding), Ok(checkpoint));
+            }
         }
     }
 }

@@ -24,8 +24,23 @@ pub struct Checkpoint {
     /// `truncate_checksum` of the resulting records' checksum.
     pub checksum: [u8; 4],
     pub ending: Option<Ending>,
-    /// The output of [`DeltaEncoder`].
+    /// The model of the lease that `delta` is encoded with.
+    pub model: Option<ModelSlot>,
+    /// Without a model, the output of [`DeltaEncoder`].
     pub delta: Bytes,
+}
+
+/// A lease has two checkpoint models, so that it can replace one while commits name the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ModelSlot {
+    First,
+    Second,
+}
+
+impl ModelSlot {
+    pub fn get_other(self) -> Self {
+        if self == Self::First { Self::Second } else { Self::First }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,9 +114,18 @@ impl Checkpoint {
         postcard::serialized_size(self).expect("protocol types have known lengths")
     }
 
-    /// Applies the delta to `base`, and verifies the checksum of the result.
+    /// Applies a delta without a model to `base`, and verifies the checksum of the result.
     pub fn apply_to(&self, base: &RecordSet) -> Result<CheckpointResult, Error> {
         let (records, changed) = apply_delta(base, &self.delta)?;
+        self.verify_result(records, changed)
+    }
+
+    /// Checks the records that the delta yielded against the checksum.
+    pub fn verify_result(
+        &self,
+        records: RecordSet,
+        changed: Vec<RecordIndex>,
+    ) -> Result<CheckpointResult, Error> {
         let checksum = records.compute_checksum();
         if truncate_checksum(checksum) != self.checksum {
             return Err(Error::Invalid(format!(

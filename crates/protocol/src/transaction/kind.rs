@@ -17,6 +17,7 @@ pub enum TransactionKind {
     Administer,
     Cordon,
     SetQuota,
+    PublishModel,
     ReportUnreachable,
     RetireNames,
 }
@@ -39,6 +40,7 @@ impl TransactionKind {
             Self::Expire => "expire",
             Self::Administer => "administer",
             Self::Cordon => "cordon",
+            Self::PublishModel => "publish_model",
             Self::SetQuota => "set_quota",
             Self::ReportUnreachable => "report_unreachable",
             Self::RetireNames => "retire_names",

@@ -14,8 +14,8 @@ use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
     Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, GroupChange,
-    Height, KeyList, LeaseId, Placement, PrincipalChange, PrincipalId, PublicKey, QuotaChange,
-    SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId, UnreachableReport,
+    Height, KeyList, LeaseId, ModelSlot, Placement, PrincipalChange, PrincipalId, PublicKey,
+    QuotaChange, SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId, UnreachableReport,
     UnreachableRevoke, check_limit,
 };
 
@@ -80,6 +80,12 @@ pub enum Body {
         is_cordoned: bool,
     },
     SetQuota(QuotaChange),
+    /// Replaces one of a lease's checkpoint models. Signed with the key that registered the lease.
+    PublishModel {
+        lease: LeaseId,
+        slot: ModelSlot,
+        encoding: Bytes,
+    },
     /// Refuses, for good, every new delegation of the signer whose name has this prefix.
     RetireNames {
         prefix: String,
@@ -137,6 +143,7 @@ impl Body {
     /// Returns the lease whose key must sign this body.
     pub fn get_signing_lease(&self) -> Option<LeaseId> {
         match self {
+            Self::PublishModel { lease, .. } => Some(*lease),
             Self::Commit(Commit { lease, .. })
             | Self::RevokeUnreachable(UnreachableRevoke { lease, .. })
             | Self::Reconfigure { lease, .. } => Some(*lease),
@@ -164,6 +171,7 @@ impl Body {
             Self::Expire(_) => TransactionKind::Expire,
             Self::Administer { .. } => TransactionKind::Administer,
             Self::Cordon { .. } => TransactionKind::Cordon,
+            Self::PublishModel { .. } => TransactionKind::PublishModel,
             Self::SetQuota(_) => TransactionKind::SetQuota,
         }
     }
@@ -197,6 +205,7 @@ impl Body {
             | Self::Expire(Expiry::Lease(_))
             | Self::Administer { .. }
             | Self::SetQuota(_)
+            | Self::PublishModel { .. }
             | Self::RetireNames { .. }
             | Self::Cordon { .. } => 0,
         };

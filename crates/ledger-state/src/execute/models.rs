@@ -1,0 +1,117 @@
+//! Checkpoint models. Each lease names up to two, and one that no lease names is removed.
+//!
+//! A lease without a model gets the latest that any executor published, so a new or idle executor
+//! encodes well from its first checkpoint, and a large fleet uploads one model instead of many.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_model::Model;
+use leasehold_protocol::{
+    Checkpoint, CheckpointResult, Effect, Error, Height, LeaseEvent, LeaseId, ModelSlot, RecordSet,
+};
+
+use super::PendingBlock;
+use crate::State;
+use crate::store::{ByteMap, compute_digest, encode_tuple};
+
+/// The digest of a model's encoding.
+type ModelKey = [u8; 16];
+/// An entry of `Maps::lease_models`: by slot, the height of the publication and the model.
+type LeaseModels = [Option<(Height, ModelKey)>; 2];
+
+/// The decoded form of `Maps::models`. It is no part of the state, and is rebuilt after a load.
+pub(crate) type DecodedModels = Arc<BTreeMap<ModelKey, Arc<Model>>>;
+
+impl State {
+    /// Applies a checkpoint of `lease` to `base`, and verifies its checksum.
+    pub(super) fn decode_checkpoint(
+        &self,
+        lease: LeaseId,
+        checkpoint: &Checkpoint,
+        base: &RecordSet,
+    ) -> Result<CheckpointResult, Error> {
+        let Some(slot) = checkpoint.model else { return checkpoint.apply_to(base) };
+        let (_, key) = self.get_lease_models(lease)[slot as usize]
+            .ok_or_else(|| Error::NotFound(format!("the {slot:?} model of lease {lease}")))?;
+        let (records, changed) = self.decoded_models[&key].apply_delta(
+            base,
+            checkpoint.transaction_count,
+            &checkpoint.delta,
+        )?;
+        checkpoint.verify_result(records, changed)
+    }
+
+    /// Decodes the models of a state that was loaded from a snapshot.
+    pub(super) fn decode_models(&mut self) {
+        if self.decoded_models.len() < self.maps.models.len() {
+            let decode_entry = |(key, encoding): (&[u8], &[u8])| {
+                let model = Model::from_encoding(Bytes::copy_from_slice(encoding));
+                let key = key.try_into().expect("the key is a digest");
+                (key, Arc::new(model.expect("a stored model was checked")))
+            };
+            self.decoded_models =
+                Arc::new(self.maps.models.iterate_from(&[]).map(decode_entry).collect());
+        }
+    }
+
+    fn get_lease_models(&self, lease: LeaseId) -> LeaseModels {
+        self.maps.lease_models.get_decoded(&encode_tuple(&[lease.0])).unwrap_or_default()
+    }
+
+    fn iterate_used_models(&self) -> impl Iterator<Item = (Height, ModelKey)> {
+        let entries = self.maps.lease_models.iterate_from(&[]);
+        entries.flat_map(|(_, value)| ByteMap::decode_stored::<LeaseModels>(value)).flatten()
+    }
+
+    fn remove_model_if_unused(&mut self, key: ModelKey) {
+        if !self.iterate_used_models().any(|(_, used)| used == key) {
+            self.maps.models.remove(&key);
+            Arc::make_mut(&mut self.decoded_models).remove(&key);
+        }
+    }
+
+    pub(super) fn remove_lease_models(&mut self, lease: LeaseId) {
+        let models = self.get_lease_models(lease);
+        self.maps.lease_models.remove(&encode_tuple(&[lease.0]));
+        models.into_iter().flatten().for_each(|(_, key)| self.remove_model_if_unused(key));
+    }
+}
+
+impl PendingBlock {
+    pub(super) fn apply_publish_model(
+        &mut self,
+        lease: LeaseId,
+        slot: ModelSlot,
+        encoding: &[u8],
+    ) -> Result<Effect, Error> {
+        // The copy keeps the model from holding on to its whole block.
+        let model = Model::from_encoding(Bytes::copy_from_slice(encoding))?;
+        let entry = (self.get_height(), compute_digest(&encoding).to_le_bytes());
+        self.state.maps.models.insert(&entry.1, encoding);
+        Arc::make_mut(&mut self.state.decoded_models).insert(entry.1, Arc::new(model));
+        self.assign_model(lease, slot, entry);
+        let leases = self.state.iterate_leases().map(|lease| lease.info.id);
+        let leases: Vec<_> =
+            leases.filter(|&id| self.state.get_lease_models(id) == [None; 2]).collect();
+        leases.into_iter().for_each(|other| self.assign_model(other, ModelSlot::First, entry));
+        Ok(Effect::Done)
+    }
+
+    /// Gives a new lease the latest model.
+    pub(super) fn inherit_model(&mut self, lease: LeaseId) {
+        if let Some(entry) = self.state.iterate_used_models().max() {
+            self.assign_model(lease, ModelSlot::First, entry);
+        }
+    }
+
+    fn assign_model(&mut self, lease: LeaseId, slot: ModelSlot, entry: (Height, ModelKey)) {
+        let mut models = self.state.get_lease_models(lease);
+        let replaced = models[slot as usize].replace(entry);
+        self.state.maps.lease_models.insert_encoded(&encode_tuple(&[lease.0]), &models);
+        replaced.inspect(|&(_, key)| self.state.remove_model_if_unused(key));
+        let encoding = self.state.decoded_models[&entry.1].get_encoding().clone();
+        self.log.push_event(lease, LeaseEvent::ModelStored { slot, encoding });
+    }
+}

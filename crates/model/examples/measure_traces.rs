@@ -1,0 +1,123 @@
+//! Trains a model on one recorded game trace, and reports bytes and times on another.
+//!
+//! A trace is gzip JSON Lines: `{"match": N, "tick": T, "put": {"key": "base64"}, "delete": ["key"]}`.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::Parser;
+use leasehold_model::{ModelEncoder, Sample, train_model};
+use leasehold_protocol::{DeltaEncoder, RecordSet};
+use rand::prelude::*;
+
+#[derive(Parser)]
+struct Arguments {
+    training: PathBuf,
+    test: PathBuf,
+    /// The ticks between a base and its checkpoint.
+    #[arg(long, default_value_t = 30)]
+    ticks: usize,
+    /// The training samples' ticks vary by up to this fraction, as the commit lag does.
+    #[arg(long, default_value_t = 0.2)]
+    spread: f64,
+    /// The bytes of the training samples. The default is what an executor collects.
+    #[arg(long, default_value_t = leasehold_model::MAX_SAMPLE_BYTES)]
+    sample_bytes: usize,
+}
+
+#[derive(serde::Deserialize)]
+struct Tick {
+    r#match: usize,
+    #[serde(default)]
+    put: BTreeMap<String, String>,
+    #[serde(default)]
+    delete: Vec<String>,
+}
+
+/// Returns the state of each match after each of its ticks.
+fn load_trace(path: &Path) -> Result<Vec<Vec<RecordSet>>> {
+    let mut matches = BTreeMap::<usize, Vec<Tick>>::new();
+    for line in BufReader::new(flate2::read::GzDecoder::new(File::open(path)?)).lines() {
+        let tick: Tick = serde_json::from_str(&line?)?;
+        matches.entry(tick.r#match).or_default().push(tick);
+    }
+    let replay_match = |ticks: &Vec<Tick>| {
+        let keys = ticks.iter().flat_map(|tick| tick.put.keys());
+        let mut values: BTreeMap<_, Option<Vec<u8>>> = keys.map(|key| (key, None)).collect();
+        let mut states = Vec::new();
+        for tick in ticks {
+            values.extend(tick.delete.iter().map(|key| (key, None)));
+            for (key, value) in &tick.put {
+                values.insert(key, Some(BASE64_STANDARD.decode(value)?));
+            }
+            states.push(RecordSet::copy_values(values.values().map(Option::as_deref)));
+        }
+        Ok(states)
+    };
+    matches.values().map(replay_match).collect()
+}
+
+fn draw_sample(matches: &[Vec<RecordSet>], tick_count: usize, rng: &mut StdRng) -> Sample {
+    let states = matches.choose(rng).expect("the trace has a match");
+    let start = rng.random_range(0..states.len() - tick_count);
+    let (base, current) = (states[start].clone(), states[start + tick_count].clone());
+    Sample { base, current, transaction_count: tick_count as u64 }
+}
+
+fn main() -> Result<()> {
+    const TEST_COUNT: usize = 2000;
+    let Arguments { training, test, ticks, spread, sample_bytes } = Arguments::parse();
+    let (training, test) = (load_trace(&training)?, load_trace(&test)?);
+    let (mut rng, margin) = (StdRng::seed_from_u64(1), (ticks as f64 * spread) as usize);
+    let (mut samples, mut byte_count) = (Vec::new(), 0);
+    while byte_count < sample_bytes {
+        let tick_count = rng.random_range(ticks - margin..=ticks + margin);
+        samples.push(draw_sample(&training, tick_count, &mut rng));
+        byte_count += samples[samples.len() - 1].count_bytes();
+    }
+    let start = Instant::now();
+    let model = train_model(&samples);
+    println!("{model:?} from {} samples in {:.2?}", samples.len(), start.elapsed());
+
+    let mut rng = StdRng::seed_from_u64(2);
+    let samples: Vec<_> = (0..TEST_COUNT).map(|_| draw_sample(&test, ticks, &mut rng)).collect();
+    let (mut plain_encoder, mut model_encoder) = (DeltaEncoder::default(), ModelEncoder::default());
+    let (plain, plain_time) = time_each(&samples, |Sample { base, current, .. }| {
+        let mut delta = Vec::new();
+        plain_encoder.encode_delta(base, current, &mut delta);
+        delta
+    });
+    let (modeled, encode_time) = time_each(&samples, |sample| {
+        let mut delta = Vec::with_capacity(256);
+        model_encoder.encode_delta(&model, sample.as_change(), &mut delta);
+        delta
+    });
+    let pairs: Vec<_> = samples.iter().zip(&modeled).collect();
+    let (results, decode_time) = time_each(&pairs, |(sample, delta)| {
+        let result = model.apply_delta(&sample.base, sample.transaction_count, delta);
+        result.is_ok_and(|(records, _)| records == sample.current)
+    });
+    ensure!(!results.contains(&false), "the decoded records differ");
+    let [plain, modeled] =
+        [plain, modeled].map(|all| all.concat().len() as f64 / TEST_COUNT as f64);
+    println!(
+        "{plain:.0} B plain in {plain_time:.1?}; {modeled:.1} B modeled ({:.2}x) in \
+         {encode_time:.1?}, decoded in {decode_time:.1?}",
+        plain / modeled
+    );
+    Ok(())
+}
+
+/// Returns the results, and the mean time of one call in the fastest of several passes.
+fn time_each<T, R>(inputs: &[T], mut function: impl FnMut(&T) -> R) -> (Vec<R>, Duration) {
+    let run_pass = |_| {
+        let start = Instant::now();
+        (inputs.iter().map(&mut function).collect(), start.elapsed() / inputs.len() as u32)
+    };
+    (0..12).map(run_pass).min_by_key(|&(_, time)| time).expect("there are passes")
+}

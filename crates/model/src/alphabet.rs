@@ -1,0 +1,198 @@
+//! The symbols of one field, and how each determines its token.
+//!
+//! The symbols are `UNCHANGED`, `LITERAL`, the constants, and the *bins*. A bin is a range of
+//! fixed-point differences from a reference. The value is then one of the ordinals in that range,
+//! all equally likely, so a narrow bin around a frequent difference needs no further bits.
+
+use leasehold_protocol::limits::MAX_RECORD_BYTES;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::layout::{Field, are_equal};
+use crate::range_coder::{RangeDecoder, RangeEncoder};
+use crate::syntax::Syntax;
+use crate::tree::WEIGHT_STEPS;
+
+pub(crate) const UNCHANGED: u8 = 0;
+/// Followed by the token's bytes.
+pub(crate) const LITERAL: u8 = 1;
+pub(crate) const FIRST_CONSTANT: usize = 2;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredAlphabet {
+    /// The feature that differences are taken from. `None` stands for zero.
+    pub reference: Option<u16>,
+    /// Tokens, in ascending order of their ordinals.
+    pub constants: Vec<ByteBuf>,
+    pub first_edge: i64,
+    pub bin_widths: Vec<u64>,
+    /// One per symbol, for all contexts together.
+    #[serde(with = "serde_bytes")]
+    pub weights: Vec<u8>,
+}
+
+pub(crate) struct Alphabet {
+    field: Field,
+    reference: Option<usize>,
+    constants: Vec<(i64, Box<[u8]>)>,
+    /// Bin `index` has the differences `edges[index]..edges[index + 1]`.
+    edges: Vec<i64>,
+    weights: Box<[u8]>,
+}
+
+/// A symbol, with the position of the value among the `count` that it stands for.
+#[derive(Clone, Copy)]
+pub(crate) struct Choice {
+    pub symbol: u8,
+    offset: u64,
+    count: u64,
+}
+
+impl Choice {
+    fn from_symbol(symbol: usize) -> Self {
+        Self { symbol: symbol as u8, offset: 0, count: 1 }
+    }
+}
+
+impl Alphabet {
+    /// Returns `None` if `stored` is not valid.
+    pub fn from_stored(
+        stored: &StoredAlphabet,
+        field: Field,
+        feature_count: usize,
+    ) -> Option<Self> {
+        let StoredAlphabet { reference, constants, first_edge, bin_widths, weights } = stored;
+        let reference = reference.map(usize::from);
+        if weights.len() != FIRST_CONSTANT + constants.len() + bin_widths.len()
+            || reference.is_some_and(|index| index >= feature_count)
+        {
+            return None;
+        }
+        let mut edges = vec![*first_edge];
+        for &width in bin_widths {
+            edges.push(edges[edges.len() - 1].checked_add_unsigned(width)?);
+        }
+        let parse_constant = |token: &ByteBuf| (field.syntax.parse_token(token), token[..].into());
+        let constants = constants.iter().map(parse_constant).collect();
+        Some(Self { field, reference, constants, edges, weights: weights[..].into() })
+    }
+
+    #[inline(always)]
+    pub fn get_reference(&self, features: &[i64]) -> i64 {
+        self.reference.map_or(0, |index| features[index])
+    }
+
+    /// Returns the first ordinal of a bin and their number, for a fixed-point `origin`.
+    #[inline(always)]
+    fn find_ordinals(&self, bin: usize, origin: i64) -> (i64, u64) {
+        let find_edge = |edge: i64| self.field.number.find_ordinal(origin.saturating_add(edge));
+        let first = find_edge(self.edges[bin]);
+        (first, find_edge(self.edges[bin + 1]).abs_diff(first))
+    }
+
+    /// Chooses the symbol of a changed `token`, whose ordinal is `value`. `buffer` is scratch space.
+    #[inline(always)]
+    pub fn choose_symbol(
+        &self,
+        (token, value): (&[u8], i64),
+        reference: i64,
+        buffer: &mut Vec<u8>,
+    ) -> Choice {
+        let start = self.constants.partition_point(|&(other, _)| other < value);
+        let mut equal = self.constants[start..].iter().take_while(|&&(other, _)| other == value);
+        let constant = equal.position(|(_, other)| are_equal(other, token));
+        let constant = constant.map(|index| Choice::from_symbol(FIRST_CONSTANT + start + index));
+        let get_score = |choice: Choice| {
+            let extra_bits = choice.count.ilog2() as i32;
+            i32::from(self.weights[usize::from(choice.symbol)])
+                - i32::from(WEIGHT_STEPS) * extra_bits
+        };
+        let bin = self.find_bin(value, reference).filter(|&bin| {
+            constant.is_none_or(|constant| get_score(bin) > get_score(constant))
+                && is_reproducible(self.field.syntax, token, value, buffer)
+        });
+        bin.or(constant).unwrap_or(Choice::from_symbol(LITERAL.into()))
+    }
+
+    #[inline(always)]
+    fn find_bin(&self, value: i64, reference: i64) -> Option<Choice> {
+        let origin = self.field.number.to_fixed(reference);
+        let difference = self.field.number.to_fixed(value) - origin;
+        let bin = self.edges.partition_point(|&edge| edge <= difference).checked_sub(1)?;
+        if bin + 1 == self.edges.len() {
+            return None;
+        }
+        let (first, count) = self.find_ordinals(bin, origin);
+        let symbol = (FIRST_CONSTANT + self.constants.len() + bin) as u8;
+        let offset = value.wrapping_sub(first) as u64;
+        // A saturated value is outside its bin.
+        (offset < count).then_some(Choice { symbol, offset, count })
+    }
+
+    /// Encodes what follows the symbol of `choice`.
+    #[inline(always)]
+    pub fn encode_token(&self, encoder: &mut RangeEncoder<'_>, choice: Choice, token: &[u8]) {
+        encoder.encode_uniform(choice.offset, choice.count);
+        if choice.symbol == LITERAL {
+            if self.field.syntax.get_width().is_none() {
+                encoder.encode_length(token.len());
+            }
+            token.iter().for_each(|&byte| encoder.encode_uniform(byte.into(), 256));
+        }
+    }
+
+    /// Appends the token of a symbol other than `UNCHANGED`, and returns its ordinal as the encoder
+    /// parsed it. Returns `None` if the input is not valid.
+    #[inline(always)]
+    pub fn decode_token(
+        &self,
+        decoder: &mut RangeDecoder<'_>,
+        symbol: u8,
+        reference: i64,
+        output: &mut Vec<u8>,
+    ) -> Option<i64> {
+        let Field { syntax, number } = self.field;
+        let Some(index) = usize::from(symbol).checked_sub(FIRST_CONSTANT) else {
+            return decode_literal(decoder, syntax, output);
+        };
+        if let Some((value, token)) = self.constants.get(index) {
+            output.extend_from_slice(token);
+            return (output.len() <= MAX_RECORD_BYTES).then_some(*value);
+        }
+        let origin = number.to_fixed(reference);
+        let (first, count) = self.find_ordinals(index - self.constants.len(), origin);
+        let value = first
+            .wrapping_add_unsigned(decoder.decode_uniform(Some(count).filter(|&count| count > 0)?));
+        syntax.format_ordinal(value, output);
+        Some(value)
+    }
+}
+
+#[inline(always)]
+pub(crate) fn is_reproducible(
+    syntax: Syntax,
+    token: &[u8],
+    value: i64,
+    buffer: &mut Vec<u8>,
+) -> bool {
+    syntax.get_width().is_some() || {
+        buffer.clear();
+        syntax.format_ordinal(value, buffer);
+        are_equal(buffer, token)
+    }
+}
+
+#[cold]
+fn decode_literal(
+    decoder: &mut RangeDecoder<'_>,
+    syntax: Syntax,
+    output: &mut Vec<u8>,
+) -> Option<i64> {
+    let (start, length) =
+        (output.len(), syntax.get_width().unwrap_or_else(|| decoder.decode_length()));
+    if start + length > MAX_RECORD_BYTES {
+        return None;
+    }
+    output.extend((0..length).map(|_| decoder.decode_uniform(256) as u8));
+    Some(syntax.parse_token(&output[start..]))
+}

@@ -1,0 +1,88 @@
+//! What a context tree can test, and a field can be predicted from.
+//!
+//! Each layout has one array for a whole delta: `GLOBAL_COUNT` values, and then the old ordinal,
+//! the new ordinal and their fixed-point difference for each field. Until a field is decoded,
+//! the last two are still those of the previous record of that layout.
+
+use std::ops::Range;
+
+use crate::layout::{Field, Layout};
+
+pub(crate) const GLOBAL_COUNT: usize = 4;
+pub(crate) const FEATURES_PER_FIELD: usize = 3;
+
+pub(crate) fn count_features(field_count: usize) -> usize {
+    GLOBAL_COUNT + FEATURES_PER_FIELD * field_count
+}
+
+#[inline]
+pub(crate) fn get_old_index(field_index: usize) -> usize {
+    GLOBAL_COUNT + FEATURES_PER_FIELD * field_index
+}
+
+#[inline]
+pub(crate) fn get_new_index(field_index: usize) -> usize {
+    get_old_index(field_index) + 1
+}
+
+/// The features that do not belong to a field.
+#[derive(Clone, Copy)]
+pub(crate) struct Position {
+    transaction_count: i64,
+    record_index: i64,
+    previous_status: u8,
+    changed_count: i64,
+}
+
+impl Position {
+    pub fn new(transaction_count: u64) -> Self {
+        let transaction_count = transaction_count as i64;
+        Self { transaction_count, record_index: 0, previous_status: 0, changed_count: 0 }
+    }
+
+    /// Moves past a record. A `status` of 0 means that it is unchanged.
+    #[inline]
+    pub fn advance_record(&mut self, status: u8) {
+        self.record_index += 1;
+        self.previous_status = status;
+        self.changed_count += i64::from(status != 0);
+    }
+
+    #[inline]
+    pub fn to_features(self) -> [i64; GLOBAL_COUNT] {
+        [self.transaction_count, self.record_index, self.previous_status.into(), self.changed_count]
+    }
+}
+
+/// Starts a record whose base has `tokens`.
+#[inline]
+pub(crate) fn load_base(
+    features: &mut [i64],
+    position: Position,
+    layout: &Layout,
+    base: &[u8],
+    tokens: &[Range<usize>],
+) {
+    let (globals, rest) = features.split_at_mut(GLOBAL_COUNT);
+    globals.copy_from_slice(&position.to_features());
+    let slots = rest.as_chunks_mut::<FEATURES_PER_FIELD>().0;
+    for (([old, ..], field), token) in slots.iter_mut().zip(&layout.fields).zip(tokens) {
+        *old = field.syntax.parse_token(&base[token.clone()]);
+    }
+}
+
+/// Starts a record that is coded without its base.
+pub(crate) fn clear_base(features: &mut [i64], position: Position) {
+    features[..GLOBAL_COUNT].copy_from_slice(&position.to_features());
+    features[GLOBAL_COUNT..].iter_mut().step_by(FEATURES_PER_FIELD).for_each(|old| *old = 0);
+}
+
+/// Completes a field. `new` is `None` if its token is unchanged.
+#[inline(always)]
+pub(crate) fn store_field(features: &mut [i64], index: usize, field: Field, new: Option<i64>) {
+    let slot = &mut features[get_old_index(index)..][..FEATURES_PER_FIELD];
+    (slot[1], slot[2]) = match new {
+        None => (slot[0], 0),
+        Some(new) => (new, field.number.to_fixed(new) - field.number.to_fixed(slot[0])),
+    };
+}

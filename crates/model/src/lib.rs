@@ -1,0 +1,31 @@
+//! Checkpoint models: static entropy tables that predict a record's fields from its last value.
+//!
+//! An executor trains a [`Model`] on its own checkpoints, and stores it on the ledger. Then it
+//! encodes deltas with it, and ledger nodes decode them. Decoding needs only the base and the
+//! model, uses integer arithmetic alone, and is part of the disk format. Training is not, and may
+//! change freely. `journal/checkpoint-models.md` has the measurements behind the design.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `layout`, `syntax` | Splits a record into the tokens of its fields, and reads each as a number |
+//! | `alphabet`, `number` | The symbols of one field: unchanged, a constant, or a range of differences |
+//! | `tree`, `features` | Chooses a symbol's probability table from what is already decoded |
+//! | `codec`, `range_coder` | Encodes and decodes a delta |
+//! | `remainder` | The records that fit no layout |
+//! | `training` | Learns all of the above from samples |
+
+mod alphabet;
+mod codec;
+mod features;
+mod layout;
+mod model;
+mod number;
+mod range_coder;
+mod remainder;
+mod syntax;
+mod training;
+mod tree;
+
+pub use codec::{Change, ModelEncoder};
+pub use model::{MAX_MODEL_BYTES, Model};
+pub use training::{MAX_SAMPLE_BYTES, Sample, improve_model, train_model};

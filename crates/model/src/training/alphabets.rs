@@ -1,0 +1,211 @@
+//! Learns a field's constants and bins.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use rustc_hash::FxHashMap;
+use serde_bytes::ByteBuf;
+
+use super::trees::{compute_entropy, to_weight};
+use crate::alphabet::{FIRST_CONSTANT, StoredAlphabet, is_reproducible};
+use crate::layout::Field;
+use crate::number::Number;
+use crate::tree::ESCAPE;
+
+const MAX_CONSTANTS: usize = 96;
+const MAX_CONSTANT_BYTES: usize = 64;
+/// What a symbol must save on the samples. Below it, the symbol mostly fits noise.
+const SYMBOL_BITS: f64 = 24.0;
+/// A bin of several values has at most this fraction of the samples, so that contexts have
+/// something to choose between where the overall density is flat.
+const MAX_BIN_DIVISOR: usize = 24;
+/// The bins on each side of the observed differences, in multiples of their spread.
+const TAIL_WIDTHS: [i64; 2] = [1, 32];
+
+/// A changed token.
+#[derive(Clone, Copy)]
+pub(super) struct Observation<'a> {
+    pub token: &'a [u8],
+    pub value: i64,
+    /// The ordinal of the reference.
+    pub reference: i64,
+}
+
+/// Returns the alphabet, and an estimate of the bits that the samples need with it and no context.
+pub(super) fn learn_alphabet(
+    field: Field,
+    reference: Option<u16>,
+    observations: &[Observation<'_>],
+    unchanged_count: usize,
+) -> (StoredAlphabet, f64) {
+    let Field { syntax, number } = field;
+    let mut buffer = Vec::new();
+    let differences: Vec<_> = (observations.iter())
+        .map(|&Observation { token, value, reference }| {
+            is_reproducible(syntax, token, value, &mut buffer)
+                .then(|| number.to_fixed(value) - number.to_fixed(reference))
+        })
+        .collect();
+    let constants = choose_constants(observations, &differences);
+    let mut constant_counts = vec![0; constants.len()];
+    let (mut binned, mut spacings, mut literal_count) = (Vec::new(), Vec::new(), 0);
+    let mut bits = 0.0;
+    for (observation, &difference) in observations.iter().zip(&differences) {
+        match (constants.binary_search(&(observation.value, observation.token)), difference) {
+            (Ok(index), _) => constant_counts[index] += 1,
+            (_, Some(difference)) => {
+                binned.push(difference);
+                spacings.push(compute_spacing(number, observation.value));
+            }
+            (_, None) => {
+                literal_count += 1;
+                bits += 8.0 * (observation.token.len() + 1) as f64;
+            }
+        }
+    }
+    // Below the distance between the finer floats, a narrower bin saves nothing.
+    let rank = spacings.len() / 8;
+    let spacing = if spacings.is_empty() { 1 } else { *spacings.select_nth_unstable(rank).1 };
+    let max_bins = usize::from(ESCAPE) - FIRST_CONSTANT - constants.len() - 2 * TAIL_WIDTHS.len();
+    let bins = add_tails(learn_bins(binned, spacing, max_bins));
+
+    let counts = [unchanged_count, literal_count].into_iter().chain(constant_counts);
+    let counts: Vec<_> = counts.chain(bins.iter().map(|bin| bin.count)).collect();
+    bits += compute_entropy(&counts) + SYMBOL_BITS * (counts.len() - FIRST_CONSTANT) as f64;
+    bits += bins.iter().map(|bin| bin.count as f64 * bin.count_value_bits(spacing)).sum::<f64>();
+    let alphabet = StoredAlphabet {
+        reference,
+        constants: constants.iter().map(|&(_, token)| ByteBuf::from(token)).collect(),
+        first_edge: bins.first().map_or(0, |bin| bin.start),
+        bin_widths: bins.iter().map(|bin| bin.end.abs_diff(bin.start)).collect(),
+        weights: counts.iter().map(|&count| to_weight(count as f64)).collect(),
+    };
+    (alphabet, bits)
+}
+
+/// Returns the fixed-point distance to the next ordinal.
+fn compute_spacing(number: Number, value: i64) -> u64 {
+    number.to_fixed(value.saturating_add(1)).abs_diff(number.to_fixed(value)).max(1)
+}
+
+/// Returns the frequent tokens that their differences do not explain better, in ascending order.
+fn choose_constants<'a>(
+    observations: &[Observation<'a>],
+    differences: &[Option<i64>],
+) -> Vec<(i64, &'a [u8])> {
+    let mut token_counts = FxHashMap::<&[u8], (usize, usize, i64)>::default();
+    let mut difference_counts = FxHashMap::<i64, usize>::default();
+    for (observation, difference) in observations.iter().zip(differences) {
+        token_counts.entry(observation.token).or_insert((0, 0, observation.value)).0 += 1;
+        difference.inspect(|&difference| *difference_counts.entry(difference).or_default() += 1);
+    }
+    for (observation, difference) in observations.iter().zip(differences) {
+        let (count, win_count, _) =
+            token_counts.get_mut(observation.token).expect("it was counted");
+        *win_count +=
+            usize::from(difference.is_none_or(|other| difference_counts[&other] < *count));
+    }
+    let min_count = (observations.len() / 1000).max(3);
+    let mut frequent: Vec<_> = (token_counts.into_iter())
+        .filter(|&(_, (count, win_count, _))| win_count >= min_count && 2 * win_count > count)
+        .filter(|(token, _)| token.len() <= MAX_CONSTANT_BYTES)
+        .map(|(token, (_, win_count, value))| (Reverse(win_count), value, token))
+        .collect();
+    frequent.sort_unstable();
+    let mut constants: Vec<_> =
+        frequent.iter().take(MAX_CONSTANTS).map(|&(_, value, token)| (value, token)).collect();
+    constants.sort_unstable();
+    constants
+}
+
+#[derive(Clone, Copy)]
+struct Bin {
+    start: i64,
+    end: i64,
+    count: usize,
+}
+
+impl Bin {
+    /// The bits that choose a value inside the bin.
+    fn count_value_bits(self, spacing: u64) -> f64 {
+        (1.0 + (self.end.abs_diff(self.start) - 1) as f64 / spacing as f64).log2()
+    }
+
+    /// The bits of the bin's samples, less a constant per sample.
+    fn compute_cost(self, spacing: u64) -> f64 {
+        let count = self.count as f64;
+        count * (self.count_value_bits(spacing) - count.max(1.0).log2())
+    }
+
+    fn merge_with(self, next: Self) -> Self {
+        Self { start: self.start, end: next.end, count: self.count + next.count }
+    }
+}
+
+/// Starts with a bin for each repeated difference and each gap, and merges the neighbors whose
+/// union loses the least.
+fn learn_bins(mut differences: Vec<i64>, spacing: u64, max_bins: usize) -> Vec<Bin> {
+    differences.sort_unstable();
+    let mut bins: Vec<Bin> = Vec::new();
+    for run in differences.chunk_by(i64::eq) {
+        let start = run[0];
+        match bins.last_mut() {
+            Some(last) if last.count == 1 => last.end = start,
+            Some(&mut Bin { end, .. }) if end < start => {
+                bins.push(Bin { start: end, end: start, count: 0 })
+            }
+            _ => {}
+        }
+        bins.push(Bin { start, end: start + 1, count: run.len() });
+    }
+    let max_count = (differences.len() / MAX_BIN_DIVISOR).max(256);
+    // In sixteenths of a bit.
+    let compute_loss = |left: Bin, right: Bin| {
+        let union = left.merge_with(right);
+        let loss =
+            union.compute_cost(spacing) - left.compute_cost(spacing) - right.compute_cost(spacing);
+        let is_too_large = left.count.min(right.count) > max_count / 4 && union.count > max_count;
+        (16.0 * if is_too_large { loss.max(SYMBOL_BITS + 1.0) } else { loss }) as i64
+    };
+    let mut neighbors: Vec<_> =
+        (0..bins.len()).map(|index| (index.wrapping_sub(1), index + 1)).collect();
+    // An entry is stale unless its two bins still span the same differences.
+    let create_entry = |bins: &[Bin], left: usize, right: usize| {
+        let (&first, &second) = bins.get(left).zip(bins.get(right))?;
+        Some(Reverse((compute_loss(first, second), left, right, second.end)))
+    };
+    let mut heap: BinaryHeap<_> =
+        (1..bins.len()).filter_map(|right| create_entry(&bins, right - 1, right)).collect();
+    let (mut is_merged, mut bin_count) = (vec![false; bins.len()], bins.len());
+    while let Some(entry @ Reverse((loss, left, right, _))) = heap.pop() {
+        if is_merged[left] || is_merged[right] || create_entry(&bins, left, right) != Some(entry) {
+            continue;
+        } else if loss as f64 > 16.0 * SYMBOL_BITS && bin_count <= max_bins {
+            break;
+        }
+        (bins[left], is_merged[right]) = (bins[left].merge_with(bins[right]), true);
+        bin_count -= 1;
+        let (previous, next) = (neighbors[left].0, neighbors[right].1);
+        neighbors[left].1 = next;
+        neighbors.get_mut(next).into_iter().for_each(|links| links.0 = left);
+        heap.extend(create_entry(&bins, previous, left));
+        heap.extend(create_entry(&bins, left, next));
+    }
+    bins.into_iter()
+        .zip(is_merged)
+        .filter_map(|(bin, is_merged)| (!is_merged).then_some(bin))
+        .collect()
+}
+
+/// Later differences may exceed the observed ones, as when a counter grows or the lag rises.
+fn add_tails(mut bins: Vec<Bin>) -> Vec<Bin> {
+    let Some((first, last)) = bins.first().zip(bins.last()) else { return bins };
+    let spread =
+        last.end.saturating_sub(first.start).max(first.start.saturating_abs()).clamp(4, 1 << 55);
+    for width in TAIL_WIDTHS.map(|factor| factor * spread) {
+        let (end, start) = (bins[0].start, bins[bins.len() - 1].end);
+        bins.insert(0, Bin { start: end - width, end, count: 0 });
+        bins.push(Bin { start, end: start + width, count: 0 });
+    }
+    bins
+}

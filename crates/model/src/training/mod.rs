@@ -1,0 +1,202 @@
+//! Learns a model from checkpoints. It takes up to a few seconds, so it runs on its own thread.
+
+mod alphabets;
+mod layouts;
+mod rows;
+mod trees;
+
+use leasehold_protocol::{DeltaEncoder, RecordSet};
+
+use self::alphabets::{Observation, learn_alphabet};
+use self::layouts::learn_layouts;
+use self::rows::{Rows, collect_rows};
+use self::trees::{learn_tree, to_weight};
+use crate::alphabet::{Alphabet, UNCHANGED};
+use crate::features::{count_features, get_new_index, get_old_index};
+use crate::layout::Layout;
+use crate::model::{StoredCoder, StoredModel, StoredTemplate, status};
+use crate::{Change, MAX_MODEL_BYTES, Model, ModelEncoder};
+
+/// More samples than this gain little, and training takes longer.
+pub const MAX_SAMPLE_BYTES: usize = 4 * 1024 * 1024;
+/// One sample in this many is not trained on, and judges the result.
+const VALIDATION_PERIOD: usize = 8;
+/// A new model must need at most this fraction of the bytes of the plain encoding, to be worth the
+/// processor time, and of those of the present model, to be worth its own bytes.
+const MAX_PLAIN_FRACTION: f64 = 0.85;
+const MAX_PRESENT_FRACTION: f64 = 0.97;
+/// The general compressor must save this fraction, to be worth its time.
+const MIN_COMPRESSOR_GAIN: f64 = 0.05;
+/// The rows on which a field's possible references are compared.
+const REFERENCE_ROWS: usize = 768;
+/// While a model exceeds `MAX_MODEL_BYTES`, its trees are learned with the next of these.
+const PENALTIES: [f32; 4] = [1.0, 3.0, 12.0, 1e6];
+
+/// One checkpoint.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    pub base: RecordSet,
+    pub current: RecordSet,
+    pub transaction_count: u64,
+}
+
+impl Sample {
+    /// Returns what the sample counts toward `MAX_SAMPLE_BYTES`: its values, and a little per record.
+    pub fn count_bytes(&self) -> usize {
+        let values = self.base.iter().chain(self.current.iter());
+        values.map(|value| 16 + value.map_or(0, <[u8]>::len)).sum()
+    }
+
+    pub fn as_change(&self) -> Change<'_> {
+        Change {
+            base: &self.base,
+            current: &self.current,
+            transaction_count: self.transaction_count,
+        }
+    }
+}
+
+/// Returns a model that is clearly better than `present` and than none, on samples that it was not
+/// trained on. Shortening a delta below `free_bytes` saves nothing.
+pub fn improve_model(
+    samples: Vec<Sample>,
+    present: Option<&Model>,
+    free_bytes: usize,
+) -> Option<Model> {
+    let (mut training, mut validation) = (Vec::new(), Vec::new());
+    for (index, sample) in samples.into_iter().enumerate() {
+        if index % VALIDATION_PERIOD == 0 { &mut validation } else { &mut training }.push(sample);
+    }
+    let count_bytes = |model| count_charged_bytes(model, &validation, free_bytes) as f64;
+    let limit =
+        (MAX_PLAIN_FRACTION * count_bytes(None)).min(MAX_PRESENT_FRACTION * count_bytes(present));
+    if limit <= (free_bytes * validation.len()) as f64 {
+        return None;
+    }
+    let model = train_model(&training);
+    (count_charged_bytes(Some(&model), &validation, free_bytes) as f64 <= limit).then_some(model)
+}
+
+/// Returns the best model that training finds, however little it gains.
+pub fn train_model(samples: &[Sample]) -> Model {
+    let layouts = learn_layouts(samples);
+    let probes = take_evenly(samples, 64);
+    // Binary records of varying length may fit a struct's layout only by chance.
+    let candidates = [learn_model(&layouts, samples), learn_model(&[], &probes)];
+    let models = candidates.into_iter().flatten().flat_map(|stored| {
+        [false, true].map(|is_remainder_compressible| {
+            let encoding =
+                StoredModel { is_remainder_compressible, ..stored.clone() }.to_encoding();
+            let model = Model::from_encoding(encoding).expect("training makes valid models");
+            let factor = 1.0 + MIN_COMPRESSOR_GAIN * f64::from(u8::from(is_remainder_compressible));
+            ((factor * count_charged_bytes(Some(&model), &probes, 0) as f64) as usize, model)
+        })
+    });
+    models.min_by_key(|&(cost, _)| cost).expect("a model without templates is small").1
+}
+
+/// Counts each sample's shorter encoding, as an executor chooses it.
+fn count_charged_bytes(model: Option<&Model>, samples: &[Sample], free_bytes: usize) -> usize {
+    let (mut plain_encoder, mut model_encoder) = (DeltaEncoder::default(), ModelEncoder::default());
+    let count_sample = |sample: &Sample| {
+        let mut output = Vec::new();
+        plain_encoder.encode_delta(&sample.base, &sample.current, &mut output);
+        let plain_bytes = output.len();
+        let modeled_bytes = model.map(|model| {
+            model_encoder.encode_delta(model, sample.as_change(), &mut output);
+            output.len() - plain_bytes
+        });
+        modeled_bytes.unwrap_or(plain_bytes).min(plain_bytes).max(free_bytes)
+    };
+    samples.iter().map(count_sample).sum()
+}
+
+fn take_evenly<T: Clone>(elements: &[T], max_count: usize) -> Vec<T> {
+    let count = elements.len().min(max_count);
+    (0..count).map(|index| elements[index * elements.len() / count].clone()).collect()
+}
+
+/// Returns `None` if even a model without trees is too large.
+fn learn_model(layouts: &[Layout], samples: &[Sample]) -> Option<StoredModel> {
+    let (templates, others) = collect_rows(layouts, samples);
+    let mut status_counts = vec![0.0; usize::from(status::FIRST_CREATED) + layouts.len()];
+    for rows in templates.iter().map(|template| &template.statuses).chain(&others) {
+        rows.statuses.iter().for_each(|&symbol| status_counts[usize::from(symbol)] += 1.0);
+    }
+    let learn_with_penalty = |penalty| {
+        let learn_status =
+            |rows: &Rows<'_>| learn_tree(&rows.create_columns(0), &rows.statuses, penalty);
+        let templates = layouts.iter().zip(&templates).map(|(layout, rows)| {
+            let (updates, fields) = (&rows.updates, 0..layout.fields.len());
+            let has_changed =
+                |index| (0..updates.len()).any(|row| updates.get_token(row, index).is_some());
+            let learn_update =
+                |index| has_changed(index).then(|| learn_coder(layout, updates, index, penalty));
+            StoredTemplate {
+                layout: layout.clone(),
+                status: learn_status(&rows.statuses),
+                updates: fields.clone().map(learn_update).collect(),
+                creations: fields
+                    .map(|index| learn_coder(layout, &rows.creations, index, penalty))
+                    .collect(),
+            }
+        });
+        StoredModel {
+            templates: templates.collect(),
+            status_weights: status_counts.iter().copied().map(to_weight).collect(),
+            other_statuses: others.each_ref().map(learn_status),
+            is_remainder_compressible: false,
+        }
+    };
+    PENALTIES
+        .into_iter()
+        .map(learn_with_penalty)
+        .find(|model| model.to_encoding().len() <= MAX_MODEL_BYTES)
+}
+
+fn learn_coder(layout: &Layout, rows: &Rows<'_>, field_index: usize, penalty: f32) -> StoredCoder {
+    let field = layout.fields[field_index];
+    let changed_rows: Vec<_> =
+        (0..rows.len()).filter(|&row| rows.get_token(row, field_index).is_some()).collect();
+    let observe_row = |row: usize, reference: Option<u16>| {
+        let token = rows.get_token(row, field_index)?;
+        let reference =
+            reference.map_or(0, |feature| rows.get_feature(row, field_index, feature.into()));
+        Some(Observation { token, value: field.syntax.parse_token(token), reference })
+    };
+    let learn_from_rows = |selected: &[usize], reference, unchanged_count| {
+        let observations: Vec<_> =
+            selected.iter().filter_map(|&row| observe_row(row, reference)).collect();
+        learn_alphabet(field, reference, &observations, unchanged_count)
+    };
+
+    // The field's own old value, zero, its value in the previous record, or a similar field's.
+    let is_similar = |&other: &usize| {
+        layout.fields[other].syntax.get_fraction_bits() == field.syntax.get_fraction_bits()
+    };
+    let others = rows.list_nearby_fields(field_index).filter(is_similar);
+    let others =
+        others.map(
+            |other| if other <= field_index { get_new_index(other) } else { get_old_index(other) },
+        );
+    let references = [Some(get_old_index(field_index)), None].into_iter().chain(others.map(Some));
+    let probes = take_evenly(&changed_rows, REFERENCE_ROWS);
+    let reference = (references.map(|feature| feature.map(|feature| feature as u16)))
+        .min_by_key(|&reference| learn_from_rows(&probes, reference, 0).1 as u64)
+        .expect("there are at least two references");
+
+    let (stored, _) = learn_from_rows(&changed_rows, reference, rows.len() - changed_rows.len());
+    let alphabet = Alphabet::from_stored(&stored, field, count_features(layout.fields.len()))
+        .expect("training makes valid alphabets");
+    let mut buffer = Vec::new();
+    let choose_symbol = |row| {
+        observe_row(row, reference).map_or(UNCHANGED, |Observation { token, value, reference }| {
+            alphabet.choose_symbol((token, value), reference, &mut buffer).symbol
+        })
+    };
+    let symbols: Vec<_> = (0..rows.len()).map(choose_symbol).collect();
+    StoredCoder {
+        alphabet: stored,
+        tree: learn_tree(&rows.create_columns(field_index), &symbols, penalty),
+    }
+}

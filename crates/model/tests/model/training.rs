@@ -1,0 +1,66 @@
+//! What training gains, and when it declines.
+
+use leasehold_model::{MAX_MODEL_BYTES, Sample, improve_model, train_model};
+use leasehold_protocol::RecordSet;
+use rand::prelude::*;
+
+use crate::game::*;
+
+#[test]
+fn shortens_unseen_checkpoints_in_each_encoding() {
+    for (encoding, min_ratio) in ENCODINGS.into_iter().zip([2, 2, 15, 10, 10]) {
+        let model = train_model(&draw_samples(encoding, 200, 1));
+        let samples = draw_samples(encoding, 50, 2);
+        let modeled: usize = samples.iter().map(|sample| encode_sample(&model, sample).len()).sum();
+        let plain: usize = samples.iter().map(count_plain_bytes).sum();
+        assert!(modeled * min_ratio < plain, "{encoding:?}: {modeled} and {plain} bytes");
+    }
+}
+
+#[test]
+fn declines_a_model_for_random_bytes() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for (length, max_offset) in [(64, 0), (12, 0), (12, 52)] {
+        let draw_sample = |_| {
+            let mut values: Vec<[u8; 64]> = (0..50).map(|_| rng.random()).collect();
+            let base: RecordSet = values.iter().map(Some).collect();
+            for value in &mut values {
+                let offset = rng.random_range(0..=max_offset);
+                rng.fill(&mut value[offset..offset + length]);
+            }
+            Sample { base, current: values.iter().map(Some).collect(), transaction_count: 10 }
+        };
+        assert!(improve_model((0..100).map(draw_sample).collect(), None, 0).is_none());
+    }
+}
+
+#[test]
+fn declines_a_model_if_the_budget_does_not_charge_for_the_bytes() {
+    assert!(improve_model(draw_samples(Encoding::Json, 100, 1), None, 4000).is_none());
+}
+
+#[test]
+fn replaces_a_model_only_when_the_data_has_changed() {
+    let present = improve_model(draw_samples(Encoding::Json, 400, 1), None, 0).unwrap();
+    assert!(improve_model(draw_samples(Encoding::Json, 100, 2), Some(&present), 0).is_none());
+    assert!(improve_model(draw_samples(Encoding::Packed, 100, 2), Some(&present), 0).is_some());
+}
+
+#[test]
+fn stays_within_the_size_limit_with_a_thousand_shapes() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let draw_sample = |index: usize| {
+        let mut draw_records = || -> RecordSet {
+            let mut draw_field =
+                |field| format!("\"game{index}_{field}\":{},", rng.random_range(0..90) * 1009);
+            (0..30).map(|_| Some((0..12).map(&mut draw_field).collect::<String>())).collect()
+        };
+        Sample { base: draw_records(), current: draw_records(), transaction_count: 1 }
+    };
+    let samples: Vec<_> = (0..1000).map(draw_sample).collect();
+    let model = train_model(&samples);
+    assert!(model.get_encoding().len() <= MAX_MODEL_BYTES);
+    for sample in samples.iter().step_by(50) {
+        assert!(encode_sample(&model, sample).len() < count_plain_bytes(sample));
+    }
+}
