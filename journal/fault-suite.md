@@ -125,3 +125,5 @@ Those two seeds also repeated the slow runs above, at 19.65 and 16.74 s until wr
 were cut from one ledger node for 12 s while an executor failed, and their probes stayed unanswered until that cut ended: the SDK submitted only to
 the leader, although four followers answered it. The check missed this too, because it needs a refused probe. So every scenario with an executor
 fault now also has `max_writable_s = 15`, which both runs would have failed.
+
+With the limit on `lease_ttl_blocks` lifted and a lease of 22 s, `quick` now fails with `late_revert` at 22.2 s.
