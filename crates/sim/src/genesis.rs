@@ -13,6 +13,9 @@ pub const CHAIN_ID: ChainId = ChainId(*b"simulate");
 pub const ACCOUNT_COUNT: usize = 40;
 pub const INITIAL_BALANCE: u64 = 100;
 pub const ITEM_VALUE: &[u8] = b"sword";
+/// Together they take 7 s on a link of 30 kB/s. Each is within the smallest budget's limit.
+pub const BULK_RECORD_COUNT: usize = 8;
+const BULK_RECORD_BYTES: usize = 26_000;
 
 pub fn get_key(process: ProcessIndex) -> SigningKey {
     SigningKey::from_seed([process as u8; 32])
@@ -28,6 +31,10 @@ pub fn get_balance_key(account: usize) -> String {
 
 pub fn get_item_key(account: usize) -> String {
     format!("item/{account:02}")
+}
+
+pub fn get_bulk_key(index: usize) -> String {
+    format!("bulk/{index}")
 }
 
 pub fn has_initial_item(account: usize) -> bool {
@@ -54,6 +61,9 @@ pub fn create_genesis_state(rng: &mut SmallRng) -> State {
         let mut writer = ImportWriter::new(&mut import)?;
         for account in 0..ACCOUNT_COUNT {
             writer.write_record(&get_balance_key(account), &INITIAL_BALANCE.to_le_bytes())?;
+        }
+        for index in 0..BULK_RECORD_COUNT {
+            writer.write_record(&get_bulk_key(index), &[index as u8; BULK_RECORD_BYTES])?;
         }
         for account in (0..ACCOUNT_COUNT).filter(|account| has_initial_item(*account)) {
             writer.write_record(&get_item_key(account), ITEM_VALUE)?;

@@ -114,7 +114,10 @@ impl PendingBlock {
             return self.reclaim_delegation(number);
         }
         self.find_owned_end(owner, number)?;
-        if !self.cancel_reservation(number) {
+        if self.cancel_reservation(number) {
+            let height = Some(self.get_height());
+            self.state.update_charged_row(number, |row| row.revoke_height = height);
+        } else {
             self.find_active_row(owner, number)?;
             self.start_revocation(number);
         }

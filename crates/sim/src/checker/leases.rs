@@ -36,6 +36,7 @@ pub struct LeaseHistory {
     active_delegations: BTreeSet<DelegationNumber>,
     /// The delegations for which a client received `applied`.
     applied_delegations: BTreeSet<DelegationNumber>,
+    reserved_delegations: BTreeSet<DelegationNumber>,
     end_times: BTreeMap<DelegationNumber, Time>,
     /// The leases that an executor learned of.
     held_leases: BTreeSet<LeaseId>,
@@ -65,13 +66,17 @@ impl Checker {
                 *counters.entry("delegation.successor").or_default() += 1;
             }
         }
+        let mut reserved = std::mem::take(&mut self.leases.reserved_delegations);
         let active = self.leases.active_delegations.iter().copied();
         for number in active.filter(|it| !self.get_state().is_active(*it)).collect::<Vec<_>>() {
             self.leases.active_delegations.remove(&number);
             self.leases.end_times.insert(number, now);
             let delegation = self.find_delegation(number).expect("an ended delegation is retained");
             *counters.entry(self.check_end(&delegation)).or_default() += 1;
+            reserved.extend(delegation.end.is_some_and(|end| end.is_reverted).then_some(number));
         }
+        reserved.retain(|&number| self.check_reservation(number, counters));
+        self.leases.reserved_delegations = reserved;
     }
 
     /// Returns the name of the counter for this kind of end.

@@ -4,6 +4,7 @@
 mod leases;
 mod log;
 mod model;
+mod reservations;
 mod revokes;
 
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! What a client does: it plays matches, joins those of others, writes directly, reads and watches.
 
+mod bulk;
 mod handles;
 
 use std::collections::BTreeMap;
@@ -109,6 +110,7 @@ impl Workload {
             65 if context.rng.random_ratio(1, 4) => {
                 (0..40).for_each(|_| self.write_directly(context, now));
             }
+            66 if context.rng.random_ratio(1, 2) => self.start_bulk_burst(context, now),
             70..200 if self.requests.len() < 50 => self.start_read(context, now),
             200..203 if !self.is_watching => self.start_watch(context, now),
             _ => {}

@@ -1,0 +1,30 @@
+//! Bursts of large delegations that nobody plays. Their state loads the executors' links whenever
+//! they start, move or are reassigned, and must cost the other matches only time.
+
+use leasehold_protocol::{Body, Delegate, KeyList, Placement, Time};
+use rand::Rng;
+
+use super::{Request, Workload};
+use crate::context::{Context, EXECUTORS};
+use crate::genesis::{BULK_RECORD_COUNT, get_bulk_key, get_executor_name};
+
+impl Workload {
+    pub(super) fn start_bulk_burst(&mut self, context: &mut Context, now: Time) {
+        context.increment_counter("client.bulk_burst");
+        let executor = Some(get_executor_name(context.rng.random_range(EXECUTORS)));
+        for index in 0..BULK_RECORD_COUNT {
+            let delegate = Delegate {
+                name: format!("bulk/{}/{index}", context.event_count),
+                keys: KeyList::new([get_bulk_key(index)]).expect("the key is valid"),
+                operations: Default::default(),
+                placement: Placement { executor: executor.clone(), ..Placement::default() },
+                duration_blocks: context.rng.random_range(5..40),
+                checkpoint_interval_ms: 1000,
+                weight: 1,
+                has_standby: false,
+                reassigns: context.rng.random(),
+            };
+            self.submit_body(context, now, Body::Delegate(delegate), Request::Control);
+        }
+    }
+}
