@@ -33,6 +33,15 @@ impl Stream {
         Self { transport, _permit: permit, eviction }
     }
 
+    /// Makes closing the stream reset it, so that neither end keeps sending what is buffered.
+    pub fn reset_on_close(&self) -> io::Result<()> {
+        let socket = match &self.transport {
+            Either::Left(socket) => socket,
+            Either::Right(stream) => stream.get_ref().0,
+        };
+        SockRef::from(socket).set_linger(Some(Duration::ZERO))
+    }
+
     /// Returns `None` without TLS, and for an anonymous client.
     pub fn get_peer_certificate(&self) -> Option<CertificateDer<'static>> {
         let Either::Right(stream) = &self.transport else { return None };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{append_frame, append_value};
 
-use crate::context::{Context, Input, ProcessIndex};
+use crate::context::{Context, EXECUTORS, Input, ProcessIndex};
 use crate::network::{ConnectionId, Payload, Side};
 
 const MIN_SEGMENT_BYTES: usize = 1460;
@@ -121,8 +121,14 @@ impl Context {
     pub(crate) fn finish_segment(&mut self, id: LinkId, byte_count: usize) {
         let flow = self.network.bandwidth.links[id].flows.pop_front().expect("a flow was sending");
         let is_receiving = self.network.is_open(flow.0, flow.1.get_opposite());
+        let is_closed = flow.1 == Side::Client && !self.network.is_open(flow.0, flow.1);
         let Bandwidth { links, queues } = &mut self.network.bandwidth;
         let queue = queues.get_mut(&flow).expect("a sending flow has a queue");
+        // An executor's driver resets the connections that it closes, which drops the unsent bytes.
+        if is_closed && EXECUTORS.contains(&links[id].senders.start) {
+            *queue =
+                [QueuedPayload { payload: Payload::Close, unsent_bytes: VecDeque::new() }].into();
+        }
         let payload = if byte_count < queue[0].unsent_bytes.len() {
             Payload::Segment(queue[0].unsent_bytes.drain(..byte_count).collect())
         } else {

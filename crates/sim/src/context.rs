@@ -63,6 +63,8 @@ pub struct Context {
     pub matches: Vec<Match>,
     /// The last checkpoint that an executor sent for each delegation.
     pub sent_checkpoints: BTreeMap<DelegationNumber, Checkpoint>,
+    /// An executor whose link has just become slow, and on which a client is to start a burst.
+    pub bulk_target: Option<ProcessIndex>,
     is_tracing: bool,
     /// Time, a sequence number that breaks ties, and a slot of `inputs`.
     queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
@@ -86,6 +88,7 @@ impl Context {
             accepts_new_work: true,
             matches: Vec::new(),
             sent_checkpoints: BTreeMap::new(),
+            bulk_target: None,
             is_tracing,
             queue: BinaryHeap::new(),
             inputs: Vec::new(),

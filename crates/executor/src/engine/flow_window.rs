@@ -50,13 +50,26 @@ impl FlowWindow {
         }
     }
 
-    /// Forgets the transfers of the previous connection, and what they measured.
+    /// Forgets the transfers of the previous connection. The new one probably has the same
+    /// bottleneck, so a small window and a measured bandwidth stay.
     pub fn reset(&mut self, now: Time) {
-        let is_overrun = now >= self.get_deadline();
-        *self = Self::new(self.target_delay);
-        if is_overrun {
-            self.window_bytes = MIN_WINDOW_BYTES;
-        }
+        let is_late = |oldest: &Transfer| now >= oldest.send_time + BACKLOG_TIMEOUT / 2;
+        let is_overrun = self.transfers.front().is_some_and(is_late);
+        let max_bytes = if is_overrun { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
+        *self = Self {
+            window_bytes: self.window_bytes.min(max_bytes),
+            limiting_bytes_per_s: self.limiting_bytes_per_s,
+            ..Self::new(self.target_delay)
+        };
+    }
+
+    /// Whether more is unanswered than any link carries quickly.
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_bytes > MIN_WINDOW_BYTES / 2
+    }
+
+    pub fn is_unanswered(&self, id: RequestId) -> bool {
+        self.transfers.iter().any(|transfer| transfer.id == id)
     }
 
     pub fn get_window_bytes(&self) -> usize {

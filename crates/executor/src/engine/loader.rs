@@ -96,6 +96,10 @@ impl Loader {
         self.window.get_deadline()
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.window.has_backlog()
+    }
+
     pub fn add_grant(&mut self, height: Height, notice: GrantNotice) {
         let GrantNotice { number, terms, byte_count, .. } = notice;
         let key = QueueKey { is_unrevoked: true, height, byte_count, number };

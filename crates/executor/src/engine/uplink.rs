@@ -12,7 +12,7 @@ use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
 
 /// A renewal may be 12 blocks late, and the commits of one block should leave without a wait.
 const TARGET_DELAY: Duration = BLOCK_TIME;
-/// An upload is making progress for this long after a voter received one of its parts.
+/// An upload is making progress for this long after a voter received a large transfer.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The measured bandwidth is a lower bound that varies, so plans allow for this factor either way.
 const BANDWIDTH_MARGIN: f64 = 2.0;
@@ -21,7 +21,6 @@ pub(super) struct Uplink {
     window: FlowWindow,
     /// The commits with their unsent bytes, in order.
     queue: VecDeque<(RequestId, Bytes)>,
-    /// When a voter last received a part of a commit that is still in `queue`.
     progress_time: Option<Time>,
 }
 
@@ -39,6 +38,10 @@ impl Uplink {
     /// Returns when the connection should be replaced.
     pub fn get_deadline(&self) -> Time {
         self.window.get_deadline()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.window.has_backlog()
     }
 
     pub fn push_commit(&mut self, id: RequestId, encoding: Bytes) {
@@ -66,16 +69,17 @@ impl Uplink {
     }
 
     pub fn handle_received(&mut self, id: RequestId, now: Time) {
-        if self.window.record_answer(id, now).is_some() && self.is_queued(id) {
+        let byte_count = self.window.record_answer(id, now);
+        if byte_count.is_some_and(|byte_count| byte_count >= MIN_WINDOW_BYTES / 2) {
             self.progress_time = Some(now);
         }
     }
 
     /// Drops the rest of a commit that has expired. Returns whether only a slow link delayed it.
     pub fn cancel_commit(&mut self, id: RequestId, now: Time) -> bool {
-        let was_queued = self.is_queued(id);
+        let is_incomplete = self.is_queued(id) || self.window.is_unanswered(id);
         self.queue.retain(|(queued_id, _)| *queued_id != id);
-        was_queued && self.progress_time.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
+        is_incomplete && self.progress_time.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
     }
 
     /// Returns the additional time for which a new commit of `byte_count` bytes must stay valid.

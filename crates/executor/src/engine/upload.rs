@@ -41,7 +41,9 @@ impl UploadMonitor {
 
     /// A checkpoint, sent at `send_height`, expired at `height` without an answer.
     pub fn record_loss(&mut self, number: DelegationNumber, send_height: Height, height: Height) {
-        let new = Losses { first_height: send_height, last_height: height };
+        // A commit for a slow link is valid for longer, and is still only one attempt.
+        let first_height = send_height.max(height.saturating_sub(RETRY_BLOCKS));
+        let new = Losses { first_height, last_height: height };
         self.losses.entry(number).or_insert(new).last_height = height;
     }
 

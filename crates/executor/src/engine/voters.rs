@@ -295,6 +295,11 @@ impl Voters {
 
     /// Makes `node` the feed's source.
     fn follow_voter(&mut self, node: NodeIndex, now: Time) {
+        // A `Cancel` would wait behind the backlog, which would also slow the new source down.
+        let has_backlog = self.loader.has_backlog() || self.uplink.has_backlog();
+        if let Some(source) = self.find_source().filter(|source| *source != node && has_backlog) {
+            self.replace_link(source, now);
+        }
         let id = self.allocate_request_id();
         let (Some(feed), Some(nonce)) = (&mut self.feed, self.links[usize::from(node)].nonce)
         else {

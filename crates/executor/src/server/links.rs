@@ -131,6 +131,8 @@ impl LinkTask {
         let to_io_error = |error: Error| io::Error::new(io::ErrorKind::InvalidData, error);
         let identity = NodeIdentity::Ledger(self.node);
         let stream = self.connector.connect_to_node(&self.address, identity).await?;
+        // The backlog of a replaced connection would share a slow link with its successor.
+        stream.reset_on_close()?;
         let connection = ClientConnection::open(stream, self.chain_id).await;
         if let Some(error) = connection.as_ref().err().and_then(find_protocol_error) {
             self.mismatches.record_handshake(self.node, Some(error));

@@ -303,6 +303,8 @@ impl Faults {
         let bytes_per_s = [8_000, 8_000, 30_000, 300_000][world.context.rng.random_range(0..4)];
         world.context.write_trace(index, format_args!("limit to {bytes_per_s} B/s"));
         let links = world.context.limit_bandwidth(index, VOTERS, bytes_per_s);
+        self.end_time += world.context.draw_duration(0..15_000_000);
+        world.context.bulk_target = Some(index);
         self.add_undo(Undo::RestoreBandwidth(links))
     }
 

@@ -11,7 +11,9 @@ use crate::genesis::{BULK_RECORD_COUNT, get_bulk_key, get_executor_name};
 impl Workload {
     pub(super) fn start_bulk_burst(&mut self, context: &mut Context, now: Time) {
         context.increment_counter("client.bulk_burst");
-        let executor = Some(get_executor_name(context.rng.random_range(EXECUTORS)));
+        let target = context.bulk_target.take();
+        let executor =
+            Some(get_executor_name(target.unwrap_or(context.rng.random_range(EXECUTORS))));
         for index in 0..BULK_RECORD_COUNT {
             let delegate = Delegate {
                 name: format!("bulk/{}/{index}", context.event_count),
@@ -21,6 +23,8 @@ impl Workload {
                 duration_blocks: context.rng.random_range(5..40),
                 checkpoint_interval_ms: 1000,
                 weight: 1,
+                unlocked_keys: Default::default(),
+                refunds: Default::default(),
                 has_standby: false,
                 reassigns: context.rng.random(),
             };

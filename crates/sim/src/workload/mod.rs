@@ -111,6 +111,7 @@ impl Workload {
                 (0..40).for_each(|_| self.write_directly(context, now));
             }
             66 if context.rng.random_ratio(1, 2) => self.start_bulk_burst(context, now),
+            900.. if context.bulk_target.is_some() => self.start_bulk_burst(context, now),
             70..200 if self.requests.len() < 50 => self.start_read(context, now),
             200..203 if !self.is_watching => self.start_watch(context, now),
             _ => {}
