@@ -1,7 +1,7 @@
 //! Delegations, their outcomes, and leases.
 
 use leasehold_protocol::{
-    self as protocol, AbandonCause, Continuation, DelegationInfo, EndReason, LeaseInfo,
+    self as protocol, AbandonCause, Continuation, DelegationInfo, EndReason, GroupInfo, LeaseInfo,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -14,13 +14,21 @@ pub struct Delegation {
     pub name: String,
     /// The ID of the principal that delegated the records.
     pub owner: u32,
-    /// The executor's name.
+    /// The name of the executor that serves it. After a failover, that is the former standby.
     pub executor: String,
     pub lease: u64,
+    /// The name of the attached standby. While it is null, a failure of the executor rolls back.
+    pub standby: Option<String>,
+    /// Whether the owner asked for a standby.
+    pub standby_requested: bool,
+    /// Whether the ledger itself starts a successor when the executor's lease expires.
+    pub reassign: bool,
     pub state: DelegationState,
     /// Null while the delegation is active.
     pub reason: Option<EndReason>,
     pub resumable: bool,
+    /// The delegation has reverted, and its records stay locked while the ledger reassigns it.
+    pub reserved: bool,
     /// The number of transactions in the last checkpoint, those of predecessors included.
     pub committed_sequence: u64,
     pub committed_height: u64,
@@ -34,7 +42,7 @@ pub struct Delegation {
     /// The height at which the executor is asked to hand the records back.
     pub end_height: u64,
     pub revoke_height: Option<u64>,
-    /// The height at which the records became writable again.
+    /// The height at which the delegation ended.
     pub ended_height: Option<u64>,
     pub checkpoint_interval_ms: u32,
     pub weight: u8,
@@ -120,6 +128,9 @@ pub struct Lease {
     pub address: String,
     pub capacity: u32,
     pub delegation_count: u32,
+    pub capacity_bytes: u64,
+    /// The size of its delegations' committed values.
+    pub byte_count: u64,
     pub renewal_height: u64,
     pub expiry_height: u64,
     pub is_draining: bool,
@@ -132,6 +143,36 @@ pub struct LeasesResponse {
     pub leases: Vec<Lease>,
 }
 
+/// The delegations that share a primary and a standby, and fail over together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Group {
+    pub id: u64,
+    /// Increases with each change of the primary or the standby.
+    pub epoch: u64,
+    pub primary_lease: u64,
+    /// Null while the group is unprotected.
+    pub standby_lease: Option<u64>,
+    pub delegation_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GroupsResponse {
+    pub height: u64,
+    pub groups: Vec<Group>,
+}
+
+impl From<&GroupInfo> for Group {
+    fn from(group: &GroupInfo) -> Self {
+        Self {
+            id: group.id.0,
+            epoch: group.epoch.0,
+            primary_lease: group.primary.0,
+            standby_lease: group.standby.map(|lease| lease.0),
+            delegation_count: group.member_count,
+        }
+    }
+}
+
 impl From<&DelegationInfo> for Delegation {
     fn from(info: &DelegationInfo) -> Self {
         let end = info.end.as_ref();
@@ -142,6 +183,9 @@ impl From<&DelegationInfo> for Delegation {
             owner: info.owner.0,
             executor: info.executor.clone(),
             lease: info.assignment.lease.0,
+            standby: info.standby.clone(),
+            standby_requested: info.terms.has_standby,
+            reassign: info.terms.reassigns,
             state: match end {
                 None => DelegationState::Active,
                 Some(end) if end.is_reverted => DelegationState::Reverted,
@@ -149,6 +193,7 @@ impl From<&DelegationInfo> for Delegation {
             },
             reason: end.map(|end| end.reason),
             resumable: continuation == Some(&Continuation::Resumable),
+            reserved: info.is_reserved,
             committed_sequence: info.committed_sequence.0,
             committed_height: info.committed_height.0,
             keys: info.keys.as_ref().map(|keys| keys.iter().map(str::to_owned).collect()),
@@ -213,6 +258,8 @@ impl From<&LeaseInfo> for Lease {
             address: lease.address.clone(),
             capacity: lease.capacity,
             delegation_count: lease.delegation_count,
+            capacity_bytes: lease.capacity_bytes,
+            byte_count: lease.byte_count,
             renewal_height: lease.renewal_height.0,
             expiry_height: lease.expiry_height.0,
             is_draining: lease.is_draining,

@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "Delegations were reverted ({{ $labels.reason }})."
 
+      - alert: LeaseholdDelegationsUnprotected
+        expr: max by (job) (leasehold_ledger_unprotected_delegations and on (job, instance) leasehold:leader) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} delegations asked for a standby and have none."
+
       - alert: LeaseholdVoterMissing
         expr: >-
           max by (job) (leasehold_ledger_current_voters and on (job, instance) leasehold:leader) < 5

@@ -45,6 +45,7 @@ pub struct Revert {
 pub(crate) struct EffectLog {
     pub reverts: Vec<Revert>,
     pub promoted_count: u64,
+    pub reassigned_count: u64,
     pub previous_committed_heights: Vec<Height>,
     pub transactions: Vec<IncludedTransaction>,
     pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
@@ -133,6 +134,10 @@ impl BlockEffects {
     /// Counts the delegations whose standby became their primary.
     pub fn get_promoted_count(&self) -> u64 {
         self.log.promoted_count
+    }
+
+    pub fn get_reassigned_count(&self) -> u64 {
+        self.log.reassigned_count
     }
 
     /// Returns, for each checkpoint, the `committed_height` that it replaced.

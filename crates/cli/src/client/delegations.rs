@@ -189,6 +189,7 @@ pub fn format_state(delegation: &Delegation) -> String {
         Some(format_variant(&delegation.state)),
         delegation.reason.as_ref().map(format_variant),
         delegation.resumable.then(|| "resumable".to_owned()),
+        delegation.reserved.then(|| "being reassigned".to_owned()),
         delegation.successor.map(|number| format!("continued by delegation {number}")),
     ];
     details.into_iter().flatten().collect::<Vec<_>>().join(", ")
@@ -222,6 +223,9 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
         Some(("delegation", delegation.number.to_string())),
         Some(("name", delegation.name.clone())),
         Some(("executor", delegation.executor.clone())),
+        (delegation.standby_requested && delegation.ended_height.is_none()).then(|| {
+            ("standby", delegation.standby.as_deref().unwrap_or("none attached").to_owned())
+        }),
         Some(("state", format_state(delegation))),
         Some(("checkpoint", format!("sequence {committed_sequence} at height {committed_height}"))),
         Some(end),

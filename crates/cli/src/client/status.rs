@@ -2,9 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use clap::Args;
 use futures_util::future::join_all;
-use leasehold_api::{Lease, QuotasResponse, Status};
+use leasehold_api::{Group, Lease, QuotasResponse, Status};
 use leasehold_client::{NodeChoice, ReadOptions};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Answer, Consistency, Height, NodeIndex, NodeRole, Query};
@@ -34,6 +35,7 @@ struct ClusterStatus {
     leader: Option<String>,
     nodes: Vec<LedgerNode>,
     executors: Vec<Executor>,
+    groups: Vec<Group>,
     /// `None` if no node has recovered.
     quotas: Option<QuotasResponse>,
 }
@@ -51,6 +53,10 @@ struct LedgerNode {
 struct Executor {
     name: String,
     safe_to_restart: bool,
+    /// Counts its delegations that asked for a standby and have none.
+    unprotected_count: u32,
+    /// Counts the other executors' delegations whose standby it is.
+    standby_count: u32,
     #[serde(flatten)]
     lease: Lease,
 }
@@ -91,7 +97,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let leader =
         serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
     // The leases' own height, because an unreachable node delays them until after `statuses`.
-    let (mut height, mut leases) = (0, Vec::new());
+    let (mut height, mut leases, mut groups) = (0, Vec::new(), Vec::new());
     let mut quotas = None;
     if let Some(latest) = latest {
         // A local read also works without a quorum, when this command matters most.
@@ -103,6 +109,10 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         if let (answer_height, Answer::Leases(infos)) = answer {
             (height, leases) = (answer_height.0, infos.iter().map(Lease::from).collect());
         }
+        let answer = client.query(Query::Groups, ReadOptions { consistency, node }).await?;
+        if let (_, Answer::Groups(infos)) = answer {
+            groups = infos.iter().map(Group::from).collect();
+        }
     }
     let nodes = addresses.into_iter().enumerate().map(|(index, address)| LedgerNode {
         address,
@@ -111,10 +121,17 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
             || leader.is_some_and(|leader| are_other_voters_current(index, &statuses, leader)),
         status: statuses[index].clone(),
     });
+    let count_members = |is_counted: &dyn Fn(&&Group) -> bool| {
+        groups.iter().filter(is_counted).map(|group| group.delegation_count).sum()
+    };
     let executors = leases.iter().map(|lease| Executor {
         name: lease.executor.clone(),
         safe_to_restart: leader.is_some()
             && can_move_delegations(&leases, |name| name == lease.executor),
+        unprotected_count: count_members(&|it| {
+            it.primary_lease == lease.id && it.standby_lease.is_none()
+        }),
+        standby_count: count_members(&|it| it.standby_lease == Some(lease.id)),
         lease: lease.clone(),
     });
     Ok(ClusterStatus {
@@ -123,6 +140,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         leader: leader.map(|status| status.name.clone()),
         nodes: nodes.collect(),
         executors: executors.collect(),
+        groups,
         quotas,
     })
 }
@@ -143,14 +161,18 @@ fn can_move_delegations<'a>(
     is_stopping: impl Fn(&str) -> bool,
 ) -> bool {
     let (mut delegation_count, mut free_capacity) = (0, 0);
+    let (mut byte_count, mut free_bytes) = (0, 0u64);
     for lease in leases {
         if is_stopping(&lease.executor) {
             delegation_count += u64::from(lease.delegation_count);
+            byte_count += lease.byte_count;
         } else if !lease.is_draining && !lease.is_cordoned {
             free_capacity += u64::from(lease.capacity.saturating_sub(lease.delegation_count));
+            free_bytes =
+                free_bytes.saturating_add(lease.capacity_bytes.saturating_sub(lease.byte_count));
         }
     }
-    free_capacity >= delegation_count
+    free_capacity >= delegation_count && free_bytes >= byte_count
 }
 
 impl ClusterStatus {
@@ -187,7 +209,8 @@ fn format_status(cluster: &ClusterStatus) -> String {
             format_safety(node.safe_to_restart),
         ]
     });
-    let executors = cluster.executors.iter().map(|Executor { safe_to_restart, lease, .. }| {
+    let executors = cluster.executors.iter().map(|executor| {
+        let Executor { safe_to_restart, unprotected_count, standby_count, lease, .. } = executor;
         let margin_blocks = lease.expiry_height.saturating_sub(cluster.height);
         let state = match (lease.is_draining, lease.is_cordoned) {
             (true, _) => "draining",
@@ -199,12 +222,24 @@ fn format_status(cluster: &ClusterStatus) -> String {
             lease.address.clone(),
             state.to_owned(),
             format!("{} of {}", lease.delegation_count, lease.capacity),
+            format!("{} of {}", ByteSize(lease.byte_count), ByteSize(lease.capacity_bytes)),
+            unprotected_count.to_string(),
+            standby_count.to_string(),
             format!("{:.1} s", margin_blocks as f64 * BLOCK_TIME.as_secs_f64()),
             format_safety(*safe_to_restart),
         ]
     });
-    let executor_headings =
-        ["EXECUTOR", "ADDRESS", "STATE", "DELEGATIONS", "LEASE MARGIN", "SAFE TO RESTART"];
+    let executor_headings = [
+        "EXECUTOR",
+        "ADDRESS",
+        "STATE",
+        "DELEGATIONS",
+        "VALUES",
+        "UNPROTECTED",
+        "STANDBY FOR",
+        "LEASE MARGIN",
+        "SAFE TO RESTART",
+    ];
     format!(
         "chain {} at height {}, led by {}\n{}\n\n{}\n\n{}",
         cluster.chain_id,

@@ -111,6 +111,7 @@ impl PendingBlock {
         let successor = self.start_successor(number, lease);
         self.state.update_charged_row(successor.number, |row| row.reassignment_count = count);
         self.set_continuation(number, Continuation::Successor(successor));
+        self.log.reassigned_count += 1;
         Some(())
     }
 }

@@ -1,7 +1,9 @@
 //! Blocks, leases, principals, and the state of this node.
 
 use axum::extract::State;
-use leasehold_api::{self as api, LeasesResponse, PrincipalsResponse, RecentActivity};
+use leasehold_api::{
+    self as api, GroupsResponse, LeasesResponse, PrincipalsResponse, RecentActivity,
+};
 use leasehold_protocol::{self as protocol, Answer, Error, Height, PublicKey};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -67,6 +69,21 @@ pub(super) async fn list_leases(
     server.respond_with(&LeasesResponse {
         height: height.0,
         leases: leases.iter().map(Into::into).collect(),
+    })
+}
+
+/// Lists the groups of delegations that asked for a standby
+#[utoipa::path(get, path = "/v1/groups", tag = "chain", params(ReadParameters),
+    responses((status = OK, description = "All groups", body = GroupsResponse)))]
+pub(super) async fn list_groups(
+    State(server): Shared,
+    Query(ReadParameters { min_height }): Query<ReadParameters>,
+) -> ApiResult {
+    let query = protocol::Query::Groups;
+    read_answer!(let (height, Answer::Groups(groups)) = server, min_height.map(Height), query);
+    server.respond_with(&GroupsResponse {
+        height: height.0,
+        groups: groups.iter().map(Into::into).collect(),
     })
 }
 

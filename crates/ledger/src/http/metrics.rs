@@ -1,6 +1,7 @@
 //! The metrics that follow from blocks and state, and the endpoint for all of the node's metrics.
 
 use std::fmt;
+use std::ops::Add;
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -31,6 +32,8 @@ type CounterFamily<Value> = Family<[(&'static str, Value); 1], Counter>;
 pub(super) struct Metrics {
     writes: CounterFamily<&'static str>,
     reverts: CounterFamily<&'static str>,
+    promotions: Counter,
+    reassignments: Counter,
     responses: CounterFamily<u16>,
     checkpoint_gaps: Histogram,
 }
@@ -40,6 +43,8 @@ impl Metrics {
         let metrics = Self {
             writes: Family::default(),
             reverts: Family::default(),
+            promotions: Counter::default(),
+            reassignments: Counter::default(),
             responses: Family::default(),
             checkpoint_gaps: Histogram::new(GAP_BUCKETS_S),
         };
@@ -50,6 +55,16 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix(PREFIX);
         registry.register("writes", "Charged writes by class", metrics.writes.clone());
         registry.register("reverts", "Reverted delegations by reason", metrics.reverts.clone());
+        registry.register(
+            "promotions",
+            "Delegations that failed over to their standby",
+            metrics.promotions.clone(),
+        );
+        registry.register(
+            "reassignments",
+            "Successors that the ledger started itself",
+            metrics.reassignments.clone(),
+        );
         registry.register("http_responses", "HTTP responses by status", metrics.responses.clone());
         registry.register(
             "checkpoint_gap_seconds",
@@ -66,6 +81,8 @@ impl Metrics {
         for revert in block.effects.get_reverts() {
             self.count_reverts(revert.reason, revert.delegation_count);
         }
+        self.promotions.inc_by(block.effects.get_promoted_count());
+        self.reassignments.inc_by(block.effects.get_reassigned_count());
         gaps_ms.iter().for_each(|&gap_ms| self.checkpoint_gaps.observe(gap_ms as f64 / 1000.0));
     }
 
@@ -116,6 +133,10 @@ impl Gauges {
                 state.iterate_leases().map(|lease| lease.info.expiry_height).min()?;
             Some(expiry_height.count_since(state.get_height()))
         });
+        let count_members = |is_protected: bool| {
+            let groups = state?.iterate_groups().filter(|it| it.standby.is_some() == is_protected);
+            Some(groups.map(|group| f64::from(group.member_count)).fold(0.0, f64::add))
+        };
         let values = vec![
             ("height", "Height of the last committed block", Some(status.height.0 as f64)),
             ("term", "Consensus term", Some(status.term as f64)),
@@ -137,6 +158,12 @@ impl Gauges {
                 "active_delegations",
                 "Active delegations",
                 state.map(|state| state.get_active_delegation_count() as f64),
+            ),
+            ("protected_delegations", "Delegations with an attached standby", count_members(true)),
+            (
+                "unprotected_delegations",
+                "Delegations that asked for a standby and have none",
+                count_members(false),
             ),
             (
                 "min_lease_margin_seconds",

@@ -92,6 +92,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(chain::list_blocks))
         .routes(routes!(chain::get_block))
         .routes(routes!(chain::list_leases))
+        .routes(routes!(chain::list_groups))
         .routes(routes!(chain::list_principals))
         .routes(routes!(quotas::get_quotas))
         .routes(routes!(chain::get_parameters))
