@@ -31,9 +31,12 @@ The prototype with `Core` alone was 355 kB. With the async API and the views it 
 | `opt-level = "z"`, inlined as a string with `\x` escapes | 606 kB | 235 kB |
 | Without ed25519's precomputed tables, which do not compress | 579 kB | 201 kB |
 | `--compress-relocations`; bytes mapped to ASCII by frequency | about 540 kB | 187 kB |
+| The core's connection handling grew | 594 kB | 201 kB |
+| Operands in five streams of their own; SHA-512 without unrolling | 583 kB | 185 kB |
 
 For the 579 kB module, which brotli alone reduces to 178 kB, base64 gave 236 kB and the frequency mapping 183 kB. Raw UTF-8 gave 180 kB, but
-bundlers escape it. What did not pay: `wasm-opt -Oz` (2 kB with brotli, for a 104 MB build dependency), a lower inlining threshold (2 to 19 kB
+bundlers escape it. Separating the operands is worth 14 kB with brotli and 33 kB with gzip, and the indexes of locals are half of that. SIMD copies would
+save 4 kB, but need Safari 16.4. What did not pay: `wasm-opt -Oz` (2 kB with brotli, for a 104 MB build dependency), a lower inlining threshold (2 to 19 kB
 worse), and xz with a decoder in the bundle (171 kB before base64 and the decoder).
 
 ## Progress on a slow link

@@ -97,6 +97,8 @@ enum LeaseholdOperationKind
   // The expected version, as text.
   LEASEHOLD_OPERATION_KIND_EXPECT_VERSION,
   LEASEHOLD_OPERATION_KIND_EXPECT_ABSENT,
+  // A 64-bit amount, and the target's key.
+  LEASEHOLD_OPERATION_KIND_CREDIT,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -243,6 +245,13 @@ void leasehold_append_transfer(struct LeaseholdValue *transaction,
                                const char *target,
                                uint32_t target_offset,
                                uint64_t amount);
+
+// Moves `amount` to a record that may be locked or outside the delegation: the ledger holds the
+// credit until `target` is free. On an executor, only the owner's finish may have one.
+void leasehold_append_credit(struct LeaseholdValue *transaction,
+                             const char *source,
+                             const char *target,
+                             uint64_t amount);
 
 void leasehold_append_expect_value(struct LeaseholdValue *transaction,
                                    const char *key,

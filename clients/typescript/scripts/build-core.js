@@ -24,7 +24,11 @@ function compileModule() {
       stdio: "inherit",
     });
   runCargo("fetch");
-  const flags = ["-Clink-arg=--compress-relocations", ...listPathFlags()];
+  const flags = [
+    "-Clink-arg=--compress-relocations",
+    '--cfg=sha2_backend_soft="compact"',
+    ...listPathFlags(),
+  ];
   env.CARGO_ENCODED_RUSTFLAGS = flags.join("\x1f");
   runCargo("build", "--package=leasehold-ffi", "--profile=wasm");
   return readFileSync(join(buildDirectory, TARGET, "wasm", "leasehold_ffi.wasm"));

@@ -13,7 +13,7 @@ import type { Applied, Assignment, Committed, DelegationInfo } from "./types.js"
 export type ConnectionState = "connected" | "reconnecting" | "suspended" | "disconnected";
 
 export type HandleEvent =
-  | { type: "connection"; state: ConnectionState }
+  | { type: "connection"; connectionState: ConnectionState }
   /** The executor granted a channel: the first, on a successor, or after a lost connection. */
   | { type: "opened"; state: State }
   /** A transaction of any writer, for a subscribed handle. `writer` is that writer's slot. */
@@ -29,7 +29,7 @@ export type HandleEvent =
 type Notice =
   | { type: "started"; assignment: Assignment }
   | { type: "opened" | "rolled_back" | "state_replaced"; state: StateFields }
-  | { type: "connection"; state: ConnectionState }
+  | { type: "connection"; connectionState: ConnectionState }
   | ({ type: "update"; writer: number | null } & Changes)
   | { type: "replayed"; first: number; last: number; delegation: number }
   | { type: "closed"; reason: ErrorFields };
@@ -112,7 +112,7 @@ export class Handle implements HandleListener {
         this.state = new State(notice.state);
         break;
       case "connection":
-        this.connectionState = notice.state;
+        this.connectionState = notice.connectionState;
         this.#emitEvent(notice);
         break;
       case "update": {

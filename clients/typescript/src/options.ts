@@ -30,10 +30,21 @@ export interface HandleOptions {
   bufferBytes?: number;
 }
 
+/** An amount that moves between the integers at offset 0 of two records. */
+export interface Payment {
+  source: string;
+  target: string;
+  amount: bigint | number;
+}
+
 export interface DelegateOptions extends HandleOptions {
   keys: readonly string[];
-  /** Runs atomically with the lock, as entry fees do. It may name only `keys`. */
+  /** Runs atomically with the lock. It may also name undelegated records, without locking them. */
   transaction?: Transaction;
+  /** Paid with the lock, and returned if the delegation times out or is abandoned. */
+  fees?: readonly Payment[];
+  /** Paid from locked records, once, if the delegation times out or is abandoned. */
+  refunds?: readonly Payment[];
   /** The executor that must take the delegation. The least loaded by default. */
   executor?: string;
   /** 30 minutes by default. */

@@ -12,6 +12,7 @@ interface TableFields {
 export interface RecordsFields extends TableFields {
   height: number;
   delegations: readonly ({ number: number; sequence: number } | null)[];
+  heldCredits: readonly bigint[];
 }
 
 export interface StateFields extends TableFields {
@@ -72,11 +73,18 @@ abstract class RecordTable {
 export class Records extends RecordTable {
   readonly height: number;
   readonly #delegations: RecordsFields["delegations"];
+  readonly #heldCredits: readonly bigint[];
 
   constructor(fields: RecordsFields) {
     super(fields);
     this.height = fields.height;
     this.#delegations = fields.delegations;
+    this.#heldCredits = fields.heldCredits;
+  }
+
+  /** Returns the sum of the credits that the ledger holds for `key` until it is free. */
+  getHeldCredit(key: string): bigint {
+    return this.#heldCredits[this.getIndex(key)] ?? 0n;
   }
 
   /** Returns the active delegation that locks `key`, and the sequence of its last checkpoint. */

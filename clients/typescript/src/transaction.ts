@@ -17,6 +17,7 @@ const enum OperationKind {
   ExpectValue,
   ExpectVersion,
   ExpectAbsent,
+  Credit,
 }
 
 /** The kind, the offset, the value's length and the key's length. */
@@ -119,6 +120,18 @@ export class Transaction {
     writeUint32(value, 8, checkOffset(targetOffset));
     value.set(targetKey, 12);
     return this.#append(OperationKind.Transfer, source, sourceOffset, value);
+  }
+
+  /**
+   * Moves `amount` to a record that may be locked or outside the delegation: the ledger holds the
+   * credit until `target` is free. On an executor, only the owner's finish may have one.
+   */
+  credit(source: string, target: string, amount: bigint | number): this {
+    this.#beginOperation();
+    const targetKey = encodeKey(target);
+    const value = encodeInteger(amount, false, targetKey.length);
+    value.set(targetKey, 8);
+    return this.#append(OperationKind.Credit, source, 0, value);
   }
 
   expectValue(key: string, value: Value): this {

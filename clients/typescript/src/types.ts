@@ -28,6 +28,10 @@ export type Refusal = Variants<{
   displaced: null;
   out_of_order: { expected: number };
   slow_consumer: null;
+  quota_exceeded: { subject: string; size: number; limit: number };
+  chain_mismatch: string;
+  height_not_reached: { position: number; end: number };
+  name_used: { name: string; reason: string };
 }>;
 
 export type OperationFailure = Variants<{

@@ -144,6 +144,15 @@ describe("on a healthy cluster", { concurrency: true, timeout: 120_000 }, () => 
     assert.deepEqual([watched.sort(), listed], [keys, keys]);
   });
 
+  test("refuses a position beyond the chain's end, and a retired name", async () => {
+    await assert.rejects(client.followOutcomes(1e9).next(), { code: "height_not_reached" });
+    await assert.rejects(client.watch({ prefix: "" }, 1e6).next(), { code: "height_not_reached" });
+    await client.retireNames("retired/");
+    await assert.rejects(client.delegate("retired/1", { keys: ["retired"] }), {
+      code: "name_used",
+    });
+  });
+
   test("names the cause of bad input", async () => {
     const game = await client.delegate("bad", { keys: ["bad/a"] });
     await assert.rejects(game.apply(new Transaction().put("bad/b", "")), /"bad\/b" is not one of/);

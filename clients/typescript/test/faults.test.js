@@ -118,6 +118,39 @@ describe("under faults", { concurrency: 2, timeout: 300_000 }, () => {
     assert.equal((await ended).delegation.end.reason, "revoked");
   });
 
+  test("keeps the records writable after a revoke that races an automatic resume", async (context) => {
+    const { cluster, client, stop } = await startFixture();
+    context.after(stop);
+    const games = await Promise.all(
+      [0, 10, 50, 150, 300, 500].map(async (delayMs, index) => {
+        const key = `race/${delayMs}`;
+        const recovery = index % 2 ? { replay: true } : { autoResume: true };
+        const options = { keys: [key], executor: "executor-1", ...recovery };
+        return { key, delayMs, game: await client.delegate(key, options) };
+      }),
+    );
+    const revokeAfterEnd = async ({ key, delayMs, game }) => {
+      await waitForEvent(game, "ended");
+      await sleep(delayMs);
+      await game.revoke();
+      const first = await client.read([key]);
+      const later = await client.read([key], { minHeight: first.height + 5 });
+      assert.deepEqual([first.getDelegation(key), later.getDelegation(key)], [null, null], key);
+    };
+    cluster.signalNode("executor-1", "SIGKILL");
+    await Promise.all(games.map(revokeAfterEnd));
+  });
+
+  test("tells a player that it is reconnecting before the delegation reverts", async (context) => {
+    const { cluster, client, createClient, stop } = await startFixture();
+    context.after(stop);
+    const game = await client.delegate("kill", { keys: ["kill"], executor: "executor-1" });
+    const player = await (await createClient({ key: undefined })).join(game.issueObserverToken());
+    const event = new Promise((resolve) => player.addListener(resolve));
+    cluster.signalNode("executor-1", "SIGKILL");
+    assert.deepEqual(await event, { type: "connection", connectionState: "reconnecting" });
+  });
+
   test("does not call a granted delegation refused when its executor is slow", async (context) => {
     const { cluster, client, createClient, stop } = await startFixture();
     context.after(stop);

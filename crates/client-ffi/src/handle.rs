@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use leasehold_client::protocol::{Operation, RecordIndex, Version, decode_operations};
+use leasehold_client::protocol::{RecordIndex, Version};
 use leasehold_client::{
     self as client, ConnectionState, Delegation, Error, Result, State, TransactionBuffer,
     TransactionNumber, Update,
@@ -120,7 +120,7 @@ impl Handle {
                     ConnectionState::Suspended => "suspended",
                     ConnectionState::Disconnected => "disconnected",
                 };
-                map! { type: "connection", state }
+                map! { type: "connection", connection_state: state }
             }
             client::Event::Ended(delegation) => map! { type: "ended", delegation },
             client::Event::Closed(reason) => map! { type: "closed", reason: &*reason },
@@ -146,27 +146,17 @@ impl Handle {
             self.discard_state();
             return None;
         }
-        let mut changed: Vec<RecordIndex> = Vec::new();
-        for operation in decode_operations(&update.operations).flatten() {
-            if let Operation::Transfer { target, .. } = operation {
-                changed.push(target);
-            }
-            changed.extend((!operation.is_guard()).then(|| operation.get_header().1));
-        }
-        let records = || {
-            state
-                .iter()
-                .enumerate()
-                .filter(|(index, _)| changed.contains(&(*index as RecordIndex)))
-                .map(|(_, record)| record)
-        };
+        // The changed keys are in the order of the state's.
+        let changed_keys = update.list_changed_keys();
+        let mut remaining_keys = changed_keys.iter().peekable();
+        let changes = state.iter().filter(|(key, _)| remaining_keys.next_if_eq(&key).is_some());
         Some(map! {
             type: "update",
             sequence: update.sequence,
             writer: update.writer,
             version: Version::Executor { delegation: state.delegation, sequence: update.sequence },
-            changed_keys: to_items(records().map(|(key, _)| key)),
-            values: to_items(records().map(|(_, value)| value)),
+            values: to_items(changes.map(|(_, value)| value)),
+            changed_keys,
         })
     }
 }

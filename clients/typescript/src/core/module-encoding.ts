@@ -1,6 +1,9 @@
 /**
- * The WebAssembly module as ASCII text. Its 90 most frequent bytes take one character and the others
- * two, so gzip and brotli find the module's repetitions, most of which base64 would hide.
+ * The WebAssembly module as text that gzip and brotli compress well. Any bytes round-trip.
+ *
+ * The operands of frequent instructions move to streams of their own, which makes the remaining
+ * instruction sequences repeat more often. The 90 most frequent bytes then take one ASCII character
+ * and the others two, since base64 would hide most repetitions.
  */
 
 const FIRST_CODE = "#".charCodeAt(0);
@@ -8,9 +11,35 @@ const CODE_COUNT = 92;
 /** The two remaining codes each begin a pair. */
 const SINGLE_COUNT = 90;
 
+/** What the next byte is taken to be. Each but the last has its own stream. */
+const enum Position {
+  Opcode,
+  Label,
+  Function,
+  Local,
+  Offset,
+  Constant,
+  Alignment,
+}
+
 export interface EncodedModule {
   bytesByFrequency: number[];
-  text: string;
+  streams: string[];
+}
+
+function getStreamIndex(position: Position): number {
+  return position === Position.Alignment ? Position.Opcode : position;
+}
+
+function getNextPosition(position: Position, byte: number): Position {
+  if (position === Position.Alignment) return Position.Offset;
+  // An operand is a LEB128 integer, which continues while the high bit is set.
+  if (position !== Position.Opcode) return byte < 0x80 ? Position.Opcode : position;
+  if (byte === 0x0c || byte === 0x0d) return Position.Label;
+  if (byte === 0x10) return Position.Function;
+  if (byte >= 0x20 && byte <= 0x22) return Position.Local;
+  if (byte >= 0x28 && byte <= 0x3e) return Position.Alignment;
+  return byte === 0x41 ? Position.Constant : Position.Opcode;
 }
 
 export function encodeModule(bytes: Uint8Array): EncodedModule {
@@ -26,18 +55,32 @@ export function encodeModule(bytes: Uint8Array): EncodedModule {
       excess < 0 ? [rank] : [SINGLE_COUNT + Math.floor(excess / CODE_COUNT), excess % CODE_COUNT];
     return String.fromCharCode(...codes.map((code) => FIRST_CODE + code));
   });
-  return { bytesByFrequency, text: Array.from(bytes, (byte) => symbols[byte]).join("") };
+  const streams = Array.from({ length: Position.Alignment }, (): unknown[] => []);
+  let position = Position.Opcode;
+  for (const byte of bytes) {
+    streams[getStreamIndex(position)]?.push(symbols[byte]);
+    position = getNextPosition(position, byte);
+  }
+  return { bytesByFrequency, streams: streams.map((stream) => stream.join("")) };
 }
 
-export function decodeModule({ bytesByFrequency, text }: EncodedModule): Uint8Array<ArrayBuffer> {
-  const bytes = new Uint8Array(text.length);
-  let length = 0;
-  for (let index = 0; index < text.length; index++) {
-    let rank = text.charCodeAt(index) - FIRST_CODE;
-    if (rank >= SINGLE_COUNT)
-      rank =
-        SINGLE_COUNT + (rank - SINGLE_COUNT) * CODE_COUNT + text.charCodeAt(++index) - FIRST_CODE;
-    bytes[length++] = bytesByFrequency[rank] as number;
+export function decodeModule({
+  bytesByFrequency,
+  streams,
+}: EncodedModule): Uint8Array<ArrayBuffer> {
+  const bytes = new Uint8Array(streams.reduce((sum, stream) => sum + stream.length, 0));
+  const offsets = streams.map(() => 0);
+  for (let length = 0, position = Position.Opcode; ;) {
+    const index = getStreamIndex(position);
+    const stream = streams[index] as string;
+    let offset = offsets[index] as number;
+    if (offset === stream.length) return bytes.subarray(0, length);
+    let rank = stream.charCodeAt(offset++) - FIRST_CODE;
+    if (rank >= SINGLE_COUNT) {
+      const low = stream.charCodeAt(offset++) - FIRST_CODE;
+      rank = SINGLE_COUNT + (rank - SINGLE_COUNT) * CODE_COUNT + low;
+    }
+    offsets[index] = offset;
+    position = getNextPosition(position, (bytes[length++] = bytesByFrequency[rank] as number));
   }
-  return bytes.subarray(0, length);
 }

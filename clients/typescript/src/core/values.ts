@@ -73,9 +73,11 @@ export function readValue(value: Pointer): unknown {
 function toInteger(value: number | bigint, name: string): bigint {
   if (typeof value === "number" && name.endsWith("Ms") && value > 0)
     return BigInt(Math.min(Math.ceil(value), Number.MAX_SAFE_INTEGER));
-  if ((typeof value === "bigint" || Number.isInteger(value)) && value >= 0 && value < 2 ** 64)
+  if ((typeof value === "bigint" || Number.isSafeInteger(value)) && value >= 0 && value < 2 ** 64)
     return BigInt(value);
-  throw createInvalidError(`${name} is ${String(value)}, which is not a non-negative integer`);
+  throw createInvalidError(
+    `${name} is ${String(value)}, which is not a safe, non-negative integer`,
+  );
 }
 
 /** The caller owns the returned tree. `name` is the field that an error names. */

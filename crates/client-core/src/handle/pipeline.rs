@@ -120,11 +120,13 @@ impl Pipeline {
     /// Returns whether a transaction of `byte_count` bytes needs no call of `reserve_room`.
     #[inline]
     pub fn has_ample_room(&self, byte_count: usize) -> bool {
-        !self.has_finish && self.get_buffered_bytes() + byte_count <= self.limit_bytes / 2
+        let cost = byte_count + self.overhead_bytes;
+        !self.has_finish && self.get_buffered_bytes() + cost <= self.limit_bytes / 2
     }
 
     pub fn reserve_room(&mut self, byte_count: usize) -> Result<()> {
         let (buffered_bytes, limit) = (self.get_buffered_bytes(), self.limit_bytes);
+        let byte_count = byte_count + self.overhead_bytes;
         // An empty buffer takes any transaction, so that a small limit cannot block a handle forever.
         if buffered_bytes > 0 && buffered_bytes + byte_count > limit {
             return Err(Error::BufferFull { buffered_bytes, limit });

@@ -104,6 +104,22 @@ pub unsafe extern "C" fn leasehold_append_transfer(
     }
 }
 
+/// Moves `amount` to a record that may be locked or outside the delegation: the ledger holds the
+/// credit until `target` is free. On an executor, only the owner's finish may have one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn leasehold_append_credit(
+    transaction: Option<&mut Value>,
+    source: *const c_char,
+    target: *const c_char,
+    amount: u64,
+) {
+    // SAFETY: the contract of the `abi` module.
+    unsafe {
+        let value = [&amount.to_le_bytes(), to_bytes(target)].concat();
+        append(transaction, OperationKind::Credit, source, 0, &value);
+    }
+}
+
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_append_expect_value(
     transaction: Option<&mut Value>,

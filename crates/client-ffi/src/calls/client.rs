@@ -53,10 +53,14 @@ pub fn create_client_call(
         "list_leases" => to_call(async move { client.list_leases().await }),
         "get_owner_id" => to_call(async move { Ok(client.get_own_principal().await?.id) }),
         "get_height" => to_call(async move { client.get_height().await }),
+        "retire_names" => {
+            let prefix: String = arguments.take("prefix")?;
+            to_call(async move { client.retire_names(prefix).await })
+        }
         "list_records" => create_listing(client, arguments.take("prefix")?),
         "watch" => create_watch(client, arguments)?,
         "follow_outcomes" => {
-            let cursor = arguments.take::<Option<_>>("after_cursor")?.unwrap_or(0);
+            let cursor: Option<u64> = arguments.take("after_cursor")?;
             let feed = client.follow_outcomes(arguments.take("owner")?, cursor);
             let stream = to_stream(feed, |feed| {
                 Box::pin(async { Ok(Some(feed.next_outcome().await?.to_value())) })

@@ -23,6 +23,22 @@ impl FromValue for NameOrNumber {
     }
 }
 
+/// A fee or a refund.
+pub struct Payment {
+    pub source: String,
+    pub target: String,
+    pub amount: u64,
+}
+
+impl FromValue for Payment {
+    fn from_value(value: Value, name: &str) -> Result<Self> {
+        let fields = &mut Arguments::from_value(value, name)?;
+        let (source, target) = (fields.take("source")?, fields.take("target")?);
+        let payment = Self { source, target, amount: fields.take("amount")? };
+        fields.check_empty().map(|()| payment)
+    }
+}
+
 /// Passes each argument that is present to the builder's method.
 macro_rules! apply_options {
     ($builder:ident, $arguments:ident, { $($name:literal => $method:ident),* $(,)? }) => {$(
@@ -70,6 +86,12 @@ fn describe_delegation(
         "checkpoint_interval_ms" => checkpoint_interval,
         "weight" => weight,
     });
+    for Payment { source, target, amount } in arguments.take_or("fees", Vec::new())? {
+        builder = builder.fee(source, target, amount);
+    }
+    for Payment { source, target, amount } in arguments.take_or("refunds", Vec::new())? {
+        builder = builder.refund(source, target, amount);
+    }
     Ok(builder)
 }
 

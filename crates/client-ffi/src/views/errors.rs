@@ -60,6 +60,10 @@ impl ToValue for protocol::Error {
             Self::NotResumable { delegation, reason } => map! { delegation, reason },
             Self::Gap { oldest } => map! { oldest },
             Self::OutOfOrder { expected } => map! { expected },
+            Self::QuotaExceeded { subject, size, limit } => map! { subject, size, limit },
+            Self::ChainMismatch(text) => text.to_value(),
+            Self::BeyondEnd { position, end, .. } => map! { position, end },
+            Self::NameUsed { name, reason } => map! { name, reason },
             _ => Value::Null,
         };
         create_variant(self.get_code(), &value)

@@ -1,0 +1,65 @@
+// Errors of a first set-up, and the exit of a process.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { chmod, cp, mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { basename, dirname, join } from "node:path";
+import { after, describe, test } from "node:test";
+import { rootCertificates } from "node:tls";
+import { promisify } from "node:util";
+import { parse } from "smol-toml";
+import WebSocket from "ws";
+import { Client } from "../dist/index.js";
+import { connect } from "../dist/node.js";
+import { startFixture } from "./fixture.js";
+
+const { cluster, client, createClient, stop } = await startFixture("--tls");
+after(stop);
+
+describe("a client", { concurrency: true, timeout: 120_000 }, () => {
+  test("names a certificate that it does not trust", async () => {
+    const createSocket = (url) => new WebSocket(url, { ca: rootCertificates[0] });
+    const distrustful = await createClient({ createSocket, timeoutMs: 5000 });
+    await assert.rejects(distrustful.read(["a"]), /certificate/);
+  });
+
+  test("names an argument that is out of range", async () => {
+    const prefix = "p".repeat(2_000_000);
+    await assert.rejects(client.listRecords(prefix).next(), { code: "too_large" });
+    await assert.rejects(client.watch({ prefix }).next(), { code: "too_large" });
+    const delegate = (options) => client.delegate("range", { keys: ["range"], ...options });
+    await assert.rejects(delegate({ checkpointIntervalMs: 1e12 }), /checkpoint.interval/);
+    await assert.rejects(delegate({ weight: 300 }), /weight is 300/);
+    await assert.rejects(delegate({ slot: 1.5 }), /slot is 1.5/);
+    await assert.rejects(delegate({ durationMs: NaN }), /durationMs is NaN/);
+    await assert.rejects(delegate({ keys: "range" }), /keys must be a list/);
+    const options = { chainId: "00".repeat(8), ledgerUrls: ["http://127.0.0.1:1"] };
+    assert.throws(() => new Client({ ...options, key: "secret" }), /key must be 64 hexadecimal/);
+    assert.throws(() => new Client({ ...options, ledgerUrls: [] }), /ledgerUrls is empty/);
+  });
+
+  test("refuses a key file that other users can read", async (context) => {
+    const directory = await mkdtemp(join(tmpdir(), "leasehold-"));
+    context.after(() => rm(directory, { recursive: true }));
+    const { key, ca } = parse(await readFile(cluster.profilePath, "utf8"));
+    for (const file of [key, ca, basename(cluster.profilePath)])
+      await cp(join(dirname(cluster.profilePath), file), join(directory, file));
+    await chmod(join(directory, key), 0o644);
+    await assert.rejects(connect(join(directory, basename(cluster.profilePath))), /mode 644/);
+  });
+
+  test("lets Node exit after close while its executor is paused", async (context) => {
+    const { pid } = cluster.getNode("executor-2");
+    context.after(() => process.kill(pid, "SIGCONT"));
+    const script = `
+      import { connect } from ${JSON.stringify(new URL("../dist/node.js", import.meta.url))};
+      const client = await connect(${JSON.stringify(cluster.profilePath)});
+      await connect(${JSON.stringify(cluster.profilePath)}); // Neither used nor closed.
+      await client.delegate("exit", { keys: ["exit"], executor: "executor-2" });
+      process.kill(${pid}, "SIGSTOP");
+      client.close();
+      setTimeout(() => process.exit(1), 20_000).unref();`;
+    await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", script]);
+  });
+});

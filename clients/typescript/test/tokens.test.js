@@ -1,0 +1,67 @@
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Transaction } from "../dist/index.js";
+import { startFixture, waitForEvent } from "./fixture.js";
+
+const { client, createClient, stop } = await startFixture();
+after(stop);
+const keyless = await createClient({ key: undefined });
+
+describe("a token", { concurrency: true, timeout: 120_000 }, () => {
+  test("is valid from the time at which it is issued", async () => {
+    const game = await (await createClient()).delegate("validity", { keys: ["validity"] });
+    for (let tick = 0; tick < 150; tick++)
+      await Promise.all([game.apply(new Transaction().add("validity", 1)), sleep(100)]);
+    const issueToken = (validityMs) =>
+      game.issueToken(1, { keys: ["validity"], operations: ["add"], validityMs });
+    const [token, shortToken] = [issueToken(10_000), issueToken(400)];
+    await (await keyless.join(token)).apply(new Transaction().add("validity", 1));
+    await client.read(["validity"], { minHeight: (await client.getHeight()) + 8 });
+    await assert.rejects(keyless.join(shortToken), /valid until|expired/);
+  });
+
+  test("allows what its rules list, and nothing else", async () => {
+    const [wallet, pool, unit] = ["rules/wallet", "rules/pool", "rules/unit/1"];
+    const game = await client.delegate("rules", {
+      keys: [wallet, pool, unit],
+      transaction: new Transaction().add(wallet, 10).add(pool, 10).put(unit, "........"),
+    });
+    const rules = [
+      { allow: "transfer", keys: [wallet], to: [pool] },
+      { allow: "decrease", keys: [wallet] },
+      { allow: "patch", prefixes: ["rules/unit/"], start: 2, end: 4 },
+    ];
+    const player = await keyless.join(game.issueToken(1, { rules }));
+    await player.apply(
+      new Transaction().transfer(wallet, pool, 3).add(wallet, -1).patch(unit, 2, "ab"),
+    );
+    for (const transaction of [
+      new Transaction().transfer(pool, wallet, 1),
+      new Transaction().add(wallet, 1),
+      new Transaction().patch(unit, 3, "ab"),
+      new Transaction().delete(unit),
+    ])
+      await assert.rejects(player.apply(transaction), { code: "unauthorized" });
+    const state = await game.read();
+    assert.deepEqual([state.getInteger(wallet), state.getText(unit)], [6n, "..ab...."]);
+  });
+
+  test("is refused at issue if its scope is missing or misspelt", async () => {
+    const game = await client.delegate("scope", { keys: ["scope"] });
+    assert.throws(() => game.issueToken(1), /lists nothing/);
+    const rules = [{ allow: "patch", keys: ["scope"], ending: 4 }];
+    assert.throws(() => game.issueToken(1, { rules }), /"ending" is unknown/);
+  });
+
+  test("gives its holder's slot and keys to the subscribers' updates", async () => {
+    const keys = ["update/a", "update/b", "update/c"];
+    const game = await client.delegate("update", { keys, subscribe: true });
+    const player = await keyless.join(game.issueToken(5, { keys, operations: ["put"] }));
+    const [before, update] = [game.state, waitForEvent(game, "update")];
+    await player.apply(new Transaction().expectAbsent("update/a").put("update/c", "moved"));
+    const { changedKeys, writer, state } = await update;
+    assert.deepEqual([changedKeys, writer, state.getText("update/c")], [["update/c"], 5, "moved"]);
+    assert.equal(before.getText("update/c"), null);
+  });
+});
