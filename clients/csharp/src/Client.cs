@@ -1,0 +1,96 @@
+namespace Leasehold;
+
+/// <summary>
+/// A set of connections to one deployment. Any thread may use it. A cancelled request may still take
+/// effect, as after <c>outcome_unknown</c>.
+/// </summary>
+public sealed class Client(ClientOptions options) : IDisposable
+{
+    private readonly Driver driver = new(options.ToFields());
+
+    public Client(string profilePath) : this(new ClientOptions { Profile = profilePath }) { }
+
+    /// <summary>Reads the keys at one height. The read is linearizable unless it has a minimum height.</summary>
+    public async Task<Records> ReadAsync(IEnumerable<string> keys, ulong? minHeight = null, CancellationToken cancellation = default) =>
+        new(await CallAsync<Fields>("read", new() { ["keys"] = keys, ["min_height"] = minHeight }, cancellation).ConfigureAwait(false));
+
+    /// <summary>Yields the records with the prefix in key order. Each page is read at its own height.</summary>
+    public IAsyncEnumerable<Records> ListRecordsAsync(string prefix, CancellationToken cancellation = default) =>
+        driver.IterateStream("list_records", new() { ["prefix"] = prefix }, page => new Records(page), cancellation);
+
+    /// <summary>Writes atomically and waits for finality. Returns the version of the changed records.</summary>
+    public Task<string> WriteAsync(Transaction transaction, CancellationToken cancellation = default) =>
+        CallAsync<string>("write", new() { ["transaction"] = transaction }, cancellation);
+
+    /// <summary>Returns the receipt of a request whose error is resolvable, or null if it had no effect.</summary>
+    public Task<Fields?> ResolveTransactionAsync(LeaseholdException error, CancellationToken cancellation = default) =>
+        CallAsync<Fields?>("resolve_transaction", new()
+        {
+            ["transaction_id"] = error.Details.Get<object?>("transaction_id"),
+            ["valid_until_height"] = error.Details.Get<object?>("valid_until_height"),
+        }, cancellation);
+
+    /// <summary>Waits until no delegation locks any of the keys, and returns their values.</summary>
+    public async Task<Records> WaitUntilWritableAsync(IEnumerable<string> keys, CancellationToken cancellation = default) =>
+        new(await CallAsync<Fields>("wait_until_writable", new() { ["keys"] = keys }, cancellation).ConfigureAwait(false));
+
+    /// <summary>Yields every block after the height, or from now on. Fails with <c>gap</c> rather than skip one.</summary>
+    public IAsyncEnumerable<WatchBlock> WatchAsync(string prefix, ulong? afterHeight = null, CancellationToken cancellation = default) =>
+        driver.IterateStream("watch", new() { ["prefix"] = prefix, ["after_height"] = afterHeight }, block => new WatchBlock(block), cancellation);
+
+    /// <summary>Watches the records and the state of a delegation and of its successors.</summary>
+    public IAsyncEnumerable<WatchBlock> WatchAsync(ulong delegation, ulong? afterHeight = null, CancellationToken cancellation = default) =>
+        driver.IterateStream("watch", new() { ["delegation"] = delegation, ["after_height"] = afterHeight }, block => new WatchBlock(block), cancellation);
+
+    /// <summary>Yields each name's one outcome after the cursor, or from the oldest that is retained.</summary>
+    public IAsyncEnumerable<OutcomeEntry> FollowOutcomesAsync(ulong? afterCursor = null, ulong? owner = null, CancellationToken cancellation = default) =>
+        driver.IterateStream("follow_outcomes", new() { ["after_cursor"] = afterCursor, ["owner"] = owner }, entry => new OutcomeEntry(entry), cancellation);
+
+    /// <summary>Locks the keys and opens a handle. It is idempotent on the name, so a retry charges no fee.</summary>
+    public Task<Delegation> DelegateAsync(string name, DelegateOptions options, CancellationToken cancellation = default) =>
+        OpenHandleAsync("delegate", "name", name, options, cancellation);
+
+    /// <summary>Opens this key's latest delegation with the name, and fences the slot's previous holder.</summary>
+    public Task<Delegation> AttachAsync(string name, HandleOptions? options = null, CancellationToken cancellation = default) =>
+        OpenHandleAsync("attach", "delegation", name, options, cancellation);
+
+    /// <summary>Opens a handle as a player or a spectator. It needs no key.</summary>
+    public Task<Delegation> JoinAsync(string token, HandleOptions? options = null, CancellationToken cancellation = default) =>
+        OpenHandleAsync("join", "token", token, options, cancellation);
+
+    /// <summary>Returns this key's latest delegation with the name.</summary>
+    public Task<DelegationInfo> GetDelegationAsync(string name, CancellationToken cancellation = default) => FindDelegationAsync(name, cancellation);
+
+    public Task<DelegationInfo> GetDelegationAsync(ulong number, CancellationToken cancellation = default) => FindDelegationAsync(number, cancellation);
+
+    /// <summary>Returns this key's active and resumable delegations.</summary>
+    public async Task<IReadOnlyList<DelegationInfo>> ListDelegationsAsync(CancellationToken cancellation = default) =>
+        Array.ConvertAll(await CallAsync<object[]>("list_delegations", null, cancellation).ConfigureAwait(false), item => new DelegationInfo((Fields)item));
+
+    /// <summary>Refuses every new name of this key's principal with the prefix, for good, which frees quota.</summary>
+    public Task RetireNamesAsync(string prefix, CancellationToken cancellation = default) =>
+        CallAsync<object?>("retire_names", new() { ["prefix"] = prefix }, cancellation);
+
+    /// <summary>Returns the ID of the principal that has this client's key.</summary>
+    public Task<ulong> GetOwnerIdAsync(CancellationToken cancellation = default) => CallAsync<ulong>("get_owner_id", null, cancellation);
+
+    public Task<ulong> GetHeightAsync(CancellationToken cancellation = default) => CallAsync<ulong>("get_height", null, cancellation);
+
+    /// <summary>Closes every handle and connection. Uncommitted transactions fail with <c>outcome_unknown</c>.</summary>
+    public void Dispose() => driver.Dispose();
+
+    private Task<T> CallAsync<T>(string method, Fields? input, CancellationToken cancellation) =>
+        driver.CallAsync<T>(Driver.ClientTarget, method, input, cancellation);
+
+    private async Task<DelegationInfo> FindDelegationAsync(object nameOrNumber, CancellationToken cancellation) =>
+        new(await CallAsync<Fields>("get_delegation", new() { ["delegation"] = nameOrNumber }, cancellation).ConfigureAwait(false));
+
+    private async Task<Delegation> OpenHandleAsync(string method, string field, string subject, HandleOptions? handleOptions, CancellationToken cancellation)
+    {
+        var input = (handleOptions ?? new()).ToFields();
+        input[field] = subject;
+        var handle = new Delegation(driver);
+        await driver.CallAsync<ulong>(Driver.ClientTarget, method, input, cancellation, handle).ConfigureAwait(false);
+        return handle;
+    }
+}

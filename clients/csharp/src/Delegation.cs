@@ -1,0 +1,150 @@
+using System.Diagnostics.CodeAnalysis;
+
+namespace Leasehold;
+
+/// <summary>
+/// One writer slot, or an observer, of a delegation. It reconnects and follows successors. Any thread may
+/// use it.
+/// </summary>
+public sealed class Delegation : IDisposable
+{
+    private readonly Driver driver;
+    private readonly PendingTransactions pending = new();
+    private readonly EventQueue events = new();
+    private readonly TaskCompletionSource<LeaseholdException> closed = Driver.CreateSource<LeaseholdException>();
+
+    internal Delegation(Driver driver) => this.driver = driver;
+
+    internal ulong Id { get; set; }
+
+    /// <summary>The number of the delegation that the handle is on. A successor changes it.</summary>
+    public ulong Number => State.Delegation;
+
+    /// <summary>The state at the last open or rollback. A subscribed handle keeps it current, ahead of the events.</summary>
+    public State State { get; private set; } = null!;
+
+    public ConnectionState ConnectionState { get; private set; }
+
+    /// <summary>Completes with the reason once the handle has closed and every transaction has its outcome.</summary>
+    public Task<LeaseholdException> Closed => closed.Task;
+
+    /// <summary>Takes the next event without waiting, as a game's main loop does.</summary>
+    public bool TryGetEvent([NotNullWhen(true)] out HandleEvent? handleEvent) => (handleEvent = events.PollEvent()) != null;
+
+    /// <summary>Takes the next event. After a <see cref="ClosedEvent"/>, it returns that again.</summary>
+    public Task<HandleEvent> WaitForEventAsync(CancellationToken cancellation = default) => events.WaitForEventAsync(cancellation);
+
+    /// <summary>
+    /// Submits the transaction at once, so calls pipeline in order without being awaited. The task has no
+    /// timeout. Cancellation ends the wait, and not the transaction.
+    /// </summary>
+    public Task<Applied> ApplyAsync(Transaction transaction, CancellationToken cancellation = default) =>
+        SubmitAsync(transaction, null, cancellation);
+
+    /// <summary>Applies a last transaction, stores the result in the outcome and hands the records back.</summary>
+    public async Task<Committed> FinishAsync(Transaction? transaction = null, byte[]? result = null, CancellationToken cancellation = default)
+    {
+        var applied = await SubmitAsync(transaction ?? new(), result ?? [], cancellation).ConfigureAwait(false);
+        return await WaitAsync(applied.Committed, cancellation).ConfigureAwait(false);
+    }
+
+    /// <summary>Requests a checkpoint of the submitted transactions ahead of the interval.</summary>
+    public void RequestCheckpoint() => driver.Call(Id, "request_checkpoint");
+
+    /// <summary>Reads the applied state, which includes every transaction that was acknowledged before.</summary>
+    public Task<State> ReadAsync(CancellationToken cancellation = default) => CallForStateAsync("read", cancellation);
+
+    /// <summary>
+    /// Returns the state of the rollback that makes the handle refuse transactions, and accepts them again.
+    /// The refusal keeps transactions that were computed from lost state off the successor.
+    /// </summary>
+    public State? AcknowledgeRollback() => driver.Call(Id, "acknowledge_rollback") is Fields state ? new State(state) : null;
+
+    /// <summary>Resumes the delegation if it has ended. Fails with <c>resume_conflict</c> if its records changed.</summary>
+    public Task<State> ResumeAsync(CancellationToken cancellation = default) => CallForStateAsync("resume", cancellation);
+
+    /// <summary>Makes the delegation end after this duration from now.</summary>
+    public Task ExtendAsync(TimeSpan duration, CancellationToken cancellation = default) =>
+        driver.CallAsync<object?>(Id, "extend", new() { ["duration_ms"] = duration }, cancellation);
+
+    /// <summary>Takes the records back and waits until they are writable. The delegation is then resumable.</summary>
+    public Task RevokeAsync(CancellationToken cancellation = default) => driver.CallAsync<object?>(Id, "revoke", null, cancellation);
+
+    /// <summary>Revokes the delegation if it is active, and gives its name the outcome <c>abandoned</c>.</summary>
+    public Task AbandonAsync(CancellationToken cancellation = default) => driver.CallAsync<object?>(Id, "abandon", null, cancellation);
+
+    /// <summary>Signs a token with which a player opens the slot, on this delegation and its successors.</summary>
+    public string IssueToken(int slot, TokenOptions options) => (string)driver.Call(Id, "issue_token", options.ToFields(slot))!;
+
+    /// <summary>Signs a token with which a spectator reads and subscribes. It lasts an hour by default.</summary>
+    public string IssueObserverToken(TimeSpan? validity = null) =>
+        (string)driver.Call(Id, "issue_observer_token", new() { ["validity_ms"] = validity })!;
+
+    /// <summary>Invalidates every token for the slots, and disconnects their holders.</summary>
+    public Task CloseSlotsAsync(IEnumerable<int> slots, CancellationToken cancellation = default) =>
+        driver.CallAsync<object?>(Id, "close_slots", new() { ["slots"] = slots }, cancellation);
+
+    /// <summary>Releases the slot, and leaves the delegation active. Sent transactions still get their outcomes.</summary>
+    public void Close() => driver.Call(Id, "close");
+
+    /// <summary>As <see cref="Close"/>, but frees the handle at once. Uncommitted transactions fail with <c>outcome_unknown</c>.</summary>
+    public void Dispose() => driver.Release(Id);
+
+    /// <summary>The caller holds the driver's lock.</summary>
+    internal void HandleEvent(in NativeEvent nativeEvent, Fields? value)
+    {
+        if (nativeEvent.Kind == EventKind.Applied) pending.MarkApplied(nativeEvent);
+        else if (nativeEvent.Kind == EventKind.Committed) pending.MarkCommitted(nativeEvent);
+        else if (nativeEvent.Kind == EventKind.Failed) pending.MarkFailed(nativeEvent.First, nativeEvent.Last, new LeaseholdException(value!));
+        else if (value!.Get<string>("type") == "closed") MarkClosed(new LeaseholdException(value.Get<Fields>("reason")));
+        else if (ApplyNotice(value) is { } handleEvent) events.AddEvent(handleEvent);
+    }
+
+    /// <summary>The caller holds the driver's lock.</summary>
+    internal void MarkClosed(LeaseholdException reason)
+    {
+        if (closed.Task.IsCompleted) return;
+        ConnectionState = ConnectionState.Disconnected;
+        pending.MarkAllFailed(LeaseholdException.Create("outcome_unknown", $"the transaction's outcome is unknown: {reason.Message}"));
+        events.AddEvent(new ClosedEvent(reason));
+        closed.SetResult(reason);
+    }
+
+    private HandleEvent? ApplyNotice(Fields notice)
+    {
+        var type = notice.Get<string>("type");
+        if (notice.Get<Fields?>("state") is { } state) State = new State(state);
+        return type switch
+        {
+            "opened" => new OpenedEvent(State),
+            "rolled_back" => new RolledBackEvent(State),
+            "state_replaced" => new UpdatesDroppedEvent(),
+            "update" => new UpdateEvent(State = new State(State, notice), notice.GetList<string>("changed_keys"), (int?)notice.Get<ulong?>("writer")),
+            "connection" => new ConnectionEvent(ConnectionState = Enum.Parse<ConnectionState>(notice.Get<string>("connection_state"), ignoreCase: true)),
+            "replayed" => new ReplayedEvent(notice.Get<ulong>("delegation")),
+            "ended" => new EndedEvent(new DelegationInfo(notice.Get<Fields>("delegation"))),
+            _ => null,
+        };
+    }
+
+    private async Task<State> CallForStateAsync(string method, CancellationToken cancellation) =>
+        new(await driver.CallAsync<Fields>(Id, method, null, cancellation).ConfigureAwait(false));
+
+    private Task<Applied> SubmitAsync(Transaction transaction, byte[]? result, CancellationToken cancellation)
+    {
+        if (cancellation.IsCancellationRequested) return Task.FromCanceled<Applied>(cancellation);
+        try
+        {
+            lock (driver.Gate) return WaitAsync(pending.AddTransaction(driver.Submit(Id, transaction.Encoding, result)), cancellation);
+        }
+        catch (LeaseholdException error)
+        {
+            return Task.FromException<Applied>(error);
+        }
+    }
+
+    /// <summary>netstandard2.1 has no <c>Task.WaitAsync</c>.</summary>
+    private static Task<T> WaitAsync<T>(Task<T> task, CancellationToken cancellation) => cancellation.CanBeCanceled
+        ? task.ContinueWith(completed => completed, cancellation, TaskContinuationOptions.None, TaskScheduler.Default).Unwrap()
+        : task;
+}

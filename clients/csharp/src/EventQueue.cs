@@ -1,0 +1,48 @@
+using System.Collections.Concurrent;
+
+namespace Leasehold;
+
+/// <summary>The unread events of one handle. Only updates are dropped when nobody reads them.</summary>
+internal sealed class EventQueue
+{
+    private const int MaxLength = 4096;
+
+    private readonly ConcurrentQueue<HandleEvent> events = new();
+    private readonly SemaphoreSlim unreadCount = new(0);
+    private bool isDroppingUpdates;
+    private volatile ClosedEvent? closed;
+
+    /// <summary>The caller holds the driver's lock.</summary>
+    public void AddEvent(HandleEvent handleEvent)
+    {
+        if (handleEvent is UpdateEvent)
+        {
+            var wasDropping = isDroppingUpdates;
+            isDroppingUpdates = unreadCount.CurrentCount >= MaxLength;
+            if (isDroppingUpdates && wasDropping) return;
+            if (isDroppingUpdates) handleEvent = new UpdatesDroppedEvent();
+        }
+        events.Enqueue(handleEvent);
+        unreadCount.Release();
+    }
+
+    public HandleEvent? PollEvent() => closed == null && unreadCount.Wait(0) ? TakeEvent() : null;
+
+    public async Task<HandleEvent> WaitForEventAsync(CancellationToken cancellation)
+    {
+        await unreadCount.WaitAsync(cancellation).ConfigureAwait(false);
+        return TakeEvent();
+    }
+
+    private HandleEvent TakeEvent()
+    {
+        var handleEvent = events.TryDequeue(out var next) ? next : closed!;
+        if (handleEvent is ClosedEvent last)
+        {
+            // Every later wait returns it again, instead of never completing.
+            closed = last;
+            unreadCount.Release();
+        }
+        return handleEvent;
+    }
+}

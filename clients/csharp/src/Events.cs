@@ -1,0 +1,56 @@
+namespace Leasehold;
+
+/// <summary>Whether transactions reach an executor. While reconnecting or suspended, they wait in the handle.</summary>
+public enum ConnectionState { Connected, Reconnecting, Suspended, Disconnected }
+
+/// <summary>What <see cref="Delegation.TryGetEvent"/> returns.</summary>
+public abstract class HandleEvent;
+
+/// <summary>The executor granted a channel: the first, on a successor, or after a lost connection.</summary>
+public sealed class OpenedEvent(State state) : HandleEvent
+{
+    public State State { get; } = state;
+}
+
+/// <summary>A transaction of any writer, for a subscribed handle.</summary>
+public sealed class UpdateEvent(State state, IReadOnlyList<string> changedKeys, int? writer) : HandleEvent
+{
+    public State State { get; } = state;
+
+    public IReadOnlyList<string> ChangedKeys { get; } = changedKeys;
+
+    /// <summary>The slot that submitted the transaction.</summary>
+    public int? Writer { get; } = writer;
+}
+
+/// <summary>Updates were left out because too many were unread. <see cref="Delegation.State"/> has them.</summary>
+public sealed class UpdatesDroppedEvent : HandleEvent;
+
+public sealed class ConnectionEvent(ConnectionState state) : HandleEvent
+{
+    public ConnectionState State { get; } = state;
+}
+
+/// <summary>The handle refuses transactions until <see cref="Delegation.AcknowledgeRollback"/>.</summary>
+public sealed class RolledBackEvent(State state) : HandleEvent
+{
+    public State State { get; } = state;
+}
+
+/// <summary>The lost transactions were submitted again, to this successor.</summary>
+public sealed class ReplayedEvent(ulong delegation) : HandleEvent
+{
+    public ulong Delegation { get; } = delegation;
+}
+
+/// <summary>The delegation ended. A successor may follow.</summary>
+public sealed class EndedEvent(DelegationInfo delegation) : HandleEvent
+{
+    public DelegationInfo Delegation { get; } = delegation;
+}
+
+/// <summary>The last event. After a finish, the reason's code is <c>stale_delegation</c>.</summary>
+public sealed class ClosedEvent(LeaseholdException reason) : HandleEvent
+{
+    public LeaseholdException Reason { get; } = reason;
+}

@@ -1,0 +1,125 @@
+namespace Leasehold;
+
+// A property that is null has the core's default.
+
+/// <summary>Either <see cref="Profile"/>, or <see cref="ChainId"/> and <see cref="Voters"/>.</summary>
+public sealed class ClientOptions
+{
+    /// <summary>The path of a profile, which names the nodes and may name a key.</summary>
+    public string? Profile { get; set; }
+
+    public string? ChainId { get; set; }
+
+    /// <summary>The <c>host:port</c> on which each voter serves clients, by index.</summary>
+    public IReadOnlyList<string>? Voters { get; set; }
+
+    public IReadOnlyList<string>? Replicas { get; set; }
+
+    /// <summary>The path of the certificate authority. With it, every connection uses TLS.</summary>
+    public string? CertificateAuthority { get; set; }
+
+    /// <summary>The contents of a key file. Without a key the client can read, and join with a token.</summary>
+    public string? Key { get; set; }
+
+    /// <summary>Limits a ledger request with its retries, and the opening of a handle. 30 s by default.</summary>
+    public TimeSpan? Timeout { get; set; }
+
+    internal Fields ToFields() => new()
+    {
+        ["profile"] = Profile,
+        ["chain_id"] = ChainId,
+        ["voters"] = Voters,
+        ["replicas"] = Replicas,
+        ["ca"] = CertificateAuthority,
+        ["key"] = Key,
+        ["timeout_ms"] = Timeout,
+    };
+}
+
+public class HandleOptions
+{
+    /// <summary>The writer slot, 0 by default. A token names its own.</summary>
+    public int? Slot { get; set; }
+
+    /// <summary>Opens no writer slot, and so fences nobody.</summary>
+    public bool IsReadOnly { get; set; }
+
+    /// <summary>Keeps <see cref="Delegation.State"/> current with every writer's transactions.</summary>
+    public bool Subscribe { get; set; }
+
+    /// <summary>Resumes the delegation when it reverts. Needs the owner's key.</summary>
+    public bool? AutoResume { get; set; }
+
+    /// <summary>Lets an owner revoke the delegation when its executor has failed. On by default.</summary>
+    public bool? AutoRevoke { get; set; }
+
+    /// <summary>Submits rolled-back transactions again on the successor. Implies <see cref="AutoResume"/>.</summary>
+    public bool? Replay { get; set; }
+
+    /// <summary>Without a successor after this long, 60 s by default, a replay becomes a rollback.</summary>
+    public TimeSpan? ReplayTimeout { get; set; }
+
+    /// <summary>A transaction is refused with <c>overloaded</c> while this much, 4 MiB by default, is uncommitted.</summary>
+    public int? BufferBytes { get; set; }
+
+    internal virtual Fields ToFields() => new()
+    {
+        ["slot"] = Slot,
+        ["read_only"] = IsReadOnly,
+        ["subscribe"] = Subscribe,
+        ["auto_resume"] = AutoResume,
+        ["auto_revoke"] = AutoRevoke,
+        ["replay"] = Replay,
+        ["replay_timeout_ms"] = ReplayTimeout,
+        ["buffer_bytes"] = BufferBytes,
+        // What the tasks of an uncommitted transaction cost against BufferBytes.
+        ["transaction_overhead_bytes"] = 512,
+    };
+}
+
+/// <summary>An amount that moves between the integers at offset 0 of two records.</summary>
+public sealed class Payment(string source, string target, ulong amount)
+{
+    internal Fields ToFields() => new() { ["source"] = source, ["target"] = target, ["amount"] = amount };
+}
+
+public sealed class DelegateOptions : HandleOptions
+{
+    /// <summary>The keys to lock, absent ones too.</summary>
+    public IReadOnlyList<string> Keys { get; set; } = [];
+
+    /// <summary>Runs atomically with the lock. It may also name undelegated records, without locking them.</summary>
+    public Transaction? Transaction { get; set; }
+
+    /// <summary>Paid with the lock, and returned if the delegation times out or is abandoned.</summary>
+    public IReadOnlyList<Payment> Fees { get; set; } = [];
+
+    /// <summary>Paid from locked records, once, if the delegation times out or is abandoned.</summary>
+    public IReadOnlyList<Payment> Refunds { get; set; } = [];
+
+    /// <summary>The executor that must take the delegation. The least loaded by default.</summary>
+    public string? Executor { get; set; }
+
+    /// <summary>30 minutes by default.</summary>
+    public TimeSpan? Duration { get; set; }
+
+    /// <summary>1 s by default.</summary>
+    public TimeSpan? CheckpointInterval { get; set; }
+
+    /// <summary>From 1 to 8: that many times the checkpoint rate when the ledger is overloaded.</summary>
+    public int? Weight { get; set; }
+
+    internal override Fields ToFields()
+    {
+        var fields = base.ToFields();
+        fields["keys"] = Keys;
+        fields["transaction"] = Transaction;
+        fields["fees"] = Fees.Select(fee => fee.ToFields());
+        fields["refunds"] = Refunds.Select(refund => refund.ToFields());
+        fields["executor"] = Executor;
+        fields["duration_ms"] = Duration;
+        fields["checkpoint_interval_ms"] = CheckpointInterval;
+        fields["weight"] = Weight;
+        return fields;
+    }
+}

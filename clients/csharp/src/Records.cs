@@ -1,0 +1,86 @@
+using System.Buffers.Binary;
+using System.Text;
+
+namespace Leasehold;
+
+/// <summary>Values and versions by key. Both are null for an absent record. It never changes.</summary>
+public abstract class RecordTable
+{
+    private readonly Dictionary<string, int> indexes;
+    private readonly byte[]?[] values;
+    private readonly string?[] versions;
+
+    private protected RecordTable(Fields fields)
+    {
+        Keys = fields.GetList<string>("keys");
+        values = fields.GetList<byte[]?>("values");
+        versions = fields.GetList<string?>("versions");
+        // A ledger checkpoint has no versions.
+        Array.Resize(ref versions, values.Length);
+        indexes = [];
+        for (var index = 0; index < Keys.Count; index++) indexes[Keys[index]] = index;
+    }
+
+    /// <summary>Copies <paramref name="previous"/> with the changes of an update.</summary>
+    private protected RecordTable(RecordTable previous, Fields update)
+    {
+        (Keys, indexes, values, versions) = (previous.Keys, previous.indexes, [.. previous.values], [.. previous.versions]);
+        var (changedKeys, changedValues) = (update.GetList<string>("changed_keys"), update.GetList<byte[]?>("values"));
+        for (var position = 0; position < changedKeys.Length; position++)
+        {
+            var index = GetIndex(changedKeys[position]);
+            values[index] = changedValues[position];
+            versions[index] = values[index] == null ? null : update.Get<string>("version");
+        }
+    }
+
+    public IReadOnlyList<string> Keys { get; }
+
+    /// <summary>Other states share the array, so do not change it.</summary>
+    public byte[]? GetValue(string key) => values[GetIndex(key)];
+
+    public string? GetText(string key) => GetValue(key) is { } value ? Encoding.UTF8.GetString(value) : null;
+
+    /// <summary>Returns the unsigned 64-bit integer at the offset, or 0 for an absent record.</summary>
+    public ulong GetInteger(string key, int offset = 0) =>
+        GetValue(key) is { } value ? BinaryPrimitives.ReadUInt64LittleEndian(value.AsSpan(offset)) : 0;
+
+    public string? GetVersion(string key) => versions[GetIndex(key)];
+
+    private protected int GetIndex(string key) =>
+        indexes.TryGetValue(key, out var index) ? index : throw new KeyNotFoundException($"Key \"{key}\" is not one of these records' keys.");
+}
+
+/// <summary>Ledger records at one height.</summary>
+public sealed class Records : RecordTable
+{
+    private readonly Fields?[] locks;
+    private readonly ulong[] heldCredits;
+
+    internal Records(Fields fields) : base(fields)
+    {
+        Height = fields.Get<ulong>("height");
+        locks = fields.GetList<Fields?>("delegations");
+        heldCredits = fields.GetList<ulong>("held_credits");
+    }
+
+    public ulong Height { get; }
+
+    /// <summary>Returns the number of the active delegation that locks the key.</summary>
+    public ulong? GetDelegation(string key) => locks[GetIndex(key)]?.Get<ulong>("number");
+
+    /// <summary>Returns the sum of the credits that the ledger holds for the key until it is free.</summary>
+    public ulong GetHeldCredit(string key) => heldCredits[GetIndex(key)];
+}
+
+/// <summary>All records of a delegation at one sequence.</summary>
+public sealed class State : RecordTable
+{
+    internal State(Fields fields) : base(fields) => (Delegation, Sequence) = (fields.Get<ulong>("delegation"), fields.Get<ulong>("sequence"));
+
+    internal State(State previous, Fields update) : base(previous, update) => (Delegation, Sequence) = (previous.Delegation, update.Get<ulong>("sequence"));
+
+    public ulong Delegation { get; }
+
+    public ulong Sequence { get; }
+}

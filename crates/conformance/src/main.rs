@@ -1,0 +1,205 @@
+//! The Rust SDK's adapter. `tests/conformance/README.md` has the commands.
+
+use std::collections::HashMap;
+use std::future::IntoFuture;
+use std::time::Duration;
+
+use leasehold_client::protocol::{EndReason, Outcome};
+use leasehold_client::{
+    Applied, Client, Delegation, Event, EventStream, HandleBuilder, Result, Rule, State,
+    TokenOptions, Transaction,
+};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+struct Adapter {
+    client: Client,
+    handles: HashMap<String, Handle>,
+}
+
+struct Handle {
+    game: Delegation,
+    events: EventStream,
+    last_applied: Option<Applied>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let client = Client::from_file(std::env::args().nth(1).ok_or("expected a profile's path")?)?;
+    let mut adapter = Adapter { client, handles: HashMap::new() };
+    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(line) = lines.next_line().await? {
+        match adapter.run_command(&line.split(' ').collect::<Vec<_>>()).await {
+            Ok(result) => println!("ok {result}"),
+            Err(error) => println!("error {} {error}", error.get_code()),
+        }
+    }
+    Ok(())
+}
+
+impl Adapter {
+    async fn run_command(&mut self, words: &[&str]) -> Result<String> {
+        let client = &self.client;
+        match *words {
+            ["write", ref operations @ ..] => {
+                Ok(client.write(build_transaction(operations)).await?.to_string())
+            }
+            ["read", ref keys @ ..] => {
+                Ok(format_values(client.read(keys).await?.iter().map(|record| record.value)))
+            }
+            ["held", key] => Ok(client
+                .read([key])
+                .await?
+                .iter()
+                .map(|record| record.held_credit)
+                .sum::<u64>()
+                .to_string()),
+            ["outcome", name] => {
+                let mut feed = client.follow_outcomes(None, None);
+                loop {
+                    let entry = feed.next_outcome().await?;
+                    if entry.name == name {
+                        return Ok(match entry.outcome {
+                            Outcome::Finished { result } => {
+                                format!("finished {}", hex::encode(result))
+                            }
+                            Outcome::TimedOut => "timed_out".to_owned(),
+                            Outcome::Abandoned(_) => "abandoned".to_owned(),
+                        });
+                    }
+                }
+            }
+            ["delegate", handle, name, keys, options, ref operations @ ..] => {
+                let builder = client.delegate(name).keys(keys.split(','));
+                let builder = builder.transaction(build_transaction(operations));
+                let builder = options.split(',').fold(builder, |builder, option| {
+                    match option.split_once('=').unwrap_or((option, "")) {
+                        ("executor", executor) => builder.executor(executor),
+                        ("interval_ms", text) => {
+                            builder.checkpoint_interval(Duration::from_millis(parse_word(text)))
+                        }
+                        ("fee", text) => {
+                            let words: Vec<_> = text.split(':').collect();
+                            builder.fee(words[0], words[1], parse_word(words[2]))
+                        }
+                        ("auto_resume", _) => builder.auto_resume(true),
+                        ("replay", _) => builder.replay(true),
+                        ("subscribe", _) => builder.subscribe(),
+                        _ => panic!("the option {option} is unknown"),
+                    }
+                });
+                self.add_handle(handle, builder).await
+            }
+            ["attach", handle, name] => self.add_handle(handle, client.attach(name)).await,
+            ["join", handle, token] => {
+                self.add_handle(handle, client.join(token).subscribe()).await
+            }
+            [command, handle, ref arguments @ ..] => {
+                let handle = self.handles.get_mut(handle).expect("the handle was opened");
+                handle.run_command(command, arguments).await
+            }
+            _ => panic!("the command {words:?} is unknown"),
+        }
+    }
+
+    async fn add_handle<T>(&mut self, name: &str, builder: HandleBuilder<T>) -> Result<String>
+    where
+        HandleBuilder<T>: IntoFuture<Output = Result<Delegation>>,
+    {
+        let events = self.client.create_event_stream();
+        let game = builder.events(&events, 0).await?;
+        let number = game.get_number().to_string();
+        self.handles.insert(name.to_owned(), Handle { game, events, last_applied: None });
+        Ok(number)
+    }
+}
+
+impl Handle {
+    async fn run_command(&mut self, command: &str, arguments: &[&str]) -> Result<String> {
+        let game = &self.game;
+        match (command, arguments) {
+            ("apply", operations) => {
+                let applied = game.apply(build_transaction(operations)).await?;
+                return Ok(self.last_applied.insert(applied).sequence.to_string());
+            }
+            ("commit", []) => {
+                game.request_checkpoint();
+                self.last_applied.take().expect("a transaction was applied").committed().await?;
+            }
+            ("finish", [result, operations @ ..]) => {
+                game.finish_with_result(build_transaction(operations), result.as_bytes()).await?;
+            }
+            ("revoke", []) => game.revoke().await?,
+            ("abandon", []) => game.close().await?,
+            ("state", []) => return Ok(format_state(&*game.read().await?)),
+            ("resume", []) => return Ok(format_state(&*game.resume().await?)),
+            ("acknowledge", []) => {
+                return Ok(format_state(&game.acknowledge_rollback().expect("a rollback").state));
+            }
+            ("token", &[slot, key]) => {
+                return game
+                    .issue_token(parse_word(slot), &TokenOptions::from_rules([Rule::put(key)]));
+            }
+            ("observer_token", []) => return game.issue_observer_token(Duration::from_secs(3600)),
+            ("event", [event_type]) => loop {
+                if let Some(text) = describe_event(event_type, self.events.next_event().await.1) {
+                    return Ok(text);
+                }
+            },
+            _ => panic!("the command {command} is unknown"),
+        }
+        Ok(String::new())
+    }
+}
+
+fn describe_event(event_type: &str, event: Event) -> Option<String> {
+    Some(match (event_type, event) {
+        ("update", Event::Update(update)) => {
+            format!("{} {}", update.writer?, update.list_changed_keys().join(" "))
+        }
+        ("connection", Event::Connection(state)) => format!("{state:?}").to_lowercase(),
+        ("rolled_back", Event::RolledBack { rollback, .. }) => format_state(&rollback.state),
+        ("ended", Event::Ended(info)) => match info.end.as_ref()?.reason {
+            EndReason::TimedOut => "timed_out".to_owned(),
+            EndReason::LeaseExpired => "lease_expired".to_owned(),
+            reason => format!("{reason:?}").to_lowercase(),
+        },
+        ("closed", Event::Closed(reason)) => reason.get_code().to_owned(),
+        ("opened", Event::Opened(_)) | ("replayed", Event::Replayed { .. }) => String::new(),
+        _ => return None,
+    })
+}
+
+fn parse_word<T: std::str::FromStr<Err: std::fmt::Debug>>(word: &str) -> T {
+    word.parse().expect("the suite sends valid words")
+}
+
+fn build_transaction(operations: &[&str]) -> Transaction {
+    operations.iter().fold(Transaction::new(), |transaction, operation| {
+        match operation.split(':').collect::<Vec<_>>()[..] {
+            ["put", key, value] => transaction.put(key, value),
+            ["patch", key, offset, value] => transaction.patch(key, parse_word(offset), value),
+            ["delete", key] => transaction.delete(key),
+            ["add", key, delta] => transaction.add(key, parse_word(delta)),
+            ["transfer", source, target, amount] => {
+                transaction.transfer(source, target, parse_word(amount))
+            }
+            ["credit", source, target, amount] => {
+                transaction.credit(source, target, parse_word(amount))
+            }
+            ["expect_value", key, value] => transaction.expect_value(key, value),
+            ["expect_version", key, version] => {
+                transaction.expect_version(key, parse_word(version))
+            }
+            ["expect_absent", key] => transaction.expect_absent(key),
+            _ => panic!("the operation {operation} is unknown"),
+        }
+    })
+}
+
+fn format_values<'a>(values: impl Iterator<Item = Option<&'a [u8]>>) -> String {
+    values.map(|value| value.map_or("-".to_owned(), hex::encode)).collect::<Vec<_>>().join(" ")
+}
+
+fn format_state(state: &State) -> String {
+    format!("{} {}", state.sequence, format_values(state.values.iter()))
+}

@@ -1,0 +1,128 @@
+// The C# SDK's adapter. ../README.md has the commands.
+
+using System.Text;
+using Leasehold;
+
+using var client = new Client(args[0]);
+var handles = new Dictionary<string, Delegation>();
+var lastApplied = new Dictionary<Delegation, Applied>();
+
+while (Console.ReadLine() is { } line)
+{
+    try
+    {
+        Console.WriteLine($"ok {await RunCommandAsync(line.Split(' '))}");
+    }
+    catch (LeaseholdException error)
+    {
+        Console.WriteLine($"error {error.Code} {error.Message}");
+    }
+}
+
+async Task<object> RunCommandAsync(string[] words)
+{
+    switch (words)
+    {
+        case ["write", .. var operations]:
+            return await client.WriteAsync(BuildTransaction(operations));
+        case ["read", .. var keys]:
+            return FormatValues(await client.ReadAsync(keys));
+        case ["held", var key]:
+            return (await client.ReadAsync([key])).GetHeldCredit(key);
+        case ["outcome", var name]:
+            await foreach (var entry in client.FollowOutcomesAsync())
+                if (entry.Name == name) return $"{entry.Outcome} {(entry.Result is { } result ? FormatValue(result) : "")}";
+            throw new InvalidOperationException("The outcome feed ended.");
+        case ["delegate", var handle, var name, var keys, var optionList, .. var operations]:
+            var options = optionList.Split(',').Select(text => text.Split('=')).ToDictionary(pair => pair[0], pair => pair[^1]);
+            return (handles[handle] = await client.DelegateAsync(name, new()
+            {
+                Keys = keys.Split(','),
+                Transaction = BuildTransaction(operations),
+                Fees = options.GetValueOrDefault("fee")?.Split(':') is [var source, var target, var amount] ? [new(source, target, ulong.Parse(amount))] : [],
+                Executor = options.GetValueOrDefault("executor"),
+                CheckpointInterval = TimeSpan.FromMilliseconds(int.Parse(options.GetValueOrDefault("interval_ms", "1000"))),
+                AutoResume = options.ContainsKey("auto_resume") ? true : null,
+                Replay = options.ContainsKey("replay"),
+                Subscribe = options.ContainsKey("subscribe"),
+            })).Number;
+        case ["attach", var handle, var name]:
+            return (handles[handle] = await client.AttachAsync(name)).Number;
+        case ["join", var handle, var token]:
+            return (handles[handle] = await client.JoinAsync(token, new() { Subscribe = true })).Number;
+        default:
+            return await RunHandleCommandAsync(handles[words[1]], [words[0], .. words[2..]]);
+    }
+}
+
+async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
+{
+    switch (words)
+    {
+        case ["apply", .. var operations]:
+            return (lastApplied[game] = await game.ApplyAsync(BuildTransaction(operations))).Sequence;
+        case ["commit"]:
+            game.RequestCheckpoint();
+            await lastApplied[game].Committed;
+            return "";
+        case ["finish", var result, .. var operations]:
+            await game.FinishAsync(BuildTransaction(operations), Encoding.UTF8.GetBytes(result));
+            return "";
+        case ["revoke"]:
+            await game.RevokeAsync();
+            return "";
+        case ["abandon"]:
+            await game.AbandonAsync();
+            return "";
+        case ["state"]:
+            return FormatState(await game.ReadAsync());
+        case ["resume"]:
+            return FormatState(await game.ResumeAsync());
+        case ["acknowledge"]:
+            return FormatState(game.AcknowledgeRollback()!);
+        case ["token", var slot, var key]:
+            return game.IssueToken(int.Parse(slot), new TokenOptions(TokenRule.Put(key)));
+        case ["observer_token"]:
+            return game.IssueObserverToken();
+        case ["event", var type]:
+            // This polls, as a game's main loop does.
+            while (true)
+            {
+                if (!game.TryGetEvent(out var handleEvent)) await Task.Delay(5);
+                else if (DescribeEvent(type, handleEvent) is { } description) return description;
+            }
+        default:
+            throw new ArgumentException($"The command {words[0]} is unknown.");
+    }
+}
+
+static string? DescribeEvent(string type, HandleEvent handleEvent) => (type, handleEvent) switch
+{
+    ("update", UpdateEvent update) => $"{update.Writer} {string.Join(' ', update.ChangedKeys)}",
+    ("connection", ConnectionEvent connection) => connection.State.ToString().ToLowerInvariant(),
+    ("rolled_back", RolledBackEvent rollback) => FormatState(rollback.State),
+    ("ended", EndedEvent ended) => ended.Delegation.EndReason,
+    ("closed", ClosedEvent closed) => closed.Reason.Code,
+    ("opened", OpenedEvent) or ("replayed", ReplayedEvent) => "",
+    _ => null,
+};
+
+static Transaction BuildTransaction(string[] operations) => operations.Aggregate(new Transaction(), (transaction, text) => text.Split(':') switch
+{
+    ["put", var key, var value] => transaction.Put(key, value),
+    ["patch", var key, var offset, var value] => transaction.Patch(key, int.Parse(offset), Encoding.UTF8.GetBytes(value)),
+    ["delete", var key] => transaction.Delete(key),
+    ["add", var key, var delta] => transaction.Add(key, long.Parse(delta)),
+    ["transfer", var source, var target, var amount] => transaction.Transfer(source, target, ulong.Parse(amount)),
+    ["credit", var source, var target, var amount] => transaction.Credit(source, target, ulong.Parse(amount)),
+    ["expect_value", var key, var value] => transaction.ExpectValue(key, Encoding.UTF8.GetBytes(value)),
+    ["expect_version", var key, var version] => transaction.ExpectVersion(key, version),
+    ["expect_absent", var key] => transaction.ExpectAbsent(key),
+    _ => throw new ArgumentException($"The operation {text} is unknown."),
+});
+
+static string FormatValue(byte[]? value) => value == null ? "-" : Convert.ToHexString(value).ToLowerInvariant();
+
+static string FormatValues(RecordTable records) => string.Join(' ', records.Keys.Select(key => FormatValue(records.GetValue(key))));
+
+static string FormatState(State state) => $"{state.Sequence} {FormatValues(state)}";

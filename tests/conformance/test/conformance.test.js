@@ -1,0 +1,171 @@
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { after, describe, test } from "node:test";
+import { DevCluster } from "@leasehold/client/node";
+import { BINARY, SDKS, startAdapter } from "../adapters.js";
+
+const toHex = (text) => Buffer.from(text).toString("hex");
+const toInteger = (integer) => toHex(BigUint64Array.of(BigInt(integer)).buffer);
+/** So long that only an explicit request commits. */
+const NO_CHECKPOINTS = "interval_ms=1000000";
+
+/** Returns functions that start an adapter with the owner's key, and one without a key. */
+async function startCluster(cleanUp, ...options) {
+  const cluster = await DevCluster.start(BINARY, options);
+  cleanUp(() => cluster.stop());
+  const keylessPath = cluster.profilePath.replace("client.toml", "keyless.toml");
+  const profile = await readFile(cluster.profilePath, "utf8");
+  await writeFile(keylessPath, profile.replace(/^key = .*$/m, ""));
+  return {
+    cluster,
+    startOwner: (context, sdk) => startAdapter(context, sdk, cluster.profilePath),
+    startGuest: (context, sdk) => startAdapter(context, sdk, keylessPath),
+  };
+}
+
+const { startOwner, startGuest } = await startCluster(after, "--tls");
+
+describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
+  for (const sdk of SDKS) {
+    test(`${sdk} writes and reads the ledger with every operation`, async (context) => {
+      const run = await startOwner(context, sdk);
+      const [text, from, to] = ["é€", "from", "to"].map((name) => `${sdk}/${name}`);
+      const amount = 2n ** 63n - 1n;
+      const version = await run(
+        `write expect_absent:${text} put:${text}:hello add:${from}:${amount}`,
+      );
+      await run(`write expect_version:${text}:${version} patch:${text}:1:a add:${from}:${amount}`);
+      await run(
+        `write expect_value:${text}:hallo transfer:${from}:${to}:${amount + 5n} add:${to}:-2`,
+      );
+      const expected = [toHex("hallo"), toInteger(amount - 5n), toInteger(amount + 3n)];
+      assert.equal(await run(`read ${text} ${from} ${to}`), expected.join(" "));
+      await assert.rejects(run(`write delete:${to} expect_version:${text}:${version}`), {
+        code: "operation_failed",
+      });
+      await run(`write delete:${text}`);
+      assert.equal(await run(`read ${text} ${to}`), `- ${expected[2]}`);
+      await assert.rejects(run(`read ${"k".repeat(257)}`), { code: "too_large" });
+      const guest = await startGuest(context, sdk);
+      await assert.rejects(guest(`write delete:${to}`), { code: "unauthorized" });
+      await assert.rejects(guest("join game 00"), { code: "malformed" });
+    });
+
+    test(`${sdk} serves a match to a player and a spectator of each SDK`, async (context) => {
+      const run = await startOwner(context, sdk);
+      const [name, board, wallet, pool] = ["match", "board", "wallet", "pool"].map(
+        (suffix) => `${sdk}/${suffix}`,
+      );
+      const delegate = `delegate game ${name} ${board},${wallet},${pool} subscribe`;
+      const number = await run(`${delegate} add:${wallet}:100 transfer:${wallet}:${pool}:10`);
+      await assert.rejects(run(`write delete:${wallet}`), { code: "delegated" });
+      for (const [index, guestSdk] of SDKS.entries()) {
+        const [guest, slot] = [await startGuest(context, guestSdk), index + 1];
+        assert.equal(
+          await guest(`join player ${await run(`token game ${slot} ${board}`)}`),
+          number,
+        );
+        await guest(`join spectator ${await run("observer_token game")}`);
+        assert.equal(await guest(`apply player put:${board}:${guestSdk}`), String(slot));
+        await assert.rejects(guest(`apply player put:${pool}:mine`), { code: "unauthorized" });
+        await assert.rejects(guest(`apply spectator put:${board}:mine`), { code: "unauthorized" });
+        assert.equal(await guest("event spectator update"), `${slot} ${board}`);
+        assert.equal(await run("event game update"), `${slot} ${board}`);
+        const values = [toHex(guestSdk), toInteger(90), toInteger(10)];
+        assert.equal(await guest("state spectator"), [slot, ...values].join(" "));
+        await guest("commit player");
+        assert.equal(await guest(`read ${board}`), toHex(guestSdk));
+      }
+      await assert.rejects(run(`apply game add:${pool}:-11`), { code: "operation_failed" });
+      await assert.rejects(run("apply game put:other:value"), { code: "invalid" });
+      await run(`finish game winner transfer:${pool}:${wallet}:10`);
+      assert.equal(await run("event game ended"), "finished");
+      assert.equal(await run("event game closed"), "stale_delegation");
+      assert.equal(await run(`outcome ${name}`), `finished ${toHex("winner")}`);
+      assert.equal(await run(`read ${wallet}`), toInteger(100));
+    });
+
+    test(`${sdk} charges a fee, credits a locked wallet, and refunds`, async (context) => {
+      const run = await startOwner(context, sdk);
+      const [wallet, first, second] = ["purse", "pot-1", "pot-2"].map((name) => `${sdk}/${name}`);
+      await run(`write add:${wallet}:100`);
+      for (const pool of [first, second])
+        await run(`delegate ${pool} ${pool} ${pool} fee=${wallet}:${pool}:10`);
+      await run(`delegate lock ${wallet} ${wallet} subscribe`);
+      await run(`finish ${first} won credit:${first}:${wallet}:7`);
+      assert.deepEqual(
+        [await run(`read ${wallet}`), await run(`held ${wallet}`)],
+        [toInteger(80), "7"],
+      );
+      await run("finish lock done");
+      await run(`abandon ${second}`);
+      await run(`write add:${wallet}:0`);
+      assert.equal(await run(`read ${wallet} ${second}`), `${toInteger(97)} ${toInteger(0)}`);
+    });
+
+    test(`${sdk} fences a holder, and revokes, resumes and abandons`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/owner`];
+      await run(`delegate first ${key} ${key} auto_resume`);
+      await run(`apply first add:${key}:1`);
+      await run(`attach second ${key}`);
+      await assert.rejects(run(`apply first add:${key}:1`), { code: "displaced" });
+      await run("revoke second");
+      assert.equal(await run("event second ended"), "revoked");
+      await assert.rejects(run(`apply second add:${key}:1`), { code: "stale_delegation" });
+      assert.equal(await run("resume second"), `1 ${toInteger(1)}`);
+      await run("abandon second");
+      assert.equal(await run(`outcome ${key}`), "abandoned");
+    });
+  }
+});
+
+describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, async () => {
+  const { cluster, startOwner, startGuest } = await startCluster(after);
+  /** Every case waits for the others, so that one kill serves them all. */
+  const waiters = [];
+  let caseCount = 0;
+  const waitForKill = () =>
+    new Promise((resolve) => {
+      if (waiters.push(resolve) < caseCount) return;
+      cluster.signalNode("executor-1", "SIGKILL");
+      for (const release of waiters) release();
+    });
+  const addCase = (name, run) => {
+    caseCount++;
+    test(name, run);
+  };
+  /** Leaves one committed increment and one that is only applied. */
+  const startMatch = async (run, key, options) => {
+    await run(`delegate game ${key} ${key} executor=executor-1,${NO_CHECKPOINTS},${options}`);
+    await run(`apply game add:${key}:1`);
+    await run("commit game");
+    await run(`apply game add:${key}:1`);
+  };
+
+  for (const sdk of SDKS) {
+    addCase(`${sdk} rolls back to the checkpoint, with its spectator`, async (context) => {
+      const [run, guest] = [await startOwner(context, sdk), await startGuest(context, sdk)];
+      const [key, kept] = [`${sdk}/revert`, `1 ${toInteger(1)}`];
+      await startMatch(run, key, "auto_resume");
+      await guest(`join spectator ${await run("observer_token game")}`);
+      await waitForKill();
+      while ((await guest("event spectator connection")) !== "reconnecting");
+      assert.equal(await run("event game rolled_back"), kept);
+      await assert.rejects(run("commit game"), { code: "rolled_back" });
+      await assert.rejects(run(`apply game add:${key}:5`), { code: "rolled_back" });
+      assert.equal(await run("acknowledge game"), kept);
+      assert.equal(await run(`apply game add:${key}:5`), "2");
+      assert.equal(await guest("event spectator rolled_back"), kept);
+      assert.equal(await guest("state spectator"), `2 ${toInteger(6)}`);
+    });
+
+    addCase(`${sdk} replays what was not committed`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/replay`];
+      await startMatch(run, key, "replay");
+      await waitForKill();
+      await run("event game replayed");
+      await run("commit game");
+      assert.equal(await run(`read ${key}`), toInteger(2));
+    });
+  }
+});

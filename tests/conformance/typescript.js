@@ -1,0 +1,111 @@
+// The TypeScript SDK's adapter. README.md has the commands.
+
+import { EventEmitter, on } from "node:events";
+import { createInterface } from "node:readline";
+import { LeaseholdError, Transaction } from "@leasehold/client";
+import { connect } from "@leasehold/client/node";
+
+const client = await connect(process.argv[2]);
+const handles = new Map();
+
+function buildTransaction(operations) {
+  const transaction = new Transaction();
+  for (const [kind, key, first, second] of operations.map((text) => text.split(":"))) {
+    if (kind === "put") transaction.put(key, first);
+    else if (kind === "patch") transaction.patch(key, Number(first), second);
+    else if (kind === "delete") transaction.delete(key);
+    else if (kind === "add") transaction.add(key, BigInt(first));
+    else if (kind === "transfer") transaction.transfer(key, first, BigInt(second));
+    else if (kind === "credit") transaction.credit(key, first, BigInt(second));
+    else if (kind === "expect_value") transaction.expectValue(key, first);
+    else if (kind === "expect_version") transaction.expectVersion(key, first);
+    else transaction.expectAbsent(key);
+  }
+  return transaction;
+}
+
+const formatValue = (value) => (value ? Buffer.from(value).toString("hex") : "-");
+const formatState = (state) => [state.sequence, ...state.values.map(formatValue)];
+
+function addHandle(name, game) {
+  const emitter = new EventEmitter();
+  handles.set(name, { game, events: on(emitter, "event") });
+  game.addListener((event) => emitter.emit("event", event));
+  return [game.number];
+}
+
+const CLIENT_COMMANDS = {
+  write: async (...operations) => [await client.write(buildTransaction(operations))],
+  read: async (...keys) => (await client.read(keys)).values.map(formatValue),
+  held: async (key) => [(await client.read([key])).getHeldCredit(key)],
+  async outcome(expectedName) {
+    for await (const { name, outcome } of client.followOutcomes()) {
+      if (name !== expectedName) continue;
+      return [outcome.type, outcome.type === "finished" ? formatValue(outcome.value) : ""];
+    }
+  },
+  async delegate(handle, name, keys, optionList, ...operations) {
+    const options = Object.fromEntries(optionList.split(",").map((text) => text.split("=")));
+    const [source, target, amount] = options.fee?.split(":") ?? [];
+    const game = await client.delegate(name, {
+      keys: keys.split(","),
+      transaction: buildTransaction(operations),
+      fees: source && [{ source, target, amount: BigInt(amount) }],
+      executor: options.executor,
+      checkpointIntervalMs: Number(options.interval_ms ?? 1000),
+      autoResume: "auto_resume" in options || undefined,
+      replay: "replay" in options,
+      subscribe: "subscribe" in options,
+    });
+    return addHandle(handle, game);
+  },
+  attach: async (handle, name) => addHandle(handle, await client.attach(name)),
+  join: async (handle, token) => addHandle(handle, await client.join(token, { subscribe: true })),
+};
+
+const HANDLE_COMMANDS = {
+  async apply(handle, ...operations) {
+    handle.applied = await handle.game.apply(buildTransaction(operations));
+    return [handle.applied.sequence];
+  },
+  async commit({ game, applied }) {
+    game.requestCheckpoint();
+    await applied.committed;
+  },
+  async finish({ game }, result, ...operations) {
+    await game.finish(buildTransaction(operations), result);
+  },
+  revoke: ({ game }) => game.revoke(),
+  abandon: ({ game }) => game.abandon(),
+  state: async ({ game }) => formatState(await game.read()),
+  resume: async ({ game }) => formatState(await game.resume()),
+  acknowledge: ({ game }) => formatState(game.acknowledgeRollback()),
+  token: ({ game }, slot, key) => [
+    game.issueToken(Number(slot), { rules: [{ allow: "put", keys: [key] }] }),
+  ],
+  observer_token: ({ game }) => [game.issueObserverToken()],
+  async event({ events }, type) {
+    let event;
+    do [event] = (await events.next()).value;
+    while (event.type !== type);
+    if (type === "update") return [event.writer, ...event.changedKeys];
+    if (type === "connection") return [event.connectionState];
+    if (type === "rolled_back") return formatState(event.state);
+    if (type === "ended") return [event.delegation.end.reason];
+    if (type === "closed") return [event.reason.code];
+  },
+};
+
+for await (const line of createInterface(process.stdin)) {
+  const [command, ...words] = line.split(" ");
+  try {
+    const result = await (command in CLIENT_COMMANDS
+      ? CLIENT_COMMANDS[command](...words)
+      : HANDLE_COMMANDS[command](handles.get(words[0]), ...words.slice(1)));
+    console.log(["ok", ...(result ?? [])].join(" "));
+  } catch (error) {
+    if (!(error instanceof LeaseholdError)) throw error;
+    console.log(`error ${error.code} ${error.message}`);
+  }
+}
+client.close();
