@@ -36,6 +36,7 @@ fn create_state() -> State {
         address: "h:1".into(),
         capacity: 9,
         capacity_bytes: u64::MAX,
+        predecessor: None,
     };
     let delegate = Body::Delegate(Delegate {
         name: "m".into(),

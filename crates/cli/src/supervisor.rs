@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU16;
 use std::process::Child;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use leasehold_config::ExecutorConfig;
@@ -10,9 +10,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::signals::StopSignals;
 
-/// Also the least time between two starts of one executor.
-const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The least time between two starts of one executor. After a longer run it restarts at once.
+const RESTART_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns after SIGTERM or SIGINT, once every executor has drained. A second signal ends the drains.
 pub fn supervise_executors(config: &ExecutorConfig, core_count: Option<NonZeroU16>) -> Result<()> {
@@ -26,25 +25,30 @@ pub fn supervise_executors(config: &ExecutorConfig, core_count: Option<NonZeroU1
     config.load_server_tls()?;
     let mut signals = StopSignals::register()?;
     let mut children = (1..=core_count.get()).map(start_instance).collect::<Result<Vec<_>>>()?;
-    while !signals.wait_for_signal(EXIT_POLL_INTERVAL) {
-        for (child, number) in children.iter_mut().zip(1..) {
-            if let Some(status) = child.try_wait()? {
+    let mut start_times = vec![Instant::now(); children.len()];
+    while !signals.wait_for_signal(RESTART_INTERVAL) {
+        for ((child, start_time), number) in children.iter_mut().zip(&mut start_times).zip(1..) {
+            if start_time.elapsed() >= RESTART_INTERVAL
+                && let Some(status) = child.try_wait()?
+            {
                 tracing::warn!(name = config.name, number, %status, "restarting an executor");
-                *child = start_instance(number)?;
+                (*child, *start_time) = (start_instance(number)?, Instant::now());
             }
         }
     }
     let mut has_signal = true;
-    while !children.is_empty() {
-        if has_signal {
+    loop {
+        // First, because the ID of a child that has been reaped may belong to another process.
+        children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        if children.is_empty() {
+            return Ok(());
+        } else if has_signal {
             children
                 .iter()
                 .try_for_each(|child| kill_process(Pid::from_child(child), Signal::TERM))?;
         }
-        has_signal = signals.wait_for_signal(DRAIN_POLL_INTERVAL);
-        children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        has_signal = signals.wait_for_signal(RESTART_INTERVAL);
     }
-    Ok(())
 }
 
 fn start_instance(number: u16) -> Result<Child> {

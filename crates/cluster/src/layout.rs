@@ -141,6 +141,7 @@ impl<'a> Layout<'a> {
             capacity: self.options.executor_capacity,
             checkpoint_models: self.options.checkpoint_models,
             core: self.options.executor_cores.get(index).copied(),
+            lease_file: Some(self.options.directory.join(format!("leases/{id}"))),
             tls: self.issue_certificate(id, NodeIdentity::Executor)?,
             limits: LIMITS,
         };

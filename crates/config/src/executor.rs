@@ -42,6 +42,8 @@ pub struct ExecutorConfig {
     pub checkpoint_models: bool,
     /// The processor core to which the event loop is pinned.
     pub core: Option<usize>,
+    /// Lets the next process prove that this one is dead, and have its lease expired at once.
+    pub lease_file: Option<PathBuf>,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub limits: ListenerLimits,
@@ -59,6 +61,7 @@ impl ExecutorConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         load_versioned_toml(path, |config: &mut Self| {
             resolve_path(path, &mut config.key);
+            config.lease_file.iter_mut().for_each(|file| resolve_path(path, file));
             resolve_tls_paths(path, &mut config.tls);
             config.validate()
         })
@@ -77,13 +80,16 @@ impl ExecutorConfig {
     }
 
     /// Returns the configuration of one of several executors that share this one on a host.
-    /// Its name ends in `-NUMBER`, and its ports are higher by `number - 1`.
+    /// Its name and its lease file end in `-NUMBER`, and its ports are higher by `number - 1`.
     pub fn derive_instance(&self, number: NonZeroU16) -> io::Result<Self> {
         let shift_port = |port: u16| {
             port.checked_add(number.get() - 1)
                 .ok_or_else(|| io::Error::other(format!("{number} ports from {port} exceed 65535")))
         };
         let mut instance = Self { name: format!("{}-{number}", self.name), ..self.clone() };
+        if let Some(path) = &mut instance.lease_file {
+            path.as_mut_os_string().push(format!("-{number}"));
+        }
         instance.listen.set_port(shift_port(self.listen.port())?);
         instance.http_listen.set_port(shift_port(self.http_listen.port())?);
         let (host, port) = self.advertised_address.rsplit_once(':').unwrap_or_default();

@@ -104,6 +104,7 @@ impl Generator<'_> {
             capacity: capacity.get(),
             checkpoint_models: true,
             core: None,
+            lease_file: Some(service.get_state_directory().join("lease")),
             tls: Some(self.write_tls_files(NodeIdentity::Executor, host, &directory)?),
             limits: EXECUTOR_LIMITS,
         };

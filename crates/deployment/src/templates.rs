@@ -40,10 +40,11 @@ impl Service<'_> {
 
     pub fn render_unit(&self) -> String {
         let (Self { name, chain_id, .. }, user) = (self, self.get_user_name());
-        let (subcommand, stop_timeout) = match self.core_count {
+        let (subcommand, stop_timeout, restart_delay) = match self.core_count {
             // A drain waits through a ledger outage, and killing it would roll its delegations back.
-            Some(core_count) => (format!("executor --per-core {core_count}"), "infinity"),
-            None => ("ledger".to_owned(), "120"),
+            // After a crash, its records stay locked until it runs again.
+            Some(core_count) => (format!("executor --per-core {core_count}"), "infinity", "100ms"),
+            None => ("ledger".to_owned(), "120", "1"),
         };
         format!(
             "[Unit]
@@ -57,7 +58,7 @@ User={user}
 ExecStart=/usr/local/bin/leasehold {subcommand} --config /etc/leasehold/{name}/node.toml
 Environment=LEASEHOLD_LOG_FORMAT=json
 Restart=always
-RestartSec=1
+RestartSec={restart_delay}
 # SIGTERM goes to the main process, which drains its executors or hands over the leadership.
 KillMode=mixed
 TimeoutStopSec={stop_timeout}

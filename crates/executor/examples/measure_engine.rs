@@ -211,6 +211,7 @@ fn start_harness(match_count: usize) -> Harness {
         key,
         voter_count: 1,
         seed: 0,
+        predecessor: None,
     };
     let mut harness = Harness {
         engine: Engine::new(config),

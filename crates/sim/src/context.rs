@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use leasehold_consensus::Message;
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{Checkpoint, DelegationNumber, Time};
+use leasehold_protocol::{Checkpoint, DelegationNumber, LeaseId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -65,6 +65,8 @@ pub struct Context {
     pub sent_checkpoints: BTreeMap<DelegationNumber, Checkpoint>,
     /// An executor whose link has just become slow, and on which a client is to start a burst.
     pub bulk_target: Option<ProcessIndex>,
+    /// The lease in each executor's lease file.
+    pub recorded_leases: BTreeMap<ProcessIndex, LeaseId>,
     is_tracing: bool,
     /// Time, a sequence number that breaks ties, and a slot of `inputs`.
     queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
@@ -89,6 +91,7 @@ impl Context {
             matches: Vec::new(),
             sent_checkpoints: BTreeMap::new(),
             bulk_target: None,
+            recorded_leases: BTreeMap::new(),
             is_tracing,
             queue: BinaryHeap::new(),
             inputs: Vec::new(),

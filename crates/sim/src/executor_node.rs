@@ -27,6 +27,11 @@ pub struct ExecutorNode {
 
 impl ExecutorNode {
     pub fn start(context: &mut Context, process: ProcessIndex) -> Self {
+        // After a reboot the file proves nothing.
+        let predecessor = context.recorded_leases.remove(&process).filter(|_| context.rng.random());
+        if predecessor.is_some() {
+            context.increment_counter("executor.early_expiry");
+        }
         let config = EngineConfig {
             name: get_executor_name(process),
             address: format!("{process}:1"),
@@ -37,6 +42,7 @@ impl ExecutorNode {
             key: get_key(process),
             voter_count: VOTER_COUNT,
             seed: context.rng.random(),
+            predecessor,
         };
         Self {
             process,
@@ -108,6 +114,7 @@ impl ExecutorNode {
 
     pub fn flush_outputs(&mut self, context: &mut Context, now: Time) {
         let status = self.engine.get_status(now);
+        context.recorded_leases.extend(status.lease.map(|lease| (self.process, lease)));
         let applied_count = status.counters.applied_transactions;
         if std::mem::replace(&mut self.applied_count, applied_count) < applied_count {
             context.checker.check_lease_is_live(status.lease);

@@ -41,6 +41,7 @@ const RARE_PATHS: &[&str] = &[
     "delegation.timed_out",
     "executor.commit_expired",
     "executor.drained",
+    "executor.early_expiry",
     "executor.lease_lost",
     "executor.stale_commit",
     "executor.suspended",

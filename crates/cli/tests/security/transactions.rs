@@ -68,7 +68,13 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
     let assignment = fixture.delegate_keys("game", &["game/gold"]).await?;
     let key = fixture.load_key("other-executor");
     let (executor, address) = ("other".to_owned(), "127.0.0.1:1".to_owned());
-    let registration = Body::Register { executor, address, capacity: 1, capacity_bytes: u64::MAX };
+    let registration = Body::Register {
+        executor,
+        address,
+        capacity: 1,
+        capacity_bytes: u64::MAX,
+        predecessor: None,
+    };
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?
     else {

@@ -207,3 +207,21 @@ fn refuses_to_resume_a_match_whose_item_was_sold_after_the_revert() {
         Ok(())
     });
 }
+
+#[test]
+fn restart_expires_the_dead_lease_in_the_block_of_the_new_one() {
+    run_system(keep_defaults, async |system| {
+        let (executor, old_lease) = (EXECUTORS[0], system.find_lease(EXECUTORS[0]).await?);
+        let builder = system.client.delegate("match").keys(["key"]);
+        let info = builder.placement(require_executor(executor)).detached().await?;
+        system.kill_node(executor)?;
+        system.restart_node(executor)?;
+        let (_, end) = system.wait_for_end(info.assignment.number).await?;
+        // A renewal moves `renewal_height`, so the height comes from the executor's own log.
+        let new_lease = system.wait_for_new_lease(executor, &old_lease).await?;
+        let expected = format!("registered a lease lease={} height={}", new_lease.id, end.height);
+        let probe =
+            async || Ok(system.read_log_tail(executor, 50).contains(&expected).then_some(()));
+        wait_until(&expected, probe).await
+    });
+}

@@ -192,6 +192,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         address,
         capacity: 10_000,
         capacity_bytes: u64::MAX,
+        predecessor: None,
     };
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect

@@ -50,7 +50,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_machine::Transition;
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest};
-use leasehold_protocol::{ChainId, Error, NodeIndex, SigningKey, Time};
+use leasehold_protocol::{ChainId, Error, LeaseId, NodeIndex, SigningKey, Time};
 
 use self::channels::Channels;
 use self::checkpointer::Checkpointer;
@@ -81,6 +81,8 @@ pub struct EngineConfig {
     pub voter_count: usize,
     /// Must differ between two starts with the same key, or both could obtain the same lease.
     pub seed: u64,
+    /// The lease of a process that is certainly dead. The registration expires it.
+    pub predecessor: Option<LeaseId>,
 }
 
 /// What the driver must do on a link to a voter.
@@ -297,6 +299,10 @@ impl Engine {
         self.lease.is_drained()
             && self.delegations.len() + self.voters.loader.count_loads() == 0
             && !self.feed.has_pending_blocks()
+    }
+
+    pub fn get_lease_id(&self) -> Option<LeaseId> {
+        self.lease.get_id()
     }
 
     pub fn count_delegations(&self) -> usize {

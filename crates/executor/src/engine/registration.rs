@@ -80,6 +80,7 @@ impl Registration {
                 address: self.config.address.clone(),
                 capacity: self.config.capacity,
                 capacity_bytes: self.config.capacity_bytes,
+                predecessor: self.config.predecessor,
             },
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));

@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use super::Event;
 use super::client::{Client, Context};
 use super::codec::Codec;
+use super::lease_file::LeaseFile;
 use super::links::{LinkEvent, Links};
 use super::process::HugePagePolicy;
 use super::trainer::Trainer;
@@ -111,7 +112,11 @@ impl EventLoop {
         })
     }
 
-    pub fn run_until_drained(mut self, trainer: &Trainer) -> io::Result<()> {
+    pub fn run_until_drained(
+        mut self,
+        trainer: &Trainer,
+        mut lease_file: Option<&mut LeaseFile>,
+    ) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
         while !self.context.engine.is_drained() {
             if self.signal_count > 1 {
@@ -119,6 +124,10 @@ impl EventLoop {
             }
             self.run_round(&mut events, Time::MAX)?;
             trainer.exchange_work(&mut self.context.engine);
+            if let Some((file, lease)) = lease_file.as_mut().zip(self.context.engine.get_lease_id())
+            {
+                file.record_lease(lease);
+            }
         }
         // Clients should learn the successors from here, which saves them a query to the ledger.
         let exit_at = self.context.now + EXIT_TIMEOUT;

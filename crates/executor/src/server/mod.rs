@@ -9,6 +9,7 @@ mod codec;
 mod congestion;
 mod event_loop;
 mod http;
+mod lease_file;
 mod links;
 mod mismatches;
 mod process;
@@ -26,6 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
 use self::event_loop::{EventLoop, WAKER_TOKEN};
+use self::lease_file::LeaseFile;
 use self::links::{LinkEvent, Links};
 use self::mismatches::Mismatches;
 use crate::engine::{DEFAULT_TRAINING_BYTES, Engine, EngineConfig, EngineStatus};
@@ -62,6 +64,9 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         leasehold_os::pin_to_core(core)?;
     }
     let huge_pages = process::HugePagePolicy::new();
+    let lease_file =
+        config.lease_file.as_deref().map(|path| LeaseFile::open(path, config.chain_id));
+    let mut lease_file = lease_file.transpose()?.flatten();
     let engine = Engine::new(EngineConfig {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
@@ -72,6 +77,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         key: config.load_key()?,
         voter_count: config.voters.len(),
         seed: rand::random(),
+        predecessor: lease_file.as_ref().and_then(|file| file.predecessor),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
@@ -99,7 +105,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let connector = Connector::new(config.load_client_tls()?);
     let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
     let result = EventLoop::new(&config, engine, poll, tls, links, events, huge_pages)?
-        .run_until_drained(&trainer);
+        .run_until_drained(&trainer, lease_file.as_mut());
     runtime.shutdown_background();
     result
 }

@@ -354,5 +354,6 @@ fn create_engine(seed: u64) -> Engine {
         key: create_key(2),
         voter_count: VOTER_COUNT,
         seed,
+        predecessor: None,
     })
 }

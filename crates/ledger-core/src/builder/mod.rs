@@ -239,6 +239,8 @@ impl Builder {
         self.apply_credited_commits(&mut block, &renewed_leases);
         self.serve_guaranteed_shares(now, &mut block);
         self.serve_surplus(now, &mut block);
+        // A registration can have expired its predecessor.
+        self.apply_reassignments(&mut block);
         for (class, queue) in &self.queues {
             let average = &mut self.average_writes[*class];
             *average += AVERAGE_GAIN * (f64::from(block.queued_writes[*class]) - *average);

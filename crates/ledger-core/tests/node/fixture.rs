@@ -165,7 +165,13 @@ impl Node {
         let (executor, address) = ("executor-1".to_owned(), "localhost:1".to_owned());
         self.submit_body(
             EXECUTOR,
-            Body::Register { executor, address, capacity: 10_000, capacity_bytes: u64::MAX },
+            Body::Register {
+                executor,
+                address,
+                capacity: 10_000,
+                capacity_bytes: u64::MAX,
+                predecessor: None,
+            },
         );
         self.run_block();
         let lease = self.get_view().state.iterate_leases().last().unwrap().info.id;

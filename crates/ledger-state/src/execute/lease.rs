@@ -72,15 +72,23 @@ impl PendingBlock {
         executor: &str,
         address: &str,
         (capacity, capacity_bytes): (u32, u64),
+        predecessor: Option<LeaseId>,
     ) -> Result<Effect, Error> {
         let parameters = self.state.header.parameters;
-        if self.state.leases.len() >= parameters.max_leases as usize {
+        // Any other lease is ignored, because a refusal would leave the executor without one.
+        let predecessor = predecessor.filter(|&id| {
+            self.state.find_lease(id).is_some_and(|lease| lease.principal == principal)
+        });
+        if predecessor.is_none() && self.state.leases.len() >= parameters.max_leases as usize {
             let reason = format!("the ledger has max_leases = {} leases", parameters.max_leases);
             return Err(create_overload_error(reason));
         }
         let id = LeaseId(self.state.header.last_lease_id + 1);
         if !self.state.is_replaying_version_2() {
             self.state.claim_executor_name(executor, principal, id)?;
+        }
+        if let Some(predecessor) = predecessor {
+            self.end_lease(predecessor);
         }
         self.state.header.last_lease_id = id.0;
         let expiry_height = self.get_height() + parameters.lease_ttl_blocks;

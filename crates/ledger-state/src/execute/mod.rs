@@ -270,9 +270,15 @@ impl PendingBlock {
             Body::CloseSlots { delegation, slots } => {
                 self.apply_close_slots(signer, *delegation, *slots)
             }
-            Body::Register { executor, address, capacity, capacity_bytes } => {
+            Body::Register { executor, address, capacity, capacity_bytes, predecessor } => {
                 let signer = (signer, transaction.signer);
-                self.apply_register(signer, executor, address, (*capacity, *capacity_bytes))
+                self.apply_register(
+                    signer,
+                    executor,
+                    address,
+                    (*capacity, *capacity_bytes),
+                    *predecessor,
+                )
             }
             Body::Reconfigure { lease, changes } => self.apply_reconfiguration(*lease, changes),
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),

@@ -79,6 +79,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         address: "127.0.0.1:1".to_owned(),
         capacity,
         capacity_bytes: u64::MAX,
+        predecessor: None,
     }
 }
 

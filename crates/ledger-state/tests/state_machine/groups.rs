@@ -190,7 +190,16 @@ fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
     let mut ledger = Ledger::new();
     let register = |index: u64| {
         let (executor, address) = (format!("executor-{index}"), format!("host-{}:1", index / 2));
-        (EXECUTOR, Body::Register { executor, address, capacity: 100, capacity_bytes: u64::MAX })
+        (
+            EXECUTOR,
+            Body::Register {
+                executor,
+                address,
+                capacity: 100,
+                capacity_bytes: u64::MAX,
+                predecessor: None,
+            },
+        )
     };
     ledger.submit_all((0..8).map(register).collect());
     ledger.healthy_leases = (1..=8).map(LeaseId).collect();
@@ -223,4 +232,14 @@ fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
         ledger.advance_blocks(1);
     }
     assert_eq!(ledger.state.iterate_groups().count(), 28);
+}
+
+#[test]
+fn promotes_the_standby_when_the_primarys_executor_restarts() {
+    let mut pair = Pair::new();
+    let mut register = create_register("first", 100);
+    let Body::Register { predecessor, .. } = &mut register else { unreachable!() };
+    *predecessor = Some(pair.primary);
+    pair.ledger.submit(EXECUTOR, register).unwrap();
+    assert_eq!((pair.get_info().assignment.lease, pair.get_info().end), (pair.standby, None));
 }

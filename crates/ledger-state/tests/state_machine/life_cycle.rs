@@ -318,3 +318,36 @@ fn cleanup_keeps_up_with_full_blocks_of_delegations() {
     ledger.skip_blocks(13);
     assert_eq!(ledger.state.get_key_count(), 0);
 }
+
+#[test]
+fn registration_expires_only_a_live_predecessor_of_the_same_principal() {
+    let mut ledger = Ledger::with_parameters(Parameters { max_leases: 3, ..Parameters::default() });
+    let lease = ledger.register_lease("first");
+    let number = ledger.delegate_keys("match", &["a"]).number;
+    let changes = vec![PrincipalChange::Grant(Permission::Execute)];
+    ledger.submit(ADMINISTRATOR, Body::Administer { principal: "other".into(), changes }).unwrap();
+    let register = |executor: &str, dead_lease| {
+        let mut body = create_register(executor, 10);
+        if let Body::Register { predecessor, .. } = &mut body {
+            *predecessor = Some(dead_lease);
+        }
+        body
+    };
+    ledger.submit(OTHER_OWNER, register("second", lease)).unwrap();
+    // The name is another principal's, and a refused transaction changes nothing.
+    assert_matches!(
+        ledger.submit(EXECUTOR, register("second", lease)),
+        Err(Error::Unauthorized(_))
+    );
+    ledger.submit(EXECUTOR, register("third", LeaseId(99))).unwrap();
+    assert!(ledger.state.is_active(number));
+
+    // The ledger is full, and the key has been rotated since.
+    ledger.submit(SECOND_EXECUTOR, register("first", lease)).unwrap();
+    assert!(ledger.state.has_lease_ended(lease));
+    assert_eq!(ledger.get_end(number), (true, EndReason::LeaseExpired, Continuation::Resumable));
+    assert_matches!(
+        ledger.submit(EXECUTOR, register("first", lease)),
+        Err(Error::Overloaded { .. })
+    );
+}

@@ -107,7 +107,10 @@ fn balances_and_limits_the_bytes_of_each_lease() {
     let register = |record_count: u64| {
         let capacity_bytes = record_count * limits::MAX_RECORD_BYTES as u64 + 100;
         let (executor, address) = (record_count.to_string(), "host:1".to_owned());
-        (EXECUTOR, Body::Register { executor, address, capacity: 1000, capacity_bytes })
+        (
+            EXECUTOR,
+            Body::Register { executor, address, capacity: 1000, capacity_bytes, predecessor: None },
+        )
     };
     ledger.submit_all(vec![register(2), register(6)]);
     ledger.submit_all(requests[..4].to_vec());

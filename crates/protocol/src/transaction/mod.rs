@@ -66,6 +66,9 @@ pub enum Body {
         capacity: u32,
         /// The limit on `LeaseInfo::byte_count`.
         capacity_bytes: u64,
+        /// A lease whose process is known to be dead. If it is live and the signer's principal
+        /// registered it, it expires first.
+        predecessor: Option<LeaseId>,
     },
     /// Signed with the key that registered the lease.
     Commit(Commit),

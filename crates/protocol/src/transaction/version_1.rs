@@ -88,9 +88,13 @@ impl From<Body> for super::Body {
             }
             Body::Close(numbers) => Self::Close(numbers),
             Body::CloseSlots { delegation, slots } => Self::CloseSlots { delegation, slots },
-            Body::Register { executor, address, capacity } => {
-                Self::Register { executor, address, capacity, capacity_bytes: u64::MAX }
-            }
+            Body::Register { executor, address, capacity } => Self::Register {
+                executor,
+                address,
+                capacity,
+                capacity_bytes: u64::MAX,
+                predecessor: None,
+            },
             Body::Commit(old) => Self::Commit(super::Commit {
                 lease: old.lease,
                 reference_height: old.reference_height,
