@@ -252,7 +252,10 @@ impl Checkpointer {
     pub fn send_renewal(&mut self, context: &mut CommitContext<'_>) {
         // It may be too late for the next block, so it counts as pending for one more.
         let mut plan = Plan { is_renewal: true, ..Plan::new(context.height + 2, 1, context.now) };
-        self.run_slice(context, &mut plan);
+        let max_bytes = context.delegations.get_budget().max_write_bytes as usize;
+        if context.voters.uplink.is_quick(max_bytes, context.now) {
+            self.run_slice(context, &mut plan);
+        }
         if plan.packer.is_empty() && self.commits.upload.is_stalled() {
             return tracing::warn!(
                 "not renewing the lease, because checkpoints do not reach the ledger"

@@ -53,9 +53,7 @@ impl FlowWindow {
     /// Forgets the transfers of the previous connection. The new one probably has the same
     /// bottleneck, so a small window and a measured bandwidth stay.
     pub fn reset(&mut self, now: Time) {
-        let is_late = |oldest: &Transfer| now >= oldest.send_time + BACKLOG_TIMEOUT / 2;
-        let is_overrun = self.transfers.front().is_some_and(is_late);
-        let max_bytes = if is_overrun { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
+        let max_bytes = if self.is_late(now) { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
         *self = Self {
             window_bytes: self.window_bytes.min(max_bytes),
             limiting_bytes_per_s: self.limiting_bytes_per_s,
@@ -66,6 +64,11 @@ impl FlowWindow {
     /// Whether more is unanswered than any link carries quickly.
     pub fn has_backlog(&self) -> bool {
         self.backlog_bytes > MIN_WINDOW_BYTES / 2
+    }
+
+    /// Whether a transfer has been unanswered for far longer than the target delay.
+    pub fn is_late(&self, now: Time) -> bool {
+        self.transfers.front().is_some_and(|oldest| now >= oldest.send_time + BACKLOG_TIMEOUT / 2)
     }
 
     pub fn is_unanswered(&self, id: RequestId) -> bool {

@@ -44,6 +44,14 @@ impl Uplink {
         self.window.has_backlog()
     }
 
+    /// Whether a renewal of `byte_count` bytes would arrive within about a block. Otherwise full
+    /// renewals would be sent faster than they leave.
+    pub fn is_quick(&self, byte_count: usize, now: Time) -> bool {
+        let min_bytes_per_s = byte_count as f64 / BLOCK_TIME.as_secs_f64();
+        !self.window.is_late(now)
+            && self.window.get_limiting_bytes_per_s().is_none_or(|rate| rate >= min_bytes_per_s)
+    }
+
     pub fn push_commit(&mut self, id: RequestId, encoding: Bytes) {
         if !self.is_queued(id) {
             self.queue.push_back((id, encoding));
