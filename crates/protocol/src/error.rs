@@ -61,6 +61,10 @@ pub enum Error {
     BeyondEnd { counter: Counter, position: u64, end: u64 },
     #[error("the name {name:?} cannot be used again, because {reason}; choose another name")]
     NameUsed { name: String, reason: String },
+    #[error("the program rejected the call: {0}")]
+    ProgramRejected(String),
+    #[error("the program trapped: {0}")]
+    ProgramTrapped(String),
 }
 
 /// A kind of position from which a client continues to read.
@@ -121,6 +125,8 @@ impl Error {
             Self::ChainMismatch(_) => "chain_mismatch",
             Self::BeyondEnd { .. } => "height_not_reached",
             Self::NameUsed { .. } => "name_used",
+            Self::ProgramRejected(_) => "program_rejected",
+            Self::ProgramTrapped(_) => "program_trapped",
         }
     }
 }

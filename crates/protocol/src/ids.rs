@@ -210,6 +210,10 @@ define_byte_array! {
     StateHash(16)
 }
 define_byte_array! {
+    /// The BLAKE3 hash of a program's WebAssembly module.
+    ProgramHash(32)
+}
+define_byte_array! {
     /// A BLAKE3 hash of a file.
     FileHash(32)
 }

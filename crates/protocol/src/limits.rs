@@ -37,6 +37,11 @@ pub const MAX_TRANSACTION_BYTES: usize = 1024 * 1024;
 /// Everything in a commit except record values, for its one largest possible checkpoint.
 pub const MAX_CHECKPOINT_OVERHEAD_BYTES: usize = 20 * 1024;
 
+pub const MAX_MODULE_BYTES: usize = 512 * 1024;
+/// Applies to the input of a call, and to its reply.
+pub const MAX_CALL_BYTES: usize = 16 * 1024;
+pub const MIN_TICK_PERIOD_MS: u32 = 10;
+
 /// A frame that a server accepts.
 pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_TRANSACTION_BYTES + 1024;
 /// A frame that a client accepts: a read of `MAX_RECORDS` full records, or a block of a watch.

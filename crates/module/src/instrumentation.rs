@@ -1,0 +1,338 @@
+//! Rewrites a module so that one instance can serve every match of its program.
+//!
+//! This is the boundary between those matches. After the rewrite:
+//!
+//! - Every write first sets *marks* in a second memory, which the module's own code cannot name:
+//!   one for its block and one for its page. The runtime restores the marked blocks after a call.
+//! - The memory has a fixed size. `memory.size` and `memory.grow` use a global instead.
+//! - The entry point resets all mutable globals to their values after the start function.
+//! - A NaN becomes canonical wherever its bits could be observed, since those differ between CPUs.
+
+use leasehold_protocol::Error;
+use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
+use wasm_encoder::{
+    BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection,
+    GlobalSection, GlobalType, InstructionSink, MemArg, MemorySection, MemoryType, Module,
+    RawSection, SectionId, TypeSection, ValType,
+};
+use wasmparser::{FunctionBody, Operator, Parser, Payload};
+
+use crate::{CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES};
+
+pub const BLOCK_BYTES: usize = 256;
+/// A store marks only the block in which it starts, and ends at most this far beyond it.
+pub const MAX_OVERHANG_BYTES: usize = 8;
+/// The marks of pages start at 0. Those of blocks end with their memory, so that a write beyond
+/// the guest's memory traps at its first mark.
+pub const BLOCK_MARKS_OFFSET: usize = PAGE_BYTES - MEMORY_PAGES * PAGE_BYTES / BLOCK_BYTES;
+pub const MARKS_EXPORT: &str = "marks";
+/// Runs the start function, and saves the globals. It has the type of [`CALL_EXPORT`].
+pub const INITIALIZE_EXPORT: &str = "initialize";
+
+const MARKS_MEMORY: u32 = 1;
+
+type Result<T> = std::result::Result<T, reencode::Error>;
+
+/// Validates `module`, and returns its instrumented form.
+pub fn instrument_module(module: &[u8]) -> std::result::Result<Vec<u8>, Error> {
+    crate::validate_module(module)?;
+    let rewritten = Rewriter::default().rewrite_module(module);
+    rewritten.map_err(|error| Error::Invalid(format!("cannot instrument the module: {error}")))
+}
+
+/// Additions go to the end of each index space, so the module's own indexes stay valid.
+#[derive(Default)]
+struct Rewriter<'a> {
+    types: TypeSection,
+    functions: FunctionSection,
+    globals: GlobalSection,
+    unchanged: Vec<RawSection<'a>>,
+    bodies: Vec<FunctionBody<'a>>,
+    /// By type index.
+    parameter_counts: Vec<u32>,
+    /// By body.
+    type_indexes: Vec<u32>,
+    import_count: u32,
+    mutable_globals: Vec<(u32, GlobalType, ConstExpr)>,
+    initial_pages: i32,
+    max_pages: i32,
+    call_function: u32,
+    start_function: Option<u32>,
+}
+
+/// The indexes of what the rewritten functions refer to.
+#[derive(Clone, Copy)]
+struct Additions {
+    page_count_global: u32,
+    mark_range_function: u32,
+    grow_function: u32,
+}
+
+impl<'a> Rewriter<'a> {
+    fn rewrite_module(mut self, module: &'a [u8]) -> Result<Vec<u8>> {
+        for payload in Parser::new(0).parse_all(module) {
+            self.read_payload(module, payload?)?;
+        }
+        let first_function = self.import_count + self.functions.len();
+        let additions = Additions {
+            page_count_global: self.globals.len(),
+            mark_range_function: first_function,
+            grow_function: first_function + 1,
+        };
+        let mut code = CodeSection::new();
+        for (body, &type_index) in self.bodies.iter().zip(&self.type_indexes) {
+            let parameter_count = self.parameter_counts[type_index as usize];
+            code.function(&rewrite_function(body, parameter_count, additions)?);
+        }
+        let grow = create_grow_function(additions.page_count_global, self.max_pages);
+        let (initialize, call) = self.create_entry_points();
+        let signatures = [(2, 0), (1, 1), (1, 0), (1, 0)];
+        for (function, (parameter_count, result_count)) in
+            [create_mark_range_function(), grow, initialize, call].iter().zip(signatures)
+        {
+            self.functions.function(self.parameter_counts.len() as u32);
+            self.parameter_counts.push(parameter_count as u32);
+            let [parameters, results] =
+                [parameter_count, result_count].map(|count| vec![ValType::I32; count]);
+            self.types.ty().function(parameters, results);
+            code.function(function);
+        }
+        let mut exports = ExportSection::new();
+        exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
+        exports.export(MARKS_EXPORT, ExportKind::Memory, MARKS_MEMORY);
+        exports.export(INITIALIZE_EXPORT, ExportKind::Func, first_function + 2);
+        exports.export(CALL_EXPORT, ExportKind::Func, first_function + 3);
+        Ok(self.assemble_module(&exports, &code))
+    }
+
+    fn read_payload(&mut self, module: &'a [u8], payload: Payload<'a>) -> Result<()> {
+        if let Payload::ImportSection(_)
+        | Payload::TableSection(_)
+        | Payload::ElementSection(_)
+        | Payload::DataSection(_) = payload
+            && let Some((id, range)) = payload.as_section()
+        {
+            self.unchanged.push(RawSection { id, data: &module[range] });
+        }
+        match payload {
+            Payload::TypeSection(reader) => {
+                for function_type in reader.clone().into_iter_err_on_gc_types() {
+                    self.parameter_counts.push(function_type?.params().len() as u32);
+                }
+                RoundtripReencoder.parse_type_section(&mut self.types, reader)?;
+            }
+            Payload::ImportSection(reader) => {
+                self.import_count = reader.into_imports().count() as u32;
+            }
+            Payload::FunctionSection(reader) => {
+                for type_index in reader {
+                    let type_index = type_index?;
+                    self.functions.function(type_index);
+                    self.type_indexes.push(type_index);
+                }
+            }
+            Payload::MemorySection(reader) => {
+                for memory in reader {
+                    let memory = memory?;
+                    self.initial_pages = memory.initial as i32;
+                    self.max_pages =
+                        memory.maximum.unwrap_or(u64::MAX).min(MAX_GUEST_PAGES as u64) as i32;
+                }
+            }
+            Payload::GlobalSection(reader) => {
+                for global in reader {
+                    let global = global?;
+                    let global_type = RoundtripReencoder.global_type(global.ty)?;
+                    self.add_global(global_type, RoundtripReencoder.const_expr(global.init_expr)?);
+                }
+            }
+            Payload::ExportSection(reader) => {
+                for export in reader {
+                    let export = export?;
+                    if export.name == CALL_EXPORT {
+                        self.call_function = export.index;
+                    }
+                }
+            }
+            Payload::StartSection { func, .. } => self.start_function = Some(func),
+            Payload::CodeSectionEntry(body) => self.bodies.push(body),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn add_global(&mut self, global_type: GlobalType, value: ConstExpr) {
+        let index = self.globals.len();
+        self.globals.global(global_type, &value);
+        self.mutable_globals.extend(global_type.mutable.then_some((index, global_type, value)));
+    }
+
+    /// Adds the page count and a saved copy of each mutable global. Returns the functions that
+    /// initialize the instance and that make a call.
+    fn create_entry_points(&mut self) -> (Function, Function) {
+        let page_count_type = GlobalType { val_type: ValType::I32, mutable: true, shared: false };
+        self.add_global(page_count_type, ConstExpr::i32_const(self.initial_pages));
+        let (mut initialize, mut call) = (Function::new([]), Function::new([]));
+        if let Some(start_function) = self.start_function {
+            initialize.instructions().call(start_function);
+        }
+        for (index, global_type, value) in &self.mutable_globals {
+            let saved_index = self.globals.len();
+            self.globals.global(*global_type, value);
+            initialize.instructions().global_get(*index).global_set(saved_index);
+            call.instructions().global_get(saved_index).global_set(*index);
+        }
+        initialize.instructions().end();
+        call.instructions().local_get(0).call(self.call_function).end();
+        (initialize, call)
+    }
+
+    fn assemble_module(&self, exports: &ExportSection, code: &CodeSection) -> Vec<u8> {
+        let mut memories = MemorySection::new();
+        for page_count in [MEMORY_PAGES as u64, 1] {
+            memories.memory(MemoryType {
+                minimum: page_count,
+                maximum: Some(page_count),
+                memory64: false,
+                shared: false,
+                page_size_log2: None,
+            });
+        }
+        let copy_section = |module: &mut Module, id: SectionId| {
+            for section in self.unchanged.iter().filter(|section| section.id == u8::from(id)) {
+                module.section(section);
+            }
+        };
+        let mut module = Module::new();
+        copy_section(module.section(&self.types), SectionId::Import);
+        copy_section(module.section(&self.functions), SectionId::Table);
+        module.section(&memories).section(&self.globals);
+        copy_section(module.section(exports), SectionId::Element);
+        copy_section(module.section(code), SectionId::Data);
+        module.finish()
+    }
+}
+
+/// The indexes of the locals that every function gains.
+struct Scratch {
+    address: u32,
+    length: u32,
+    i32: u32,
+    i64: u32,
+    f32: u32,
+    f64: u32,
+}
+
+fn rewrite_function(
+    body: &FunctionBody<'_>,
+    parameter_count: u32,
+    additions: Additions,
+) -> Result<Function> {
+    let (mut locals, mut first) = (Vec::new(), parameter_count);
+    for declaration in body.get_locals_reader()? {
+        let (count, value_type) = declaration?;
+        locals.push((count, RoundtripReencoder.val_type(value_type)?));
+        first += count;
+    }
+    locals.extend([(3, ValType::I32), (1, ValType::I64), (1, ValType::F32), (1, ValType::F64)]);
+    let [address, length, i32, i64, f32, f64] = std::array::from_fn(|index| first + index as u32);
+    let scratch = Scratch { address, length, i32, i64, f32, f64 };
+    let mut function = Function::new(locals);
+    for operator in body.get_operators_reader()? {
+        let (operator, sink) = (operator?, &mut function.instructions());
+        match operator {
+            Operator::MemorySize { .. } => _ = sink.global_get(additions.page_count_global),
+            Operator::MemoryGrow { .. } => _ = sink.call(additions.grow_function),
+            _ => {
+                canonicalize_operand(sink, &operator, &scratch);
+                mark_write(sink, &operator, &scratch, additions);
+                function.instruction(&RoundtripReencoder.instruction(operator)?);
+            }
+        }
+    }
+    Ok(function)
+}
+
+/// If `operator` reveals the bits of its last operand, replaces a NaN there with the canonical one.
+fn canonicalize_operand(
+    sink: &mut InstructionSink<'_>,
+    operator: &Operator<'_>,
+    scratch: &Scratch,
+) {
+    let &Scratch { f32, f64, .. } = scratch;
+    match operator {
+        Operator::F32Store { .. } | Operator::I32ReinterpretF32 | Operator::F32Copysign => {
+            sink.local_tee(f32).f32_const(f32::from_bits(0x7fc0 << 16).into());
+            sink.local_get(f32).local_get(f32).f32_eq().select();
+        }
+        Operator::F64Store { .. } | Operator::I64ReinterpretF64 | Operator::F64Copysign => {
+            sink.local_tee(f64).f64_const(f64::from_bits(0x7ff8 << 48).into());
+            sink.local_get(f64).local_get(f64).f64_eq().select();
+        }
+        _ => {}
+    }
+}
+
+/// If `operator` writes memory, marks its target. If the address wraps, the write itself traps.
+fn mark_write(
+    sink: &mut InstructionSink<'_>,
+    operator: &Operator<'_>,
+    scratch: &Scratch,
+    additions: Additions,
+) {
+    use Operator::*;
+    let &Scratch { address, length, .. } = scratch;
+    let (value, memarg) = match operator {
+        I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => (scratch.i32, memarg),
+        I64Store { memarg }
+        | I64Store8 { memarg }
+        | I64Store16 { memarg }
+        | I64Store32 { memarg } => (scratch.i64, memarg),
+        F32Store { memarg } => (scratch.f32, memarg),
+        F64Store { memarg } => (scratch.f64, memarg),
+        MemoryCopy { .. } | MemoryFill { .. } => {
+            sink.local_set(length).local_set(scratch.i32).local_tee(address);
+            sink.local_get(address).local_get(length).call(additions.mark_range_function);
+            sink.local_get(scratch.i32).local_get(length);
+            return;
+        }
+        _ => return,
+    };
+    sink.local_set(value).local_tee(address);
+    if memarg.offset != 0 {
+        sink.local_get(address).i32_const(memarg.offset as i32).i32_add().local_set(address);
+    }
+    mark_address(sink, address);
+    sink.local_get(value);
+}
+
+fn mark_address(sink: &mut InstructionSink<'_>, address: u32) {
+    for (unit_bytes, offset) in [(BLOCK_BYTES, BLOCK_MARKS_OFFSET as u64), (PAGE_BYTES, 0)] {
+        sink.local_get(address).i32_const(unit_bytes.ilog2() as i32).i32_shr_u();
+        sink.i32_const(1).i32_store8(MemArg { offset, align: 0, memory_index: MARKS_MEMORY });
+    }
+}
+
+/// Takes an address and a length. Its loop also makes a bulk write cost fuel by its size.
+fn create_mark_range_function() -> Function {
+    let (address, length, end) = (0, 1, 2);
+    let mut function = Function::new([(1, ValType::I32)]);
+    let sink = &mut function.instructions();
+    sink.local_get(length).i32_eqz().br_if(0);
+    sink.local_get(address).local_get(length).i32_add().local_set(end);
+    sink.local_get(address).i32_const(-(BLOCK_BYTES as i32)).i32_and().local_set(address);
+    mark_address(sink.loop_(BlockType::Empty), address);
+    sink.local_get(address).i32_const(BLOCK_BYTES as i32).i32_add().local_tee(address);
+    sink.local_get(end).i32_lt_u().br_if(0).end().end();
+    function
+}
+
+fn create_grow_function(page_count: u32, max_pages: i32) -> Function {
+    let mut function = Function::new([]);
+    let sink = &mut function.instructions();
+    sink.local_get(0).i32_const(max_pages).global_get(page_count).i32_sub().i32_gt_u();
+    sink.if_(BlockType::Empty).i32_const(-1).return_().end();
+    sink.global_get(page_count).global_get(page_count).local_get(0).i32_add();
+    sink.global_set(page_count).end();
+    function
+}

@@ -1,0 +1,40 @@
+//! Programs: WebAssembly modules that an executor runs for a delegation.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MIN_TICK_PERIOD_MS;
+use crate::{Error, ProgramHash};
+
+/// Starts a transaction that is a call, whose other bytes are the input. No operation has this kind.
+pub const CALL_MARKER: u8 = 0x7e;
+
+/// Returns the input, if `transaction` is a call.
+#[inline]
+pub fn parse_call(transaction: &[u8]) -> Option<&[u8]> {
+    transaction.strip_prefix(&[CALL_MARKER])
+}
+
+impl ProgramHash {
+    pub fn compute(module: &[u8]) -> Self {
+        Self(blake3::hash(module).into())
+    }
+}
+
+/// The program of a delegation and of all its successors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramTerms {
+    /// The delegation's owner has deployed it.
+    pub hash: ProgramHash,
+    pub tick_period_ms: Option<u32>,
+}
+
+impl ProgramTerms {
+    pub fn check_limits(&self) -> Result<(), Error> {
+        match self.tick_period_ms {
+            Some(period_ms) if period_ms < MIN_TICK_PERIOD_MS => Err(Error::Invalid(format!(
+                "the tick period is {period_ms} ms, below the minimum of {MIN_TICK_PERIOD_MS}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}

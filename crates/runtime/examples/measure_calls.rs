@@ -1,0 +1,50 @@
+//! Times the benchmark's game natively and as a program, over 10,000 matches of 50 records.
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use leasehold_protocol::{KeyList, KeyTable, RecordSet, Sequence, apply_write_set};
+use leasehold_runtime::{Call, Cause, Output, Program};
+use leasehold_skirmish::{MODULE, rules};
+use rand::prelude::*;
+
+const MATCH_COUNT: usize = 10_000;
+const ROUND_COUNT: usize = 20;
+const TICK: Cause = Cause::Tick { number: 1, elapsed_periods: 1, period_ms: 100 };
+const INPUT: Cause = Cause::Input { slot: 1, input: &[1, 2, 3, 4, 5] };
+
+/// Prints the fastest round, since noise only adds time.
+fn measure_rounds(name: &str, matches: &mut [RecordSet], mut run_call: impl FnMut(&mut RecordSet)) {
+    let durations = (0..ROUND_COUNT).map(|_| {
+        let start = Instant::now();
+        matches.iter_mut().for_each(&mut run_call);
+        start.elapsed() / MATCH_COUNT as u32
+    });
+    println!("{name}: {:?}", durations.min().unwrap_or_default());
+}
+
+fn main() -> Result<(), leasehold_protocol::Error> {
+    let mut random = StdRng::seed_from_u64(1);
+    let keys = KeyTable::new(KeyList::new((0..50).map(|index| format!("unit/{index}")))?);
+    let mut create_match = || (0..50).map(|_| Some(random.random::<[u8; 64]>())).collect();
+    let mut matches: Vec<RecordSet> = (0..MATCH_COUNT).map(|_| create_match()).collect();
+    let start = Instant::now();
+    let (mut program, mut output) = (Program::compile(MODULE)?, Output::default());
+    println!("compilation: {:?}", start.elapsed());
+
+    measure_rounds("native tick", &mut matches, |records| {
+        rules::apply_tick(records.get_buffers_mut().1.chunks_mut(64));
+    });
+    measure_rounds("native input", &mut matches, |records| {
+        _ = rules::apply_input(records.get_buffers_mut().1.chunks_mut(64), 1, black_box(&[1; 5]));
+    });
+    for (name, cause) in [("program tick", TICK), ("program input", INPUT)] {
+        measure_rounds(name, &mut matches, |records| {
+            let call = Call { cause, sequence: Sequence(1), match_seed: 0, keys: &keys, records };
+            program.run_call(&call, &mut output).expect("the game does not fail");
+            apply_write_set(records, &keys, &output.operations, drop).expect("the writes fit");
+        });
+        println!("  fuel: {}, write set: {} bytes", output.fuel, output.operations.len());
+    }
+    Ok(())
+}

@@ -1,0 +1,90 @@
+//! The frame of ABI version 1: a header, the record table, the input and the values.
+
+use std::ops::Range;
+
+use leasehold_module::{MAX_GUEST_PAGES, MEMORY_PAGES, PAGE_BYTES};
+use leasehold_protocol::limits::{MAX_CALL_BYTES, MAX_DELEGATION_BYTES, MAX_RECORDS};
+
+use crate::{Call, Cause};
+
+pub(crate) const FRAME_START: usize = MAX_GUEST_PAGES * PAGE_BYTES;
+pub(crate) const ABSENT: u32 = u32::MAX;
+const HEADER_BYTES: usize = 48;
+const TABLE_START: usize = FRAME_START + HEADER_BYTES;
+const SPAN_BYTES: usize = 8;
+const ALIGNMENT: usize = 8;
+const TIMER_SLOT: u32 = u32::MAX;
+
+const _: () = assert!(
+    TABLE_START
+        + (MAX_RECORDS + 1) * (SPAN_BYTES + ALIGNMENT)
+        + MAX_CALL_BYTES
+        + MAX_DELEGATION_BYTES
+        < MEMORY_PAGES * PAGE_BYTES
+);
+
+/// Writes the frame into zeroed memory, and returns its range. Its bytes depend on the values
+/// alone, not on where the record set keeps them.
+pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Range<usize> {
+    let (slot, input, tick, elapsed_periods, period_ms) = match call.cause {
+        Cause::Input { slot, input } => (slot.into(), input, 0, 0, 0),
+        Cause::Tick { number, elapsed_periods, period_ms } => {
+            (TIMER_SLOT, &[][..], number, elapsed_periods, period_ms)
+        }
+    };
+    let record_count = call.records.len();
+    let input_start = TABLE_START + record_count * SPAN_BYTES;
+    let header = [
+        call.sequence.0,
+        derive_seed(call),
+        tick,
+        join_words(elapsed_periods, period_ms),
+        join_words(slot, record_count as u32),
+        join_words(input_start as u32, input.len() as u32),
+    ];
+    memory[FRAME_START..TABLE_START].copy_from_slice(header.map(u64::to_le_bytes).as_flattened());
+    memory[input_start..][..input.len()].copy_from_slice(input);
+
+    let (spans, data) = call.records.get_buffers();
+    // Values that are adjacent on both sides are copied together. The run ends at `end`.
+    let (mut run, mut end) = (0..0, input_start + input.len());
+    for (index, range) in spans.iter().map(|span| span.to_range()).enumerate() {
+        let mut entry = join_words(0, ABSENT);
+        if range.end <= data.len() {
+            if range.start != run.end || !end.is_multiple_of(ALIGNMENT) {
+                memory[end - run.len()..end].copy_from_slice(&data[run]);
+                (run, end) = (range.start..range.start, end.next_multiple_of(ALIGNMENT));
+            }
+            entry = join_words(end as u32, range.len() as u32);
+            (run.end, end) = (range.end, end + range.len());
+        }
+        memory[TABLE_START + index * SPAN_BYTES..][..SPAN_BYTES]
+            .copy_from_slice(&entry.to_le_bytes());
+    }
+    memory[end - run.len()..end].copy_from_slice(&data[run]);
+    FRAME_START..end
+}
+
+/// Yields the address and the length of each record, as the program has left them.
+#[inline]
+pub(crate) fn iterate_table(
+    memory: &[u8],
+    record_count: usize,
+) -> impl Iterator<Item = (u32, u32)> {
+    let entries = memory[TABLE_START..].as_chunks::<SPAN_BYTES>().0[..record_count].iter();
+    entries
+        .map(|&entry| u64::from_le_bytes(entry))
+        .map(|entry| (entry as u32, (entry >> 32) as u32))
+}
+
+fn join_words(low: u32, high: u32) -> u64 {
+    u64::from(low) | u64::from(high) << 32
+}
+
+/// The finalizer of MurmurHash3, so that the streams of consecutive calls are unrelated.
+fn derive_seed(call: &Call<'_>) -> u64 {
+    let mut value = call.match_seed ^ call.sequence.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    value = (value ^ (value >> 33)).wrapping_mul(0xff51_afd7_ed55_8ccd);
+    value = (value ^ (value >> 33)).wrapping_mul(0xc4ce_b9fe_1a85_ec53);
+    value ^ (value >> 33)
+}

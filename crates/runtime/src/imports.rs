@@ -1,0 +1,183 @@
+//! The functions that a module may import. They only collect effects, and cost fuel by size.
+
+use leasehold_module::IMPORT_MODULE;
+use leasehold_protocol::limits::{
+    MAX_CALL_BYTES, MAX_CREDITS, MAX_RECORD_BYTES, MAX_RECORDS, MAX_RESULT_BYTES,
+};
+use leasehold_protocol::{Error, KeyList, RecordIndex, check_key, check_limit};
+use wasmtime::{Engine, Linker, Memory, Result, Trap};
+
+use crate::frame::ABSENT;
+
+const IMPORT_FUEL: u64 = 200;
+/// `find_key` compares its argument with every key.
+const FUEL_PER_KEY: u64 = 8;
+const MAX_MESSAGE_BYTES: usize = 512;
+const MAX_LOG_LINES: usize = 8;
+
+type Caller<'a> = wasmtime::Caller<'a, HostState>;
+
+#[derive(Default)]
+pub(crate) struct HostState {
+    /// `None` while the start function runs, which has no delegation.
+    pub memory: Option<Memory>,
+    pub keys: Option<KeyList>,
+    pub record_count: usize,
+    pub effects: Effects,
+}
+
+/// What the present call has asked for.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub created: Vec<(String, Vec<u8>)>,
+    pub released: Vec<RecordIndex>,
+    pub credits: Vec<(RecordIndex, String, u64)>,
+    pub result: Option<Vec<u8>>,
+    pub reply: Option<Vec<u8>>,
+    pub rejection: Option<String>,
+    pub log_lines: Vec<String>,
+}
+
+pub(crate) fn create_linker(engine: &Engine) -> Result<Linker<HostState>> {
+    let mut linker = Linker::new(engine);
+    linker
+        .func_wrap(IMPORT_MODULE, "get_key", get_key)?
+        .func_wrap(IMPORT_MODULE, "find_key", find_key)?
+        .func_wrap(IMPORT_MODULE, "create_record", create_record)?
+        .func_wrap(IMPORT_MODULE, "release_key", release_key)?
+        .func_wrap(IMPORT_MODULE, "add_credit", add_credit)?
+        .func_wrap(IMPORT_MODULE, "finish", set_result)?
+        .func_wrap(IMPORT_MODULE, "reply", set_reply)?
+        .func_wrap(IMPORT_MODULE, "reject", set_rejection)?
+        .func_wrap(IMPORT_MODULE, "panic", raise_panic)?
+        .func_wrap(IMPORT_MODULE, "log_message", log_message)?;
+    Ok(linker)
+}
+
+pub(crate) fn get_guest_bytes(memory: &[u8], address: u32, length: u32) -> Result<&[u8], Error> {
+    let bytes = memory.get(address as usize..address as usize + length as usize);
+    bytes.ok_or_else(|| {
+        Error::ProgramTrapped(format!("{length} bytes at address {address} are outside the memory"))
+    })
+}
+
+fn charge_fuel(caller: &mut Caller<'_>, fuel: u64) -> Result<()> {
+    let remaining = caller.get_fuel()?.checked_sub(fuel);
+    caller.set_fuel(remaining.unwrap_or(0))?;
+    Ok(remaining.map(drop).ok_or(Trap::OutOfFuel)?)
+}
+
+fn get_memory(caller: &Caller<'_>) -> Result<Memory> {
+    let error = || Error::ProgramTrapped("the start function may call no import".to_owned());
+    Ok(caller.data().memory.ok_or_else(error)?)
+}
+
+fn read_bytes(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<Vec<u8>> {
+    charge_fuel(caller, IMPORT_FUEL + u64::from(length))?;
+    Ok(get_guest_bytes(get_memory(caller)?.data(caller), address, length)?.to_vec())
+}
+
+fn read_key(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<String> {
+    let key = String::from_utf8(read_bytes(caller, address, length)?)?;
+    check_key(&key)?;
+    Ok(key)
+}
+
+/// The result is one line without control characters, so it is safe in a log and on a terminal.
+fn read_message(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<String> {
+    let bytes = read_bytes(caller, address, length.min(MAX_MESSAGE_BYTES as u32))?;
+    charge_fuel(caller, 4 * bytes.len() as u64)?;
+    Ok(String::from_utf8_lossy(&bytes).replace(char::is_control, " "))
+}
+
+fn check_index(caller: &mut Caller<'_>, index: u32) -> Result<RecordIndex> {
+    charge_fuel(caller, IMPORT_FUEL)?;
+    let record_count = caller.data().record_count;
+    if index as usize >= record_count {
+        let message = format!("record index {index} is not below the record count {record_count}");
+        return Err(Error::ProgramTrapped(message).into());
+    }
+    Ok(index as RecordIndex)
+}
+
+/// The only import that writes memory, so it marks what it wrote as an instrumented store does.
+fn get_key(mut caller: Caller<'_>, index: u32, address: u32) -> Result<u32> {
+    let index = check_index(&mut caller, index)?;
+    let keys = caller.data().keys.clone().unwrap_or_default();
+    let key = keys.get_key(index).as_bytes();
+    get_memory(&caller)?.write(&mut caller, address as usize, key)?;
+    let marks = caller.get_export(leasehold_module::MARKS_EXPORT).and_then(|it| it.into_memory());
+    let marks = marks.expect("an instrumented module exports its marks").data_mut(&mut caller);
+    crate::reset::mark_range(marks, address as usize..address as usize + key.len());
+    Ok(key.len() as u32)
+}
+
+fn find_key(mut caller: Caller<'_>, address: u32, length: u32) -> Result<u32> {
+    let key = read_bytes(&mut caller, address, length)?;
+    let keys = caller.data().keys.clone().unwrap_or_default();
+    charge_fuel(&mut caller, FUEL_PER_KEY * keys.len() as u64)?;
+    let index = keys.iter().position(|candidate| candidate.as_bytes() == key);
+    Ok(index.map_or(ABSENT, |index| index as u32))
+}
+
+fn create_record(
+    mut caller: Caller<'_>,
+    key: u32,
+    key_length: u32,
+    value: u32,
+    length: u32,
+) -> Result<()> {
+    check_limit("the value's size in bytes", length as usize, MAX_RECORD_BYTES)?;
+    let record = (read_key(&mut caller, key, key_length)?, read_bytes(&mut caller, value, length)?);
+    let created = &mut caller.data_mut().effects.created;
+    created.push(record);
+    Ok(check_limit("the number of created records", created.len(), MAX_RECORDS)?)
+}
+
+fn release_key(mut caller: Caller<'_>, index: u32) -> Result<()> {
+    let index = check_index(&mut caller, index)?;
+    caller.data_mut().effects.released.push(index);
+    Ok(())
+}
+
+fn add_credit(
+    mut caller: Caller<'_>,
+    source: u32,
+    target: u32,
+    length: u32,
+    amount: u64,
+) -> Result<()> {
+    let credit =
+        (check_index(&mut caller, source)?, read_key(&mut caller, target, length)?, amount);
+    let credits = &mut caller.data_mut().effects.credits;
+    credits.push(credit);
+    Ok(check_limit("the number of credits", credits.len(), MAX_CREDITS)?)
+}
+
+fn set_result(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {
+    check_limit("the result's size in bytes", length as usize, MAX_RESULT_BYTES)?;
+    caller.data_mut().effects.result = Some(read_bytes(&mut caller, address, length)?);
+    Ok(())
+}
+
+fn set_reply(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {
+    check_limit("the reply's size in bytes", length as usize, MAX_CALL_BYTES)?;
+    caller.data_mut().effects.reply = Some(read_bytes(&mut caller, address, length)?);
+    Ok(())
+}
+
+fn set_rejection(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {
+    caller.data_mut().effects.rejection = Some(read_message(&mut caller, address, length)?);
+    Ok(())
+}
+
+fn raise_panic(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {
+    Err(Error::ProgramTrapped(read_message(&mut caller, address, length)?).into())
+}
+
+fn log_message(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {
+    let line = read_message(&mut caller, address, length)?;
+    let lines = &mut caller.data_mut().effects.log_lines;
+    lines.extend((lines.len() < MAX_LOG_LINES).then_some(line));
+    Ok(())
+}

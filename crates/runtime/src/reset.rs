@@ -1,0 +1,70 @@
+//! Restores the memory that a call has written.
+
+use std::ops::Range;
+
+use leasehold_module::{
+    BLOCK_BYTES, BLOCK_MARKS_OFFSET, MAX_OVERHANG_BYTES, MEMORY_PAGES, PAGE_BYTES,
+};
+
+const BLOCKS_PER_PAGE: usize = PAGE_BYTES / BLOCK_BYTES;
+
+/// The memory with which every call starts.
+pub(crate) struct Baseline {
+    /// All later bytes are zero.
+    prefix: Box<[u8]>,
+}
+
+impl Baseline {
+    /// `memory` ends before the frame.
+    pub fn new(memory: &[u8]) -> Self {
+        let last_block = memory.chunks(BLOCK_BYTES).rposition(|block| block != [0; BLOCK_BYTES]);
+        Self { prefix: memory[..last_block.map_or(0, |block| (block + 1) * BLOCK_BYTES)].into() }
+    }
+
+    pub fn restore_range(&self, memory: &mut [u8], range: Range<usize>) {
+        let end = range.end.min(memory.len());
+        let (copied, zeroed) = (
+            self.prefix.get(range.start..end.min(self.prefix.len())),
+            &mut memory[range.start..end],
+        );
+        let copied = copied.unwrap_or(&[]);
+        zeroed[..copied.len()].copy_from_slice(copied);
+        zeroed[copied.len()..].fill(0);
+    }
+}
+
+/// `range` is inside the memory.
+pub(crate) fn mark_range(marks: &mut [u8], Range { start, end }: Range<usize>) {
+    marks[start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)].fill(1);
+    marks[BLOCK_MARKS_OFFSET..][start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)].fill(1);
+}
+
+/// Clears the marks, and appends the ranges of memory that they cover to `ranges`.
+pub(crate) fn take_marked_ranges(marks: &mut [u8], ranges: &mut Vec<Range<usize>>) {
+    let (page_marks, block_marks) = marks.split_at_mut(BLOCK_MARKS_OFFSET);
+    take_marks(&mut page_marks[..MEMORY_PAGES], |page| {
+        take_marks(&mut block_marks[page * BLOCKS_PER_PAGE..][..BLOCKS_PER_PAGE], |block| {
+            let start = page * PAGE_BYTES + block * BLOCK_BYTES;
+            let end = start + BLOCK_BYTES + MAX_OVERHANG_BYTES;
+            match ranges.last_mut() {
+                Some(last) if last.end >= start => last.end = end,
+                _ => ranges.push(start..end),
+            }
+        });
+    });
+}
+
+/// Clears each mark and reports its index. A mark is a byte that is 0 or 1.
+#[inline(always)]
+fn take_marks(marks: &mut [u8], mut report_index: impl FnMut(usize)) {
+    for (chunk_index, chunk) in marks.as_chunks_mut::<16>().0.iter_mut().enumerate() {
+        let mut bits = u128::from_le_bytes(*chunk);
+        if bits != 0 {
+            *chunk = [0; 16];
+        }
+        while bits != 0 {
+            report_index(chunk_index * 16 + bits.trailing_zeros() as usize / 8);
+            bits &= bits - 1;
+        }
+    }
+}
