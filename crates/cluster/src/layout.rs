@@ -139,6 +139,7 @@ impl<'a> Layout<'a> {
             http_listen: self.get_address(id, Service::Http),
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
             capacity: self.options.executor_capacity,
+            capacity_bytes: self.options.executor_capacity_bytes,
             checkpoint_models: self.options.checkpoint_models,
             core: self.options.executor_cores.get(index).copied(),
             lease_file: Some(self.options.directory.join(format!("leases/{id}"))),

@@ -22,6 +22,7 @@ pub struct ClusterOptions {
     pub directory: PathBuf,
     pub executor_count: usize,
     pub executor_capacity: u32,
+    pub executor_capacity_bytes: u64,
     pub checkpoint_models: bool,
     /// Executor `i` is pinned to core `executor_cores[i]`, if there is one.
     pub executor_cores: Vec<usize>,
@@ -46,6 +47,7 @@ impl ClusterOptions {
             directory: directory.into(),
             executor_count: 2,
             executor_capacity: DEFAULT_EXECUTOR_CAPACITY,
+            executor_capacity_bytes: leasehold_config::DEFAULT_EXECUTOR_CAPACITY_BYTES,
             checkpoint_models: true,
             executor_cores: Vec::new(),
             replica_count: 0,

@@ -18,6 +18,8 @@ use crate::checks::{
 use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml};
 
 pub const DEFAULT_EXECUTOR_CAPACITY: u32 = 100_000;
+/// Three times the values of 100,000 matches with 50 records of 64 bytes.
+pub const DEFAULT_EXECUTOR_CAPACITY_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +39,9 @@ pub struct ExecutorConfig {
     /// The most delegations that the ledger places here.
     #[serde(default = "get_default_capacity")]
     pub capacity: u32,
+    /// The limit on the sum of its delegations' value lengths, and the same again for replicas.
+    #[serde(default = "get_default_capacity_bytes")]
+    pub capacity_bytes: u64,
     /// Learns models that shorten checkpoints. Off saves some processor time and gains nothing else.
     #[serde(default = "get_true")]
     pub checkpoint_models: bool,
@@ -57,6 +62,10 @@ fn get_default_capacity() -> u32 {
     DEFAULT_EXECUTOR_CAPACITY
 }
 
+fn get_default_capacity_bytes() -> u64 {
+    DEFAULT_EXECUTOR_CAPACITY_BYTES
+}
+
 impl ExecutorConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         load_versioned_toml(path, |config: &mut Self| {
@@ -75,6 +84,9 @@ impl ExecutorConfig {
         check_address("advertised_address", &self.advertised_address)?;
         if self.capacity == 0 {
             return Err(InvalidKey::new("capacity", "expected at least 1"));
+        }
+        if self.capacity_bytes == 0 {
+            return Err(InvalidKey::new("capacity_bytes", "expected at least 1"));
         }
         check_voters("voters", &self.voters)
     }

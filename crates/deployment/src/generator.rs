@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use leasehold_config::{
-    CONFIG_VERSION, ExecutorConfig, GenesisFile, LedgerConfig, ListenerLimits, PUBLIC_FILE_MODE,
-    Profile, PublicTlsFiles, TlsFiles, save_toml, write_file,
+    CONFIG_VERSION, DEFAULT_EXECUTOR_CAPACITY_BYTES, ExecutorConfig, GenesisFile, LedgerConfig,
+    ListenerLimits, PUBLIC_FILE_MODE, Profile, PublicTlsFiles, TlsFiles, save_toml, write_file,
 };
 use leasehold_net::NodeIdentity;
 
@@ -89,7 +89,7 @@ impl Generator<'_> {
     }
 
     fn write_executor(&self, executor: &ExecutorHost) -> Result<()> {
-        let ExecutorHost { name, host, cores, capacity } = executor;
+        let ExecutorHost { name, host, cores, capacity, capacity_bytes } = executor;
         let (directory, network) = (self.directory.join("nodes").join(name), &self.hosts.network);
         let service = Service { name, chain_id: self.genesis.chain_id, core_count: Some(*cores) };
         let config = ExecutorConfig {
@@ -102,6 +102,7 @@ impl Generator<'_> {
             http_listen: (network.listen, network.executor_http_port).into(),
             voters: self.list_voters(network.client_port),
             capacity: capacity.get(),
+            capacity_bytes: capacity_bytes.map_or(DEFAULT_EXECUTOR_CAPACITY_BYTES, Into::into),
             checkpoint_models: true,
             core: None,
             lease_file: Some(service.get_state_directory().join("lease")),

@@ -54,6 +54,7 @@ pub struct ExecutorHost {
     pub cores: NonZeroU16,
     #[serde(default = "get_default_capacity")]
     pub capacity: std::num::NonZeroU32,
+    pub capacity_bytes: Option<std::num::NonZeroU64>,
 }
 
 #[derive(Debug, Deserialize)]

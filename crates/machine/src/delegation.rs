@@ -179,6 +179,15 @@ impl DelegationMachine {
         }
     }
 
+    /// Undoes `stop_applying` on a promoted replica, unless a transaction finished the delegation.
+    /// Returns whether one did.
+    pub fn resume_applying(&mut self) -> bool {
+        self.ending.take_if(|ending| {
+            matches!(**ending, Ending::Moved | Ending::Revoked | Ending::TimedOut)
+        });
+        self.ending.is_some()
+    }
+
     /// Keeps one token's holder from using the epochs that the owner and other slots need.
     pub fn check_epoch_reserve(&self, claim: &SlotClaim) -> Result<(), Error> {
         self.slots.check_epoch_reserve(claim)

@@ -91,9 +91,15 @@ impl Slot {
 pub(crate) struct Slots(SmallVec<[Slot; 1]>);
 
 impl Slots {
-    /// `inherited` are the slots of the predecessor, which ended at `sequence`.
-    pub fn new(inherited: &[SlotState], sequence: Sequence) -> Self {
-        Self(inherited.iter().map(|state| Slot::new(state.slot, state.rank, sequence)).collect())
+    /// `committed` are the ledger's slots at `sequence`. It does not know their holders.
+    pub fn new(committed: &[SlotState], sequence: Sequence) -> Self {
+        let create_epoch = |&start_count: &u64| Epoch { start_count, holder_id: 0 };
+        let create_slot = |state: &SlotState| Slot {
+            count: state.count,
+            epochs: state.epoch_starts.iter().map(create_epoch).collect(),
+            ..Slot::new(state.slot, state.rank, sequence)
+        };
+        Self(committed.iter().map(create_slot).collect())
     }
 
     #[inline]

@@ -1,20 +1,30 @@
 //! Channels, which bind connections to delegations: sending on them, and closing them.
 //!
 //! A delegation lists a channel exactly while its connection has it. Every message that reveals
-//! a delegation's state leaves through [`Channels::send_message`].
+//! a delegation's state leaves through [`Channels::send_through_gate`].
 
-use leasehold_protocol::wire::{CloseReason, ExecutorResponse, append_value, get_update_cost};
-use leasehold_protocol::{ChainId, Error, Height, PrincipalId, PublicKey, Time, TransactionEntry};
+use leasehold_protocol::wire::{
+    CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, append_value, get_update_cost,
+};
+use leasehold_protocol::{
+    ChainId, Error, GroupEpoch, GroupId, Height, LogEntry, PrincipalId, PublicKey, Time,
+    TransactionEntry,
+};
 
-use super::connection::{Channel, ChannelAddress, ConnectionId, Overflow};
+use super::connection::{Channel, ChannelAddress, ConnectionId, MessageKind, Overflow};
 use super::connections::{Connections, Priority};
 use super::delegation::Delegation;
 use super::delegations::{DelegationIndex, Delegations};
+use super::gate::{Gate, GateIndex, Gates, Membership};
 use super::tokens::Tokens;
 
 pub(super) struct Channels {
     pub connections: Connections,
     pub tokens: Tokens,
+    /// One per group whose primary this executor is.
+    pub gates: Gates,
+    /// The `OpenStream` requests of the last turn.
+    pub stream_requests: Vec<(ConnectionId, Box<OpenStream>)>,
     /// Connections that may hold more output than their limits allow.
     overflowing: Vec<ConnectionId>,
     slow_consumer_count: u64,
@@ -25,6 +35,8 @@ impl Channels {
         Self {
             connections: Connections::default(),
             tokens: Tokens::new(chain_id),
+            gates: Gates::new(),
+            stream_requests: Vec::new(),
             overflowing: Vec::new(),
             slow_consumer_count: 0,
         }
@@ -57,22 +69,110 @@ impl Channels {
         }
     }
 
-    /// Drops the message if the channel is closed. `close_slow_consumers` must follow.
+    /// Sends a message on an open channel. `close_slow_consumers` must follow.
     #[inline(always)]
     pub fn send_message(&mut self, address: ChannelAddress, message: &ExecutorResponse<'_>) {
-        let (cost, priority) = match message {
-            ExecutorResponse::Update { writes, .. } => {
-                (get_update_cost(writes), Priority::Response)
+        self.send_through_gate(self.connections.get_channel(address).gate, address, message);
+    }
+
+    /// The same for a channel that need not be open. `gate` is that of its delegation.
+    #[inline(always)]
+    pub fn send_through_gate(
+        &mut self,
+        gate: Option<GateIndex>,
+        address: ChannelAddress,
+        message: &ExecutorResponse<'_>,
+    ) {
+        let (connection, kind) =
+            (&mut self.connections[address.connection], MessageKind::from_message(message));
+        let append_encoding = |output: &mut _| append_value(output, message);
+        let gate = gate.map(|gate| &mut self.gates[gate.into()]).filter(|gate| gate.is_holding());
+        let is_held = gate.is_some();
+        match gate {
+            Some(gate) => {
+                connection.held_bytes +=
+                    gate.hold_message((address, connection.serial), kind, append_encoding);
             }
-            ExecutorResponse::Committed { .. } => (0, Priority::Watermark),
-            _ => (0, Priority::Response),
-        };
-        let connection = &mut self.connections[address.connection];
-        connection.append_on_channel(address.channel, cost, |output| append_value(output, message));
+            None => connection.append_on_channel(address.channel, kind, append_encoding),
+        }
         if connection.find_overflow().is_some() {
             self.overflowing.push(address.connection);
         }
-        self.connections.queue_output(address.connection, priority);
+        if !is_held {
+            self.connections.queue_output(address.connection, kind.into());
+        }
+    }
+
+    /// Passes an entry of the delegation's log to its standby. It must precede the entry's outputs.
+    #[inline(always)]
+    pub fn replicate_entry(&mut self, delegation: &Delegation, entry: LogEntry<'_>) {
+        if let Some(Membership { gate, member }) = delegation.membership {
+            self.gates[gate.into()].append_entry(member, entry);
+        }
+    }
+
+    /// Sends the messages that a gate no longer holds.
+    pub fn release_messages(&mut self, delegations: &mut Delegations, gate: GateIndex) {
+        while let Some((held, encoding)) = self.gates[gate.into()].pop_released() {
+            let ChannelAddress { connection: id, channel } = held.address;
+            let Some(connection) = self.connections.find_serial(id, held.connection_serial) else {
+                continue;
+            };
+            connection.held_bytes -= encoding.len();
+            connection
+                .append_on_channel(channel, held.kind, |output| output.extend_from_slice(encoding));
+            if connection.find_overflow().is_some() {
+                self.overflowing.push(id);
+            }
+            self.connections.queue_output(id, held.kind.into());
+        }
+        self.close_slow_consumers(delegations);
+    }
+
+    /// Adds the gate of a group whose primary this executor has become.
+    pub fn insert_gate(&mut self, group: GroupId, term: GroupEpoch) -> GateIndex {
+        for id in self.connections.take_awaiting(group) {
+            self.connections.send_response(id, &ExecutorResponse::Promoted { group, term });
+        }
+        self.gates.insert(Gate::new(group, term)).try_into().expect("a lease has few groups")
+    }
+
+    /// Discards what the gate holds, because the standby may lack the entries behind it. The
+    /// clients learn only that their channels are closed.
+    pub fn remove_gate(&mut self, gate: GateIndex) {
+        let mut gate = self.gates.remove(gate.into());
+        gate.stop_holding();
+        while let Some((held, encoding)) = gate.pop_released() {
+            let ChannelAddress { connection: id, channel } = held.address;
+            let Some(connection) = self.connections.find_serial(id, held.connection_serial) else {
+                continue;
+            };
+            connection.held_bytes -= encoding.len();
+            if let MessageKind::Closed { is_departure } = held.kind {
+                let error = Error::Unavailable("the delegation has left this executor".to_owned());
+                let closed = ExecutorResponse::Closed {
+                    channel,
+                    reason: Box::new(CloseReason::Error(error)),
+                };
+                connection.append_on_channel(channel, held.kind, |output| match is_departure {
+                    true => output.extend_from_slice(encoding),
+                    false => append_value(output, &closed),
+                });
+            }
+            self.connections.queue_output(id, Priority::Response);
+        }
+    }
+
+    pub fn await_promotion(&mut self, id: ConnectionId, group: GroupId) {
+        if let Some((_, &Gate { term, .. })) =
+            self.gates.iter().find(|(_, gate)| gate.group == group)
+        {
+            return self.connections.send_response(id, &ExecutorResponse::Promoted { group, term });
+        }
+        let awaited = &mut self.connections[id].awaited_groups;
+        awaited.retain(|&other| other != group);
+        awaited.drain(..awaited.len().saturating_sub(MAX_AWAITED_GROUPS - 1));
+        awaited.push(group);
     }
 
     /// Returns the work in bytes.
@@ -134,8 +234,11 @@ impl Channels {
         reason: CloseReason,
     ) {
         let connection = &mut self.connections[address.connection];
-        if let Some(channel) = connection.close_channel(address.channel, reason) {
+        if let Some(channel) = connection.remove_channel(address.channel, &reason) {
             unlist_channel(delegations, &channel, address, connection.contact_time);
+            let closed =
+                ExecutorResponse::Closed { channel: address.channel, reason: Box::new(reason) };
+            self.send_through_gate(channel.gate, address, &closed);
             self.connections.queue_output(address.connection, Priority::Notice);
         }
     }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Commit, Credit, Ending, Height, LeaseId, SizeClass, Time, Transaction,
+    Body, Commit, Credit, DelegationNumber, Ending, Height, LeaseId, SizeClass, Time, Transaction,
 };
 
 use super::commits::{Commits, SentCheckpoint, SentCommit};
 use super::delegations::{DelegationIndex, Delegations};
+use super::gate::{Gate, Gates};
 use super::lease::Renewal;
 use super::modeler::{Modeler, PUBLICATION_VALIDITY_BLOCKS};
 use super::packer::{CheckpointSize, Packer, count_minimum_writes};
@@ -45,6 +46,7 @@ pub(super) struct CommitContext<'a> {
     pub height: Height,
     pub is_draining: bool,
     pub config: &'a EngineConfig,
+    pub gates: &'a Gates,
     pub voters: &'a mut Voters,
     pub delegations: &'a mut Delegations,
     pub counters: &'a mut Counters,
@@ -239,6 +241,14 @@ impl Checkpointer {
         context.voters.send_to_leader(LedgerRequest::Submit { id, transaction });
     }
 
+    /// Ignores the results of checkpoints of delegations that have left, and that may return.
+    pub fn forget_checkpoints(&mut self, has_left: impl Fn(DelegationNumber) -> bool) {
+        self.commits.forget_checkpoints(&has_left);
+        if let Some(plan) = &mut self.plan {
+            plan.packer.states.retain(|sent| !has_left(sent.number));
+        }
+    }
+
     /// Returns how long before its deadline the next plan should end.
     fn update_margin(&mut self) -> Duration {
         if self.commits.take_missed_deadline() {
@@ -322,7 +332,12 @@ impl Checkpointer {
         };
         let (budget, delegation) = (context.delegations.get_budget(), &context.delegations[index]);
         let number = delegation.machine.get_number();
-        if !self.commits.upload.permits_checkpoint(number) {
+        let gate = delegation.get_gate().map(|gate| &context.gates[gate.into()]);
+        let barrier = gate.and_then(Gate::find_barrier);
+        // A renewal waits for no standby, and no commit waits for one that has stalled.
+        let is_blocked =
+            barrier.is_some() && (plan.is_renewal || gate.is_some_and(|gate| gate.is_stalled));
+        if is_blocked || !self.commits.upload.permits_checkpoint(number) {
             return 0;
         }
         let (mut checkpoint, state) =
@@ -344,6 +359,7 @@ impl Checkpointer {
         }
         context.delegations.start_checkpoint(index, urgency, checkpoint.ending.as_ref());
         plan.packer.push_checkpoint(checkpoint, size, SentCheckpoint { number, index, state });
+        barrier.inspect(|&barrier| plan.packer.add_barrier(barrier));
         if plan.packer.is_full(&budget) {
             self.seal_commit(context, plan);
         }
@@ -355,7 +371,8 @@ impl Checkpointer {
             true => Duration::ZERO,
             false => context.voters.uplink.estimate_upload_time(plan.packer.get_byte_count()),
         };
-        let Packer { checkpoints, states, .. } = std::mem::take(&mut plan.packer);
+        let Packer { checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
+        barriers.retain(|barrier| !barrier.is_passed(context.gates));
         let &mut CommitContext { lease, height: reference_height, is_draining, config, .. } =
             context;
         // A plan can outlast its block, and a commit that has expired would never be resolved.
@@ -394,6 +411,7 @@ impl Checkpointer {
             is_renewal: plan.is_renewal,
             renewal: Renewal { send_time: context.now, reference_height, is_draining },
             checkpoints: states,
+            barriers,
         };
         self.commits.send_commit(context.voters, commit, context.now);
     }

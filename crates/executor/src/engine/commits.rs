@@ -6,6 +6,7 @@ use leasehold_protocol::{DelegationNumber, Error, Height, Time, TransactionId};
 
 use super::committed::PendingState;
 use super::delegations::{DelegationIndex, Delegations};
+use super::gate::{Barrier, Gates};
 use super::lease::Renewal;
 use super::upload::UploadMonitor;
 use super::voters::Voters;
@@ -26,6 +27,8 @@ pub(super) struct SentCommit {
     pub is_renewal: bool,
     pub renewal: Renewal,
     pub checkpoints: Vec<SentCheckpoint>,
+    /// The commit is not sent until the standbys have the entries behind its checkpoints.
+    pub barriers: Vec<Barrier>,
 }
 
 struct Transmission {
@@ -36,8 +39,10 @@ struct Transmission {
 
 impl Transmission {
     fn send_request(&self, voters: &mut Voters, now: Time) {
-        let SentCommit { encoding, is_renewal, .. } = &self.commit;
-        voters.send_commit(self.request_id, encoding.clone(), *is_renewal, now);
+        let SentCommit { encoding, is_renewal, barriers, .. } = &self.commit;
+        if barriers.is_empty() {
+            voters.send_commit(self.request_id, encoding.clone(), *is_renewal, now);
+        }
     }
 }
 
@@ -55,6 +60,21 @@ impl Commits {
         let transmission = Transmission { commit, request_id, is_refused: false };
         transmission.send_request(voters, now);
         self.transmissions.push(transmission);
+    }
+
+    /// Sends the commits whose last barrier has been passed.
+    pub fn send_released(&mut self, voters: &mut Voters, gates: &Gates, now: Time) {
+        for waiting in self.transmissions.iter_mut().filter(|it| !it.commit.barriers.is_empty()) {
+            waiting.commit.barriers.retain(|barrier| !barrier.is_passed(gates));
+            waiting.send_request(voters, now);
+        }
+    }
+
+    /// Ignores the results of checkpoints of delegations that have left, and that may return.
+    pub fn forget_checkpoints(&mut self, has_left: impl Fn(DelegationNumber) -> bool) {
+        for Transmission { commit, .. } in &mut self.transmissions {
+            commit.checkpoints.retain(|sent| !has_left(sent.number));
+        }
     }
 
     /// Sends the refused commits again, or all of them to a new leader.

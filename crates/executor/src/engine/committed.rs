@@ -7,7 +7,8 @@ use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress};
 use leasehold_model::Change;
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    Budget, Checkpoint, Grant, Height, RecordSet, Sequence, apply_delta_in_place, truncate_checksum,
+    Budget, Checkpoint, Grant, Height, PromotedMember, RecordSet, Sequence, apply_delta_in_place,
+    truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -21,7 +22,10 @@ const MAX_PREFETCH_BYTES: usize = 16 * 1024;
 type SlotProgresses = SmallVec<[SlotProgress; 1]>;
 
 pub(super) struct CommittedState {
+    /// Empty from a promotion until the ledger has supplied them.
     records: RecordSet,
+    /// The sum of their lengths, or meanwhile an estimate.
+    value_bytes: u32,
     sequence: Sequence,
     height: Height,
     slots: SlotProgresses,
@@ -42,17 +46,45 @@ enum PendingRecords {
 }
 
 impl CommittedState {
-    pub fn new(grant: Grant) -> Self {
+    pub fn new(grant: Grant, machine: &DelegationMachine) -> Self {
+        let get_progress = |slot: &Slot| {
+            let state = grant.slots.iter().find(|state| state.slot == slot.get_index())?;
+            Some(SlotProgress { count: state.count, epoch_count: state.epoch_starts.len() })
+        };
         Self {
+            slots: machine
+                .get_slots()
+                .iter()
+                .map(|slot| get_progress(slot).unwrap_or_default())
+                .collect(),
+            value_bytes: grant.records.get_value_bytes() as u32,
             records: Arc::unwrap_or_clone(grant.records),
             sequence: grant.sequence,
             height: grant.assignment.start_height,
-            slots: SmallVec::new(),
         }
     }
 
+    /// Suffices for watermarks, but not for a checkpoint: `install_base` must precede that.
+    pub fn from_promotion(member: &PromotedMember, machine: &DelegationMachine) -> Self {
+        let get_progress = |slot: &Slot| {
+            let count = member.committed_counts.iter().find(|count| count.0 == slot.get_index());
+            SlotProgress { count: count.map_or(0, |count| count.1), epoch_count: 0 }
+        };
+        Self {
+            records: RecordSet::default(),
+            value_bytes: machine.get_records().get_value_bytes() as u32,
+            sequence: member.committed_sequence,
+            height: member.committed_height,
+            slots: machine.get_slots().iter().map(get_progress).collect(),
+        }
+    }
+
+    pub fn install_base(&mut self, grant: Grant, machine: &DelegationMachine) {
+        *self = Self { height: self.height, ..Self::new(grant, machine) };
+    }
+
     pub fn get_value_bytes(&self) -> usize {
-        self.records.get_value_bytes()
+        self.value_bytes as usize
     }
 
     fn get_slot_progress(&self, position: usize) -> SlotProgress {
@@ -113,6 +145,7 @@ impl CommittedState {
             }
             PendingRecords::Copy(records) => self.records = *records,
         }
+        self.value_bytes = self.records.get_value_bytes() as u32;
         (self.sequence, self.slots, self.height) = (state.sequence, state.slots, height);
     }
 }

@@ -5,19 +5,25 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leasehold_machine::SlotPosition;
 use leasehold_protocol::Error;
-use leasehold_protocol::Time;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
-use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorResponse, append_value};
+use leasehold_protocol::wire::{
+    ChannelId, CloseReason, ExecutorResponse, append_value, get_update_cost,
+};
+use leasehold_protocol::{GroupId, Time};
 
 use super::authorization::{Authorization, VerifiedToken};
 use super::channel_output::{BlockedChannels, Window};
 use super::delegations::DelegationIndex;
+use super::gate::GateIndex;
 
 /// Reused after `Engine::close_connection`.
 pub type ConnectionId = usize;
 
 /// Above this much unsent output, a connection's requests wait.
 const PAUSE_OUTPUT_BYTES: usize = 256 * 1024;
+/// The same for output that waits for standbys. One stalled group's acknowledgements stay far
+/// below it, so they do not pause the connection's other groups.
+const PAUSE_HELD_BYTES: usize = 4 * 1024 * 1024;
 /// Above this much in the queues of a connection's blocked channels, the longest is closed.
 const MAX_BLOCKED_BYTES: usize = 8 * 1024 * 1024;
 /// Notices cannot wait, so above this much unsent output the connection is closed.
@@ -37,6 +43,43 @@ pub(super) struct Channel {
     pub slot: Option<SlotPosition>,
     pub authorization: Authorization,
     pub window: Window,
+    /// That of the delegation's group, if it has one.
+    pub gate: Option<GateIndex>,
+}
+
+/// What the output path must know about an encoded message of a channel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MessageKind {
+    Answer,
+    Update {
+        cost: u32,
+    },
+    Watermark,
+    Notice,
+    /// With `is_departure`, the reason is only that the delegation has left this executor.
+    Closed {
+        is_departure: bool,
+    },
+}
+
+impl MessageKind {
+    #[inline(always)]
+    pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
+        match message {
+            ExecutorResponse::Update { writes, .. } => {
+                Self::Update { cost: get_update_cost(writes) }
+            }
+            ExecutorResponse::Committed { .. } => Self::Watermark,
+            ExecutorResponse::Standby { .. } => Self::Notice,
+            ExecutorResponse::Closed { reason, .. } => Self::Closed {
+                is_departure: matches!(
+                    **reason,
+                    CloseReason::Error(Error::StaleDelegation(_) | Error::LeaseEnded(_))
+                ),
+            },
+            _ => Self::Answer,
+        }
+    }
 }
 
 /// What must be closed because the client does not read.
@@ -56,6 +99,14 @@ pub(super) struct Connection {
     pub deferred_opens: Vec<u8>,
     /// The last valid token, so that its signature is verified once.
     pub verified_token: Option<Arc<VerifiedToken>>,
+    /// The groups of its `AwaitPromotion` requests that are not answered.
+    pub awaited_groups: Vec<GroupId>,
+    /// The size of its messages that wait in gates.
+    pub held_bytes: usize,
+    /// Differs from that of the previous connection with the same ID.
+    pub serial: u32,
+    /// It has sent `OpenStream`.
+    pub is_stream: bool,
     pub is_disconnecting: bool,
     pub received_bytes: u64,
     /// The last input. `None` before the first `Ping`, which shows that the client hears us.
@@ -76,6 +127,14 @@ pub(super) struct OutputTiming {
 }
 
 impl Connection {
+    pub fn new(serial: u32) -> Self {
+        Self { serial, ..Self::default() }
+    }
+
+    pub fn has_had_channels(&self) -> bool {
+        !self.channels.is_empty() || !self.deferred_opens.is_empty()
+    }
+
     #[inline]
     pub fn record_input(&mut self, byte_count: usize, now: Time) {
         self.received_bytes += byte_count as u64;
@@ -101,13 +160,12 @@ impl Connection {
         self.channels[id as usize] = Some(channel);
     }
 
-    /// Removes the channel, and ends its messages with `Closed`.
-    pub fn close_channel(&mut self, channel: ChannelId, reason: CloseReason) -> Option<Channel> {
+    /// Removes the channel, and passes its queue to the output. The caller sends `Closed`.
+    pub fn remove_channel(&mut self, channel: ChannelId, reason: &CloseReason) -> Option<Channel> {
         let removed = self.channels.get_mut(channel as usize)?.take()?;
         let keeps_updates =
             !matches!(reason, CloseReason::Requested | CloseReason::Error(Error::SlowConsumer));
         self.blocked.flush_channel(channel, keeps_updates, &mut self.output);
-        self.append_message(&ExecutorResponse::Closed { channel, reason: Box::new(reason) });
         Some(removed)
     }
 
@@ -126,16 +184,20 @@ impl Connection {
         append_value(&mut self.output, message);
     }
 
-    /// Sends a message under the channel's flow control. Drops it if the channel is closed.
+    /// Sends a message under the channel's flow control. A gate may release messages after their
+    /// channel has closed. Updates are then dropped, since an earlier one may have been.
     #[inline(always)]
     pub fn append_on_channel(
         &mut self,
         id: ChannelId,
-        cost: u32,
+        kind: MessageKind,
         append_encoding: impl FnOnce(&mut Vec<u8>),
     ) {
+        let cost = if let MessageKind::Update { cost } = kind { cost } else { 0 };
         if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
             self.blocked.send_message((id, window), cost, append_encoding, &mut self.output);
+        } else if cost == 0 && !self.is_disconnecting {
+            append_encoding(&mut self.output);
         }
     }
 
@@ -148,12 +210,12 @@ impl Connection {
     /// Whether the client must read before more of its requests are handled.
     #[inline]
     pub fn is_output_full(&self) -> bool {
-        self.output.len() >= PAUSE_OUTPUT_BYTES
+        self.output.len() >= PAUSE_OUTPUT_BYTES || self.held_bytes >= PAUSE_HELD_BYTES
     }
 
     #[inline]
     pub fn find_overflow(&self) -> Option<Overflow> {
-        if self.output.len() > MAX_OUTPUT_BYTES && !self.is_disconnecting {
+        if self.output.len() + self.held_bytes > MAX_OUTPUT_BYTES && !self.is_disconnecting {
             Some(Overflow::Connection)
         } else if self.blocked.count_bytes() > MAX_BLOCKED_BYTES {
             self.blocked.find_longest().map(Overflow::Channel)
@@ -178,6 +240,7 @@ impl Connection {
     pub fn get_buffered_bytes(&self) -> usize {
         self.output.capacity()
             + self.blocked.count_bytes()
+            + self.held_bytes
             + self.backlog.len()
             + self.deferred_opens.capacity()
             + self.channels.capacity() * size_of::<Option<Channel>>()

@@ -5,12 +5,14 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::Time;
 use leasehold_protocol::limits::HEARTBEAT_INTERVAL;
 use leasehold_protocol::wire::ExecutorResponse;
+use leasehold_protocol::{GroupId, Time};
 use slab::Slab;
 
-use super::connection::{Channel, ChannelAddress, Connection, ConnectionId, OutputTiming};
+use super::connection::{
+    Channel, ChannelAddress, Connection, ConnectionId, MessageKind, OutputTiming,
+};
 
 /// From this age on, a heartbeat accompanies other output, where it costs no system call.
 const HEARTBEAT_MIN_AGE: Duration = Duration::from_millis(200);
@@ -34,6 +36,17 @@ pub(super) enum Priority {
     Watermark,
 }
 
+impl From<MessageKind> for Priority {
+    #[inline(always)]
+    fn from(kind: MessageKind) -> Self {
+        match kind {
+            MessageKind::Answer | MessageKind::Update { .. } => Self::Response,
+            MessageKind::Notice | MessageKind::Closed { .. } => Self::Notice,
+            MessageKind::Watermark => Self::Watermark,
+        }
+    }
+}
+
 /// The queues may hold stale IDs: only a connection's own flag makes an entry count.
 #[derive(Default)]
 pub(super) struct Connections {
@@ -43,13 +56,15 @@ pub(super) struct Connections {
     backlog_queue: VecDeque<ConnectionId>,
     /// Connections with deferred opens.
     deferring_queue: VecDeque<ConnectionId>,
+    last_serial: u32,
     next_open_retry_at: Time,
     heartbeat_scan_at: Time,
 }
 
 impl Connections {
     pub fn insert(&mut self, now: Time) -> ConnectionId {
-        let id = self.table.insert(Connection::default());
+        self.last_serial = self.last_serial.wrapping_add(1);
+        let id = self.table.insert(Connection::new(self.last_serial));
         self.heartbeat_scan_at = self.heartbeat_scan_at.min(now + HEARTBEAT_SCAN_PERIOD);
         self.queue_output(id, Priority::Notice);
         id
@@ -65,6 +80,21 @@ impl Connections {
 
     pub fn get(&self, id: ConnectionId) -> Option<&Connection> {
         self.table.get(id)
+    }
+
+    /// Returns the connection, unless it has closed since it had `serial`.
+    pub fn find_serial(&mut self, id: ConnectionId, serial: u32) -> Option<&mut Connection> {
+        self.table.get_mut(id).filter(|connection| connection.serial == serial)
+    }
+
+    /// Returns the connections that await a promotion in `group`, which they then no longer do.
+    pub fn take_awaiting(&mut self, group: GroupId) -> Vec<ConnectionId> {
+        let take_request = |(id, connection): (_, &mut Connection)| {
+            let position = connection.awaited_groups.iter().position(|&other| other == group)?;
+            connection.awaited_groups.remove(position);
+            (!connection.is_disconnecting).then_some(id)
+        };
+        self.table.iter_mut().filter_map(take_request).collect()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Connection> {

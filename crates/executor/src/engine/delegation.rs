@@ -2,21 +2,33 @@
 
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::prefetch_memory;
-use leasehold_protocol::{Assignment, Grant, PrincipalId, Terms, Time};
+use leasehold_protocol::{Assignment, PrincipalId, Terms, Time};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::capacity::Usage;
 use super::committed::CommittedState;
 use super::connection::ChannelAddress;
+use super::gate::{GateIndex, Membership};
 use super::lookahead::prefetch_record_pages;
 
 /// The cost of a snapshot without records, in bytes of other work.
 const SNAPSHOT_BYTES: usize = 512;
 
+/// What a standby keeps of a delegation. The ledger tells it the rest at a promotion.
+#[derive(Serialize, Deserialize)]
+pub(super) struct MemberState<Machine = DelegationMachine> {
+    pub machine: Machine,
+    pub assignment: Assignment,
+    pub owner: PrincipalId,
+}
+
 pub(super) struct Delegation {
     pub machine: DelegationMachine,
     pub committed: CommittedState,
     pub changes: ChangeMeter,
+    /// `None` unless the delegation asked for a standby.
+    pub membership: Option<Membership>,
     /// A subset of `channels`.
     pub subscribers: Vec<ChannelAddress>,
     pub channels: SmallVec<[ChannelAddress; 1]>,
@@ -29,20 +41,26 @@ pub(super) struct Delegation {
 }
 
 impl Delegation {
-    pub fn new(grant: Grant, terms: Terms) -> Self {
-        let value_bytes = grant.records.get_value_bytes();
+    pub fn new(state: MemberState, committed: CommittedState, terms: Terms) -> Self {
+        let MemberState { machine, assignment, owner } = state;
+        let value_bytes = machine.get_records().get_value_bytes() as u32;
         Self {
-            machine: DelegationMachine::new(&grant),
-            changes: ChangeMeter { snapshot_bytes: value_bytes as u32, ..ChangeMeter::default() },
+            machine,
+            committed,
+            changes: ChangeMeter { snapshot_bytes: value_bytes, ..ChangeMeter::default() },
+            membership: None,
             subscribers: Vec::new(),
             channels: SmallVec::new(),
-            assignment: grant.assignment,
-            owner: grant.owner,
+            assignment,
+            owner,
             terms,
+            granted_bytes: value_bytes,
             former_writer_contact: Time::ZERO,
-            granted_bytes: value_bytes as u32,
-            committed: CommittedState::new(grant),
         }
+    }
+
+    pub fn get_gate(&self) -> Option<GateIndex> {
+        self.membership.map(|membership| membership.gate)
     }
 
     #[inline]

@@ -3,19 +3,23 @@
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
-use leasehold_machine::{Applied, SlotPosition, Submission, Transition};
+use leasehold_machine::{Applied, DelegationMachine, SlotPosition, Submission, Transition};
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
-    Budget, DelegationNumber, Ending, Error, Grant, Height, PrincipalId, RecordCredit, Terms, Time,
-    check_credits, check_limit, count_grant_bytes, iterate_credits,
+    Budget, DelegationNumber, Ending, Error, Grant, Height, LeaseId, PrincipalId, PromotedMember,
+    RecordCredit, Terms, Time, check_credits, check_limit, count_grant_bytes, iterate_credits,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::capacity::{Capacity, Usage};
-use super::committed::PendingState;
-use super::delegation::Delegation;
+use super::committed::{CommittedState, PendingState};
+use super::delegation::{Delegation, MemberState};
 use super::packer::count_milliwrites;
 use super::schedule::{Schedule, Urgency};
+
+/// A delegation may have been idle since its last checkpoint, so more is not assumed.
+const MAX_INHERITED_AGE_BLOCKS: u64 = 10;
 
 /// A delegation's position in the engine's tables. Reused after the delegation ends.
 pub(super) type DelegationIndex = usize;
@@ -78,7 +82,59 @@ impl Delegations {
     }
 
     pub fn insert_grant(&mut self, grant: Grant, terms: Terms) -> DelegationIndex {
-        let index = self.table.insert(Delegation::new(grant, terms));
+        let (machine, assignment, owner) =
+            (DelegationMachine::new(&grant), grant.assignment, grant.owner);
+        let committed = CommittedState::new(grant, &machine);
+        self.insert(Delegation::new(MemberState { machine, assignment, owner }, committed, terms))
+    }
+
+    /// Serves a standby's replica, in which the block at `height` promoted `lease`. It has no
+    /// checkpoints until `install_base`.
+    pub fn insert_promoted(
+        &mut self,
+        mut state: MemberState,
+        member: &PromotedMember,
+        (lease, height): (LeaseId, Height),
+        now: Time,
+    ) -> DelegationIndex {
+        state.assignment.lease = lease;
+        let is_finished = state.machine.resume_applying();
+        let is_changed = state.machine.get_sequence() > member.committed_sequence;
+        let (committed, terms) =
+            (CommittedState::from_promotion(member, &state.machine), member.notice.terms);
+        // The writers need time to arrive before a report of an unreachable executor counts.
+        let index = self.insert(Delegation {
+            former_writer_contact: now,
+            ..Delegation::new(state, committed, terms)
+        });
+        self.schedule.set_awaiting_base(index, true);
+        if is_changed {
+            // The uncommitted transactions are at most as old as the last checkpoint.
+            let block_count =
+                height.count_since(member.committed_height).min(MAX_INHERITED_AGE_BLOCKS);
+            self.schedule.mark_changed(index, 0, now - BLOCK_TIME * block_count as u32);
+        }
+        if is_finished {
+            self.schedule.raise_urgency(index, Urgency::Final);
+        }
+        if member.is_revoked {
+            self.end_delegation(index, Ending::Revoked, Urgency::Revoked);
+        }
+        index
+    }
+
+    /// Completes `insert_promoted` with the committed state. Returns `index`.
+    pub fn install_base(&mut self, index: DelegationIndex, grant: Grant) -> DelegationIndex {
+        let delegation = &mut self.table[index];
+        let usage = delegation.get_usage();
+        delegation.committed.install_base(grant, &delegation.machine);
+        self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
+        self.schedule.set_awaiting_base(index, false);
+        index
+    }
+
+    fn insert(&mut self, delegation: Delegation) -> DelegationIndex {
+        let index = self.table.insert(delegation);
         let delegation = &self.table[index];
         self.indexes.insert(delegation.assignment.number, index);
         self.end_heights.insert((delegation.terms.end_height, index));

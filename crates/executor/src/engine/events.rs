@@ -11,6 +11,7 @@ use super::delegations::DelegationIndex;
 use super::feed::{Feed, FeedItem};
 use super::loader::Loaded;
 use super::schedule::Urgency;
+use super::standby::Standby;
 use super::unreachable::sign_revoke;
 use super::{Engine, LedgerAction};
 
@@ -42,6 +43,7 @@ impl Engine {
                     self.lease.registration.retry_now();
                     self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
                     self.delegations.schedule.request_demand_report();
+                    self.update_standby(now, |standby, _| standby.request_resubmission());
                 } else if status.role == NodeRole::Follower && !self.voters.has_leader() {
                     self.lease.registration.request_receipt(&mut self.voters, node);
                 }
@@ -68,8 +70,11 @@ impl Engine {
             }
             LedgerResponse::Answer { id, answer: Answer::Leases(leases), .. } => {
                 if self.voters.is_lease_query(id) && leases.is_empty() {
-                    self.abandon_lease();
+                    self.abandon_lease(now);
                 }
+            }
+            LedgerResponse::Answer { id, height, answer: Answer::Group(report) } => {
+                self.handle_group_answer(id, height, report, now);
             }
             LedgerResponse::Receipt { id, receipt } => {
                 if let Some(lease) = self.lease.handle_receipt(id, &receipt, now) {
@@ -103,6 +108,7 @@ impl Engine {
             height: self.feed.get_height(),
             is_draining: self.lease.is_draining(),
             config: &self.config,
+            gates: &self.channels.gates,
             voters: &mut self.voters,
             delegations: &mut self.delegations,
             counters: &mut self.counters,
@@ -138,7 +144,7 @@ impl Engine {
         {
             match item {
                 FeedItem::Event(height, event) => {
-                    work_bytes += EVENT_BYTES + self.apply_event(height, event);
+                    work_bytes += EVENT_BYTES + self.apply_event(height, event, now);
                 }
                 FeedItem::EndOfBlock(height) => self.complete_block(height, now),
             }
@@ -146,9 +152,16 @@ impl Engine {
     }
 
     /// Returns the work in bytes.
-    fn apply_event(&mut self, height: Height, event: LeaseEvent) -> usize {
+    fn apply_event(&mut self, height: Height, event: LeaseEvent, now: Time) -> usize {
         match event {
-            LeaseEvent::Granted(notice) => self.voters.loader.add_grant(height, notice),
+            LeaseEvent::Granted(notice) => {
+                let (number, group) = (notice.number, notice.group);
+                self.voters.loader.add_grant(height, notice);
+                // The standby may have reported its promotion before the feed does.
+                if group.is_some_and(|group| !self.standby.groups.expect_member(number, group)) {
+                    self.voters.loader.cancel_load(number);
+                }
+            }
             LeaseEvent::Committed { id, expiry_height, failures } => {
                 return self.confirm_commit(id, height, expiry_height, &failures);
             }
@@ -173,6 +186,7 @@ impl Engine {
             }
             LeaseEvent::Ended { number, end } => {
                 self.voters.loader.cancel_load(number);
+                self.standby.groups.finish_load(number);
                 if let Some(index) = self.delegations.find_index(number) {
                     self.counters.reverted_delegations += u64::from(end.is_reverted);
                     self.remove_delegation(index, &CloseReason::Ended(end));
@@ -183,16 +197,18 @@ impl Engine {
                     self.delegations.capacity.set_allowance(owner, allowance);
                 }
             }
-            LeaseEvent::GroupChanged(_)
-            | LeaseEvent::Promoted { .. }
-            | LeaseEvent::GroupEnded(_) => {}
+            LeaseEvent::GroupChanged(info) => self.change_group(info, now),
+            LeaseEvent::Promoted { group, members } => {
+                self.take_over_group(height, group, members, now)
+            }
+            LeaseEvent::GroupEnded(group) => self.end_group(group, now),
             LeaseEvent::ModelStored { .. } if self.config.training_bytes.is_none() => {}
             LeaseEvent::ModelStored { slot, encoding } => {
                 let work_bytes = encoding.len();
                 self.checkpointer.modeler.install_model(slot, encoding, height);
                 return work_bytes;
             }
-            LeaseEvent::LeaseExpired => self.abandon_lease(),
+            LeaseEvent::LeaseExpired => self.abandon_lease(now),
             LeaseEvent::ReportedUnreachable(number) => self.unreachable.add_report(number),
         }
         0
@@ -207,6 +223,7 @@ impl Engine {
         );
         self.delegations.end_overdue_delegations(height);
         self.channels.complete_block(&mut self.delegations, height);
+        self.update_standby(now, Standby::complete_block);
         self.voters.loader.retry_failed_loads();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {
@@ -252,7 +269,7 @@ impl Engine {
         while work_bytes < SLICE_BYTES
             && let Some(loaded) = self.voters.loader.poll_loaded()
         {
-            work_bytes += EVENT_BYTES + self.add_delegation(loaded);
+            work_bytes += EVENT_BYTES + self.add_delegation(loaded, now);
         }
         self.voters.continue_transfers(now);
         match self.voters.loader.count_loads() {
@@ -262,9 +279,14 @@ impl Engine {
     }
 
     /// Returns the work in bytes.
-    fn add_delegation(&mut self, Loaded { grant, terms, is_revoked }: Loaded) -> usize {
+    fn add_delegation(&mut self, Loaded { grant, terms, is_revoked }: Loaded, now: Time) -> usize {
         let value_bytes = grant.records.get_value_bytes();
-        let index = self.delegations.insert_grant(grant, terms);
+        let number = grant.assignment.number;
+        let index = match self.delegations.find_index(number) {
+            Some(promoted) => self.delegations.install_base(promoted, grant),
+            None => self.delegations.insert_grant(grant, terms),
+        };
+        self.join_group(number, index, now);
         if is_revoked {
             self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
         } else if terms.end_height <= self.feed.get_height() {
@@ -273,8 +295,11 @@ impl Engine {
         value_bytes
     }
 
-    fn remove_delegation(&mut self, index: DelegationIndex, reason: &CloseReason) {
+    pub(super) fn remove_delegation(&mut self, index: DelegationIndex, reason: &CloseReason) {
         self.channels.close_delegation(&mut self.delegations, index, reason);
+        if let Some(membership) = self.delegations[index].membership {
+            self.standby.groups.remove_member(&mut self.channels, membership);
+        }
         self.delegations.remove(index);
     }
 
@@ -309,8 +334,8 @@ impl Engine {
     }
 
     /// Drops all state of a lease that has ended on the ledger, and registers another.
-    fn abandon_lease(&mut self) {
-        let Some(lease) = self.lease.abandon_lease() else { return };
+    pub(super) fn abandon_lease(&mut self, now: Time) {
+        let Some(lease) = self.lease.get_id() else { return };
         let delegation_count = self.delegations.len();
         tracing::warn!(%lease, delegation_count, "the lease has ended");
         self.counters.lost_leases += 1;
@@ -318,6 +343,8 @@ impl Engine {
         for index in self.delegations.list_indexes() {
             self.remove_delegation(index, &CloseReason::Error(Error::LeaseEnded(lease)));
         }
+        self.leave_groups(now);
+        self.lease.abandon_lease();
         self.delegations.capacity.clear_owners();
         self.channels.forget_lease();
         self.checkpointer = Checkpointer::default();

@@ -20,6 +20,8 @@ const SAFE_BLOCK_TIME: Duration = Duration::from_micros(BLOCK_TIME.as_micros() a
 const CREDIT_TIMEOUT: Duration = Duration::from_millis(260);
 /// A higher intake limit should arrive just before the leader executes the queued transactions.
 const INTAKE_UPDATE_DELAY: Duration = Duration::from_millis(120);
+/// A promotion that is requested this far ahead of the expiry precedes the primary's self-fence.
+const HANDOVER_BLOCKS: u64 = 5;
 
 /// What a commit means for the lease.
 #[derive(Clone, Copy)]
@@ -36,6 +38,7 @@ struct Lease {
     fence: Time,
     /// The greatest `reference_height` of an included commit, or the height of the registration.
     reference_height: Height,
+    expiry_height: Height,
     /// `Time::MAX` unless a renewal is due.
     renew_at: Time,
     is_drain_committed: bool,
@@ -79,6 +82,14 @@ impl LeaseKeeper {
     /// Returns the time until the self-fence.
     pub fn get_margin(&self, now: Time) -> Duration {
         self.lease.as_ref().map_or(Duration::ZERO, |lease| lease.fence - now)
+    }
+
+    /// Returns the height from which a standby takes over, unless a renewal is included first.
+    pub fn get_handover_height(&self) -> Height {
+        self.lease.as_ref().map_or(Height::ZERO, |lease| {
+            let overdue_height = lease.reference_height + RENEWAL_BLOCKS + 4;
+            lease.expiry_height.saturating_sub(HANDOVER_BLOCKS).max(overdue_height)
+        })
     }
 
     pub fn is_draining(&self) -> bool {
@@ -133,6 +144,7 @@ impl LeaseKeeper {
             id: lease,
             fence: Time::ZERO,
             reference_height: receipt.height,
+            expiry_height,
             renew_at: Time::MAX,
             is_drain_committed: false,
             was_suspended: false,
@@ -148,6 +160,7 @@ impl LeaseKeeper {
         let block_count = expiry_height.count_since(height) as u32;
         lease.fence = lease.fence.max(renewal.send_time + SAFE_BLOCK_TIME * block_count);
         lease.reference_height = lease.reference_height.max(renewal.reference_height);
+        lease.expiry_height = lease.expiry_height.max(expiry_height);
         lease.is_drain_committed |= renewal.is_draining;
     }
 
@@ -203,9 +216,8 @@ impl LeaseKeeper {
     }
 
     /// Forgets a lease that has ended on the ledger, and starts to register another.
-    pub fn abandon_lease(&mut self) -> Option<LeaseId> {
-        let lease = self.lease.take()?;
+    pub fn abandon_lease(&mut self) {
+        self.lease = None;
         self.registration.retry_now();
-        Some(lease.id)
     }
 }

@@ -6,7 +6,7 @@
 //! overlap with each other. The buffers are loaded one delegation ahead, the values a line per
 //! update, so that they overlap with the work on that one.
 
-use leasehold_machine::Transition;
+use leasehold_machine::{DelegationMachine, Transition};
 use leasehold_protocol::RecordSet;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
@@ -21,7 +21,7 @@ use super::delegations::{DelegationIndex, Delegations};
 pub(super) const PREFETCH_RATIO: usize = 8;
 const MAX_PREFETCH_SLOTS: usize = 8;
 /// About as many misses as a core can have outstanding.
-const BATCH_LENGTH: usize = 16;
+pub(super) const BATCH_LENGTH: usize = 16;
 
 /// A stretch of consecutive transactions on one channel.
 struct Burst {
@@ -60,8 +60,7 @@ impl<'a> Lookahead<'a> {
         }
     }
 
-    /// Prefetches each buffer of the next burst that it is likely to touch much of, except the
-    /// values, which it returns.
+    /// Returns the values that the next burst is likely to write.
     fn take_step<'d>(&mut self, connection: &Connection, delegations: &'d Delegations) -> &'d [u8] {
         if self.batch.is_empty() {
             self.scan_batch(connection, delegations);
@@ -70,11 +69,7 @@ impl<'a> Lookahead<'a> {
         self.step_bytes = burst.as_ref().map_or(0, |burst| burst.remaining_bytes);
         let Some(Burst { delegation: Some(index), request_bytes, .. }) = burst else { return &[] };
         let Some(Delegation { machine, .. }) = delegations.get(index) else { return &[] };
-        let ((spans, values), max_bytes) =
-            (machine.get_records().get_buffers(), request_bytes * PREFETCH_RATIO);
-        prefetch_buffer(machine.get_version_buffer(), max_bytes);
-        prefetch_buffer(spans, max_bytes);
-        if values.len() <= max_bytes { values } else { &[] }
+        prefetch_written_buffers(machine, request_bytes)
     }
 
     /// Each loop is short and has independent loads, which lets the core overlap their misses.
@@ -89,7 +84,7 @@ impl<'a> Lookahead<'a> {
         }
         let delegations = self.batch.iter().filter_map(|burst| delegations.get(burst.delegation?));
         delegations.clone().for_each(prefetch_memory);
-        delegations.for_each(prefetch_written_pages);
+        delegations.for_each(|delegation| prefetch_written_pages(&delegation.machine));
         self.batch.reverse();
     }
 
@@ -125,13 +120,24 @@ pub(super) fn prefetch_connections<'a>(
         // The slots of several writers are in an allocation of their own.
         let slots = delegation.machine.get_slots();
         prefetch_memory(&slots[..slots.len().min(MAX_PREFETCH_SLOTS)]);
-        prefetch_written_pages(delegation);
+        prefetch_written_pages(&delegation.machine);
     }
+}
+
+/// Prefetches each buffer that `request_bytes` of transactions are likely to touch much of, except
+/// the values, which it returns in that case.
+#[inline(always)]
+pub(super) fn prefetch_written_buffers(machine: &DelegationMachine, request_bytes: usize) -> &[u8] {
+    let (spans, values) = machine.get_records().get_buffers();
+    let max_bytes = request_bytes * PREFETCH_RATIO;
+    prefetch_buffer(machine.get_version_buffer(), max_bytes);
+    prefetch_buffer(spans, max_bytes);
+    if values.len() <= max_bytes { values } else { &[] }
 }
 
 /// Starts translating the addresses that a transaction writes.
 #[inline(always)]
-fn prefetch_written_pages(Delegation { machine, .. }: &Delegation) {
+pub(super) fn prefetch_written_pages(machine: &DelegationMachine) {
     prefetch_address(machine.get_version_buffer().as_ptr().cast());
     prefetch_record_pages(machine.get_records());
 }

@@ -27,9 +27,13 @@ impl<Header> MessageQueue<Header> {
         self.bytes.len() - self.start + self.headers.len() * size_of::<(Header, usize)>()
     }
 
-    /// Adds the message that `append_encoding` appends.
+    /// Adds the message that `append_encoding` appends. Returns the length of its encoding.
     #[inline]
-    pub fn push_message(&mut self, header: Header, append_encoding: impl FnOnce(&mut Vec<u8>)) {
+    pub fn push_message(
+        &mut self,
+        header: Header,
+        append_encoding: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
         // Moving the rest is amortized over the removed messages, which took more space.
         if self.start > self.bytes.len() / 2 {
             self.bytes.drain(..std::mem::take(&mut self.start));
@@ -37,6 +41,7 @@ impl<Header> MessageQueue<Header> {
         let end = self.bytes.len();
         append_encoding(&mut self.bytes);
         self.headers.push_back((header, self.bytes.len() - end));
+        self.bytes.len() - end
     }
 
     /// Removes the first message if its header satisfies `is_ready`.

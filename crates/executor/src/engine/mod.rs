@@ -6,8 +6,9 @@
 //! | Part | Owns |
 //! |---|---|
 //! | `Turn` | One connection's requests, while they are handled |
+//! | `Standby` | The groups that this executor leads, and its replicas of others |
 //! | `UnreachableReports` | The delegations whose owner cannot reach this executor |
-//! | `Channels` | Client connections, their channels, and the tokens that opened them |
+//! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
 //! | `LeaseKeeper` | The registration, the self-fence and the time of the next renewal |
 //! | `Delegations` | Each delegation's machine and committed state, the schedule and the capacity |
@@ -25,8 +26,10 @@ mod connections;
 mod delegation;
 mod delegations;
 mod events;
+mod failover;
 mod feed;
 mod flow_window;
+mod gate;
 mod lease;
 mod loader;
 mod lookahead;
@@ -37,6 +40,7 @@ mod packer;
 mod rate_limit;
 mod registration;
 mod schedule;
+mod standby;
 mod status;
 mod tokens;
 mod turn;
@@ -59,6 +63,8 @@ use self::delegations::Delegations;
 use self::feed::Feed;
 use self::lease::LeaseKeeper;
 pub use self::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
+use self::standby::Standby;
+pub use self::standby::{StreamAction, StreamId};
 pub use self::status::{Counters, EngineStatus};
 pub use self::turn::MAX_QUEUE_DELAY;
 use self::turn::Turn;
@@ -101,7 +107,11 @@ pub enum LedgerAction {
 /// [`Engine::poll_response_connection`] and [`Engine::poll_notice_connection`] return.
 /// The `Hello` handshake and the framing belong to the driver. `now` never decreases.
 ///
-/// This file routes the clients' input to the parts, and `events.rs` the ledger's.
+/// For standbys it also carries out each [`Engine::poll_stream_action`], and calls
+/// [`Engine::take_stream_output`] for each connected stream.
+///
+/// The engine only routes input to its parts, in one file per source: this one for clients,
+/// `events.rs` for the ledger, and `failover.rs` for other executors.
 pub struct Engine {
     config: EngineConfig,
     voters: Voters,
@@ -110,6 +120,7 @@ pub struct Engine {
     delegations: Delegations,
     checkpointer: Checkpointer,
     channels: Channels,
+    standby: Standby,
     unreachable: UnreachableReports,
     transition: Transition,
     counters: Counters,
@@ -125,6 +136,7 @@ impl Engine {
             checkpointer: Checkpointer::default(),
             channels: Channels::new(config.chain_id),
             unreachable: UnreachableReports::default(),
+            standby: Standby::default(),
             transition: Transition::default(),
             counters: Counters::default(),
             config,
@@ -136,6 +148,7 @@ impl Engine {
     pub fn run_tasks(&mut self, now: Time) {
         self.voters.run_timers(now);
         self.maintain_lease(now);
+        self.update_standby(now, Standby::run_tasks);
         self.process_feed(now);
         self.add_loaded_delegations(now);
         self.run_checkpointer(now);
@@ -159,6 +172,7 @@ impl Engine {
             .get_deadline()
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
+            .min(self.standby.get_deadline(&self.channels))
             .min(self.channels.connections.get_heartbeat_deadline())
     }
 
@@ -174,6 +188,7 @@ impl Engine {
 
     /// Forgets a connection. Its slots keep their epochs, so that their holders can return.
     pub fn close_connection(&mut self, id: ConnectionId) {
+        self.standby.replicas.handle_closed(id);
         self.channels.close_connection(&mut self.delegations, id);
     }
 
@@ -192,6 +207,9 @@ impl Engine {
         queue_delay: Duration,
         now: Time,
     ) {
+        if self.channels.connections[id].is_stream {
+            return self.replicate_payload(id, payload, now);
+        }
         let remainder = if self.is_accepting_input(id) {
             self.run_turn(id, payload, queue_delay, now)
         } else {
@@ -226,7 +244,9 @@ impl Engine {
             transition: &mut self.transition,
             counters: &mut self.counters,
         };
-        turn.handle_requests(requests)
+        let remainder = turn.handle_requests(requests);
+        self.accept_streams(now);
+        remainder
     }
 
     /// To be called before reading from each of `ids`.
@@ -297,6 +317,7 @@ impl Engine {
     /// Whether the process can exit without reverting anything.
     pub fn is_drained(&self) -> bool {
         self.lease.is_drained()
+            && !self.standby.replicas.is_needed()
             && self.delegations.len() + self.voters.loader.count_loads() == 0
             && !self.feed.has_pending_blocks()
     }
@@ -319,6 +340,10 @@ impl Engine {
             delegation_count: self.delegations.len(),
             value_bytes: self.delegations.capacity.get_used_bytes(),
             model_bytes: self.checkpointer.modeler.get_model_bytes(),
+            protected_count: self.standby.groups.count_members(true),
+            unprotected_count: self.standby.groups.count_members(false),
+            replica_count: self.standby.replicas.count_members(),
+            replica_bytes: self.standby.replicas.count_value_bytes(),
             connection_count: self.channels.connections.len(),
             commit_lag: now - self.delegations.schedule.find_oldest_change(),
             counters: Counters {

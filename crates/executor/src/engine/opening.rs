@@ -44,8 +44,9 @@ impl Opening<'_> {
             self.channels.disconnect_client(self.delegations, id, Error::Invalid(reason));
             return 0;
         }
-        let mut work_bytes = OPEN_BYTES;
-        let result = match self.find_delegation() {
+        let (mut work_bytes, index) = (OPEN_BYTES, self.find_delegation());
+        let gate = index.as_ref().ok().and_then(|index| self.delegations[(*index)?].get_gate());
+        let result = match index {
             Ok(Some(index)) => (self.authorize_open(index, &mut work_bytes))
                 .and_then(|authorization| self.bind_channel(index, authorization)),
             Ok(None) => self.defer_open(),
@@ -54,7 +55,11 @@ impl Opening<'_> {
         if let Err(error) = result {
             let reason = Box::new(CloseReason::Error(error));
             let closed = ExecutorResponse::Closed { channel, reason };
-            self.channels.connections.send_response(id, &closed);
+            self.channels.send_through_gate(
+                gate,
+                ChannelAddress { connection: id, channel },
+                &closed,
+            );
         }
         work_bytes
     }
@@ -129,14 +134,16 @@ impl Opening<'_> {
         let (slot, writer) = claim.map(|claim| self.take_slot(index, &claim)).transpose()?.unzip();
         let delegation = &mut self.delegations[index];
         let address = ChannelAddress { connection: self.connection, channel: id };
-        let channel = Channel { delegation: index, slot, authorization, window: Window::default() };
+        let gate = delegation.get_gate();
+        let channel =
+            Channel { delegation: index, slot, authorization, window: Window::default(), gate };
         self.channels.bind_channel(delegation, address, channel, is_subscribed);
         let opened = Box::new(Opened {
             keys: delegation.machine.get_keys().clone(),
             snapshot: delegation.machine.take_snapshot(),
             watermark: delegation.committed.get_watermark(slot),
             writer,
-            standby: None,
+            standby: gate.and_then(|gate| self.channels.gates[gate.into()].standby.clone()),
         });
         self.channels.send_message(address, &ExecutorResponse::Opened { channel: id, opened });
         Ok(())
@@ -160,7 +167,8 @@ impl Opening<'_> {
         if self.needs_vacancy && previous.is_some_and(|(_, is_other_holder)| is_other_holder) {
             return Err(Error::Unavailable(format!("slot {} has another holder", claim.slot)));
         }
-        let (_, position, grant) = delegation.machine.claim_slot(claim)?;
+        let (entry, position, grant) = delegation.machine.claim_slot(claim)?;
+        self.channels.replicate_entry(delegation, entry);
         if let Some((address, is_other_holder)) = previous {
             let error = if is_other_holder {
                 Error::Displaced

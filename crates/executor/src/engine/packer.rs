@@ -4,6 +4,7 @@ use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS};
 use leasehold_protocol::{Budget, Checkpoint, Footprint};
 
 use super::commits::SentCheckpoint;
+use super::gate::Barrier;
 
 /// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach.
 pub(super) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 140;
@@ -56,6 +57,8 @@ pub(super) struct Packer {
     pub checkpoints: Vec<Checkpoint>,
     /// Parallel to `checkpoints`.
     pub states: Vec<SentCheckpoint>,
+    /// At most one per group.
+    pub barriers: Vec<Barrier>,
     checkpoint_bytes: u32,
     item_count: u32,
 }
@@ -63,6 +66,12 @@ pub(super) struct Packer {
 impl Packer {
     pub fn is_empty(&self) -> bool {
         self.checkpoints.is_empty()
+    }
+
+    /// Replaces an earlier barrier of the same group.
+    pub fn add_barrier(&mut self, barrier: Barrier) {
+        self.barriers.retain(|other| other.group != barrier.group);
+        self.barriers.push(barrier);
     }
 
     pub fn get_byte_count(&self) -> usize {

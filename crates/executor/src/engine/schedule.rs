@@ -162,6 +162,12 @@ impl Schedule {
             entry.changed_at != Time::MAX && !std::mem::replace(&mut entry.is_explicit, true);
     }
 
+    /// A delegation without its committed state has no checkpoint due, as if one were in flight.
+    pub fn set_awaiting_base(&mut self, index: DelegationIndex, is_awaiting: bool) {
+        self.entries[index].is_in_flight = is_awaiting;
+        self.is_demand_stale = true;
+    }
+
     pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
         self.entries[index].milliwrites = milliwrites;
     }

@@ -23,6 +23,9 @@ pub struct Counters {
     pub lost_leases: u64,
     pub reverted_delegations: u64,
     pub slow_consumers: u64,
+    /// Groups with members that this executor took over.
+    pub promotions: u64,
+    pub standby_detachments: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,6 +40,12 @@ pub struct EngineStatus {
     pub value_bytes: u64,
     /// The size of the checkpoint model in use, or 0.
     pub model_bytes: usize,
+    /// Of the delegations that asked for a standby, those with and without one.
+    pub protected_count: usize,
+    pub unprotected_count: usize,
+    /// The delegations that this executor stands by for, and the sum of their value lengths.
+    pub replica_count: usize,
+    pub replica_bytes: u64,
     pub connection_count: usize,
     /// The age of the oldest applied transaction that is not committed.
     pub commit_lag: Duration,

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use leasehold_machine::{Applied, Submission, Transition};
-use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorRequest, ExecutorResponse, Open};
-use leasehold_protocol::{Error, Height, LeaseId, Time};
+use leasehold_protocol::wire::{
+    ChannelId, CloseReason, ExecutorRequest, ExecutorResponse, Open, OpenStream,
+};
+use leasehold_protocol::{Error, Height, LeaseId, LogEntry, Time};
 
 use super::Counters;
 use super::authorization::Proposal;
@@ -110,12 +112,10 @@ impl Turn<'_> {
                 self.channels.connections[self.connection].release_window(channel, cost);
                 self.channels.connections.queue_output(self.connection, Priority::Response);
             }
-            ExecutorRequest::OpenStream(_) => {
-                let error =
-                    Error::Invalid("OpenStream must be a connection's only request".to_owned());
-                self.channels.disconnect_client(self.delegations, self.connection, error);
+            ExecutorRequest::OpenStream(open) => self.open_stream(open),
+            ExecutorRequest::AwaitPromotion { group } => {
+                self.channels.await_promotion(self.connection, group)
             }
-            ExecutorRequest::AwaitPromotion { .. } => {}
             ExecutorRequest::Ping => {
                 self.channels.connections[self.connection].contact_time = Some(self.now);
             }
@@ -169,6 +169,7 @@ impl Turn<'_> {
                     Err(error) => break Some(error),
                 };
             (run_length, update_count) = (run_length + 1, update_count + write_count as u64);
+            self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
             if !writer.delegation.subscribers.is_empty() {
                 *work_bytes += self.channels.publish_update(writer.delegation, &entry);
             }
@@ -226,6 +227,15 @@ impl Turn<'_> {
         .open_channel()
     }
 
+    fn open_stream(&mut self, open: Box<OpenStream>) {
+        let connection = &mut self.channels.connections[self.connection];
+        if connection.has_had_channels() || std::mem::replace(&mut connection.is_stream, true) {
+            let error = Error::Invalid("OpenStream must be a connection's only request".to_owned());
+            return self.channels.disconnect_client(self.delegations, self.connection, error);
+        }
+        self.channels.stream_requests.push((self.connection, open));
+    }
+
     fn close_channel(&mut self, channel: ChannelId, reason: CloseReason) {
         self.channels.close_channel(self.delegations, self.get_address(channel), reason);
     }
@@ -233,7 +243,8 @@ impl Turn<'_> {
     /// Closes the channel, and offers its slot epoch to the next holder.
     fn release_channel(&mut self, channel: ChannelId) {
         if let Some(&Channel { delegation, slot: Some(slot), .. }) = self.get_channel(channel) {
-            self.delegations[delegation].machine.release_slot(slot);
+            let entry = self.delegations[delegation].machine.release_slot(slot);
+            self.channels.replicate_entry(&self.delegations[delegation], entry);
         }
         self.close_channel(channel, CloseReason::Requested);
     }

@@ -238,7 +238,7 @@ impl Client {
 }
 
 /// Returns the number of bytes written. If it is short, a writable event will follow.
-fn write_bytes(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+pub(super) fn write_bytes(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
     let mut length = 0;
     while length < bytes.len() {
         match socket.write(&bytes[length..]) {

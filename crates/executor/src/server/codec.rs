@@ -1,9 +1,12 @@
-//! Converts between a client's byte stream and payloads: optional TLS, then frames or WebSocket.
+//! Converts between a socket's byte stream and payloads: optional TLS, then frames or WebSocket.
 
 use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
-use leasehold_net::rustls::{ServerConfig, ServerConnection};
+use leasehold_net::rustls::pki_types::ServerName;
+use leasehold_net::rustls::{
+    ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection,
+};
 use leasehold_net::websocket::{Decoded, MessageDecoder, append_close_frame, wrap_in_messages};
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{append_frame, take_frame};
@@ -29,20 +32,32 @@ enum Framing {
 }
 
 pub(super) struct Codec {
-    tls: Option<Box<ServerConnection>>,
+    tls: Option<Box<Connection>>,
     framing: Framing,
     /// Plaintext of an incomplete frame or upgrade request.
     input: Vec<u8>,
 }
 
 impl Codec {
-    pub fn new(tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
-        let mut tls = (tls.map(|config| ServerConnection::new(config.clone()).map(Box::new)))
-            .transpose()
-            .map_err(io::Error::other)?;
+    pub fn for_server(tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
+        let session = tls.map(|config| ServerConnection::new(config.clone()).map(Connection::from));
+        Ok(Self::new(session.transpose().map_err(io::Error::other)?, Framing::Unknown))
+    }
+
+    /// For a connection to another executor, whose certificate must name `server`.
+    pub fn for_client(
+        tls: Option<&Arc<ClientConfig>>,
+        server: ServerName<'static>,
+    ) -> io::Result<Self> {
+        let session =
+            tls.map(|config| ClientConnection::new(config.clone(), server).map(Connection::from));
+        Ok(Self::new(session.transpose().map_err(io::Error::other)?, Framing::LengthPrefixed))
+    }
+
+    fn new(mut tls: Option<Connection>, framing: Framing) -> Self {
         // The caller takes all ciphertext at once, and limits what it writes.
         tls.iter_mut().for_each(|session| session.set_buffer_limit(None));
-        Ok(Self { tls, framing: Framing::Unknown, input: Vec::new() })
+        Self { tls: tls.map(Box::new), framing, input: Vec::new() }
     }
 
     pub fn has_partial_payload(&self) -> bool {
@@ -201,7 +216,7 @@ impl Codec {
 
 /// Replaces the plaintext `output[start..]` with its TLS records, if TLS is on.
 #[inline]
-fn encrypt_suffix(tls: &mut Option<Box<ServerConnection>>, output: &mut Vec<u8>, start: usize) {
+fn encrypt_suffix(tls: &mut Option<Box<Connection>>, output: &mut Vec<u8>, start: usize) {
     if let Some(session) = tls
         && output.len() > start
     {
@@ -214,7 +229,7 @@ fn encrypt_suffix(tls: &mut Option<Box<ServerConnection>>, output: &mut Vec<u8>,
 
 /// Returns whether the client has sent close_notify, after which it may wait for the server to close.
 fn decrypt_bytes(
-    session: &mut ServerConnection,
+    session: &mut Connection,
     mut ciphertext: &[u8],
     plaintext: &mut Vec<u8>,
 ) -> io::Result<bool> {
@@ -232,7 +247,7 @@ fn decrypt_bytes(
     Ok(is_closed)
 }
 
-fn flush_tls(session: &mut ServerConnection, output: &mut Vec<u8>) {
+fn flush_tls(session: &mut Connection, output: &mut Vec<u8>) {
     while session.wants_write() {
         session.write_tls(output).expect("a vector accepts every write");
     }
@@ -251,7 +266,7 @@ mod tests {
 
     #[test]
     fn a_ping_does_not_complete_a_fragmented_message() {
-        let (mut codec, mut payloads) = (Codec::new(None).unwrap(), Vec::new());
+        let (mut codec, mut payloads) = (Codec::for_server(None).unwrap(), Vec::new());
         let steps = [
             (UPGRADE, false),
             (PING, false),

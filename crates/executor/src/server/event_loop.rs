@@ -23,6 +23,7 @@ use super::codec::Codec;
 use super::lease_file::LeaseFile;
 use super::links::{LinkEvent, Links};
 use super::process::HugePagePolicy;
+use super::streams::Streams;
 use super::trainer::Trainer;
 use crate::engine::{Engine, LedgerAction};
 
@@ -64,6 +65,7 @@ pub(super) struct EventLoop {
     read_queue: VecDeque<ClientIndex>,
     buffered_bytes: usize,
     links: Links,
+    streams: Streams,
     events: mpsc::Receiver<Event>,
     signal_count: u32,
     huge_pages: HugePagePolicy,
@@ -77,7 +79,7 @@ impl EventLoop {
         engine: Engine,
         poll: Poll,
         tls: Option<Arc<ServerConfig>>,
-        links: Links,
+        (links, streams): (Links, Streams),
         events: mpsc::Receiver<Event>,
         huge_pages: HugePagePolicy,
     ) -> io::Result<Self> {
@@ -104,6 +106,7 @@ impl EventLoop {
             read_queue: VecDeque::new(),
             buffered_bytes: 0,
             links,
+            streams,
             events,
             signal_count: 0,
             huge_pages,
@@ -157,9 +160,14 @@ impl EventLoop {
             match event.token() {
                 WAKER_TOKEN => self.tasks_at = Time::ZERO,
                 LISTENER_TOKEN => self.is_listener_readable = true,
-                Token(index) => self.handle_socket_event(index, event),
+                token => match Streams::decode_token(token) {
+                    Some(id) => self.streams.handle_event(id, event, &mut self.context),
+                    None => self.handle_socket_event(token.0, event),
+                },
             }
         }
+        // These are the outputs that standbys have just released.
+        self.write_responses();
         if self.is_listener_readable {
             self.accept_clients();
         }
@@ -173,6 +181,7 @@ impl EventLoop {
             let Some(index) = self.read_queue.pop_front() else { break };
             self.run_turn(index);
         }
+        self.streams.flush_streams(&mut self.context);
         if self.read_queue.is_empty() {
             self.run_tasks();
         }
@@ -216,7 +225,7 @@ impl EventLoop {
                 .and_then(|()| {
                     self.poll.registry().register(&mut socket, Token(entry.key()), interest)
                 })
-                .and_then(|()| Codec::new(self.tls.as_ref()));
+                .and_then(|()| Codec::for_server(self.tls.as_ref()));
             match codec {
                 Ok(codec) => {
                     self.permit_clients.insert(permit.get_id(), entry.key());
@@ -294,6 +303,7 @@ impl EventLoop {
             self.context.now = read_clock();
             self.context.engine.run_tasks(self.context.now);
         }
+        self.streams.flush_streams(&mut self.context);
         while let Some(action) = self.context.engine.poll_ledger_action() {
             match action {
                 LedgerAction::Connect(node) => self.links.connect_voter(node),
@@ -325,6 +335,9 @@ impl EventLoop {
                 }
                 LinkEvent::Disconnected => engine.handle_ledger_disconnected(node),
             },
+            Event::StreamSocket { id, socket } => {
+                self.streams.handle_socket(id, socket, self.poll.registry(), &mut self.context);
+            }
             // The requester may have timed out.
             Event::StatusRequest(reply) => _ = reply.send(engine.get_status(*now)),
             Event::Signal => {

@@ -91,6 +91,11 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("draining", "1 after SIGTERM", status.is_draining.into()),
         ("delegations", "Active delegations", status.delegation_count as f64),
         ("model_bytes", "The size of the checkpoint model in use, or 0", status.model_bytes as f64),
+        ("value_bytes", "The size of the applied values, which capacity_bytes limits", status.value_bytes as f64),
+        ("protected_delegations", "Delegations with an attached standby", status.protected_count as f64),
+        ("unprotected_delegations", "Delegations that asked for a standby and have none", status.unprotected_count as f64),
+        ("replica_delegations", "Delegations that this executor stands by for", status.replica_count as f64),
+        ("replica_bytes", "The size of their values", status.replica_bytes as f64),
         ("connections", "Client connections", status.connection_count as f64),
     ];
     let counters = [
@@ -108,7 +113,9 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("suspensions", "Times that the self-fence was reached", totals.suspensions),
         ("lost_leases", "Leases that expired", totals.lost_leases),
         ("reverted_delegations", "Delegations that ended without a final checkpoint", totals.reverted_delegations),
-        ("slow_consumers", "Clients that were disconnected for not reading", totals.slow_consumers),
+        ("slow_consumers", "Channels and connections that were closed for not reading", totals.slow_consumers),
+        ("promotions", "Groups of delegations that this executor took over", totals.promotions),
+        ("standby_detachments", "Times that this executor gave up on a group's standby", totals.standby_detachments),
     ];
     let mut registry = Registry::with_prefix("leasehold_executor");
     for (name, help, value) in gauges {

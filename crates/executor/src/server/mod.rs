@@ -14,6 +14,7 @@ mod links;
 mod mismatches;
 mod process;
 mod status_sampler;
+mod streams;
 mod trainer;
 
 use std::io;
@@ -30,7 +31,8 @@ use self::event_loop::{EventLoop, WAKER_TOKEN};
 use self::lease_file::LeaseFile;
 use self::links::{LinkEvent, Links};
 use self::mismatches::Mismatches;
-use crate::engine::{DEFAULT_TRAINING_BYTES, Engine, EngineConfig, EngineStatus};
+use self::streams::Streams;
+use crate::engine::{DEFAULT_TRAINING_BYTES, Engine, EngineConfig, EngineStatus, StreamId};
 
 const EVENT_QUEUE_LENGTH: usize = 64;
 const HTTP_LIMITS: ListenerLimits =
@@ -39,6 +41,7 @@ const HTTP_LIMITS: ListenerLimits =
 /// Input for the event loop from the other thread.
 enum Event {
     Link { node: NodeIndex, generation: u64, event: LinkEvent },
+    StreamSocket { id: StreamId, socket: io::Result<std::net::TcpStream> },
     StatusRequest(oneshot::Sender<EngineStatus>),
     Signal,
 }
@@ -71,7 +74,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
         capacity: config.capacity,
-        capacity_bytes: u64::MAX,
+        capacity_bytes: config.capacity_bytes,
         training_bytes: config.checkpoint_models.then_some(DEFAULT_TRAINING_BYTES),
         chain_id: config.chain_id,
         key: config.load_key()?,
@@ -102,9 +105,16 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
             });
         }
     }
-    let connector = Connector::new(config.load_client_tls()?);
+    let client_tls = config.load_client_tls()?;
+    let streams = Streams::new(
+        config.listen.ip(),
+        client_tls.clone(),
+        runtime.handle().clone(),
+        sender.clone(),
+    );
+    let connector = Connector::new(client_tls);
     let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
-    let result = EventLoop::new(&config, engine, poll, tls, links, events, huge_pages)?
+    let result = EventLoop::new(&config, engine, poll, tls, (links, streams), events, huge_pages)?
         .run_until_drained(&trainer, lease_file.as_mut());
     runtime.shutdown_background();
     result

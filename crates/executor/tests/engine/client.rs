@@ -73,6 +73,10 @@ impl Fixture {
     pub fn open_channel(&mut self, open: Open) -> Result<(Writer, Opened), Error> {
         let connection = self.engine.open_connection(self.now);
         self.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+        self.await_opened(connection)
+    }
+
+    pub fn await_opened(&mut self, connection: ConnectionId) -> Result<(Writer, Opened), Error> {
         match self.receive_responses(connection).as_slice() {
             [Response::Opened { opened, .. }] => {
                 let count = opened.writer.map_or(0, |grant| grant.count);

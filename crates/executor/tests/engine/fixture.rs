@@ -1,5 +1,6 @@
 //! Five scripted voters that share one state, and an engine that is connected to them.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use leasehold_executor::engine::{Engine, EngineConfig, LedgerAction};
@@ -12,7 +13,7 @@ use leasehold_protocol::*;
 pub const CHAIN_ID: ChainId = ChainId([7; 8]);
 pub const CAPACITY_BYTES: u64 = 32 * 1024 * 1024;
 const TRAINING_BYTES: u64 = 10_000;
-const CREDIT_DELAY: Duration = Duration::from_millis(250);
+pub const CREDIT_DELAY: Duration = Duration::from_millis(250);
 
 pub fn create_key(seed: u8) -> SigningKey {
     SigningKey::from_seed([seed; 32])
@@ -45,7 +46,7 @@ pub struct Fixture {
     /// Every commit that the executor sent, with the height at that time.
     pub sent_commits: Vec<(Height, SignedTransaction)>,
     pub demand: Demand,
-    blocks: Vec<BlockEffects>,
+    blocks: Vec<Rc<BlockEffects>>,
     queue: Vec<(Option<RequestId>, SignedTransaction)>,
     feed: Option<(NodeIndex, RequestId, LeaseId, Height)>,
     transfers: Transfers,
@@ -59,6 +60,14 @@ impl Fixture {
     }
 
     pub fn with_budget(budget: Budget) -> Self {
+        let mut fixture = Self::create(budget, 1);
+        fixture.run_blocks(2);
+        assert!(fixture.get_lease().is_some());
+        fixture
+    }
+
+    /// Creates `executor-NUMBER`, whose port is `number`, before its registration.
+    pub fn create(budget: Budget, number: usize) -> Self {
         let create_principal = |name: &str, seed, permissions| Principal {
             name: name.to_owned(),
             keys: vec![create_key(seed).get_public_key()],
@@ -74,8 +83,8 @@ impl Fixture {
         ];
         let parameters = Parameters { budget, ..Parameters::default() };
         let genesis = Genesis { chain_id: CHAIN_ID, parameters, principals, import_hash: None };
-        let mut fixture = Self {
-            engine: create_engine(1),
+        Self {
+            engine: create_engine(number, 1),
             now: Time::ZERO + Duration::from_secs(100),
             state: State::from_genesis(&genesis, None).unwrap(),
             leader: 2,
@@ -96,14 +105,11 @@ impl Fixture {
             transfers: Transfers::default(),
             term: 1,
             nonce: 0,
-        };
-        fixture.run_blocks(2);
-        assert!(fixture.get_lease().is_some());
-        fixture
+        }
     }
 
     pub fn restart_engine(&mut self) {
-        (self.engine, self.feed) = (create_engine(1000), None);
+        (self.engine, self.feed) = (create_engine(1, 1000), None);
     }
 
     pub fn get_lease(&self) -> Option<LeaseId> {
@@ -140,6 +146,11 @@ impl Fixture {
 
     /// Includes a transaction of the owner in the next block.
     pub fn submit(&mut self, body: Body) -> Result<Effect, Error> {
+        let transaction = self.sign_as_owner(body);
+        self.include_transaction(&transaction)
+    }
+
+    pub fn sign_as_owner(&mut self, body: Body) -> SignedTransaction {
         self.nonce += 1;
         let transaction = Transaction {
             chain_id: CHAIN_ID,
@@ -148,7 +159,7 @@ impl Fixture {
             nonce: self.nonce,
             body,
         };
-        self.include_transaction(&transaction.sign(&get_owner_key()))
+        transaction.sign(&get_owner_key())
     }
 
     pub fn include_transaction(&mut self, signed: &SignedTransaction) -> Result<Effect, Error> {
@@ -157,6 +168,12 @@ impl Fixture {
 
     fn run_block(&mut self, extra: Option<&SignedTransaction>) -> Option<Result<Receipt, Error>> {
         self.advance_time(CREDIT_DELAY);
+        self.send_credit();
+        self.advance_time(BLOCK_TIME - CREDIT_DELAY);
+        seal_block(std::slice::from_mut(self), extra)
+    }
+
+    pub fn send_credit(&mut self) {
         let height = self.state.get_height() + 1;
         let credit = Credit {
             height,
@@ -165,31 +182,6 @@ impl Fixture {
             deadline_in_us: 140_000,
         };
         self.respond(self.leader, LedgerResponse::Credit(credit));
-        self.advance_time(BLOCK_TIME - CREDIT_DELAY);
-        let mut block = self.state.begin_block();
-        let results: Vec<_> = (std::mem::take(&mut self.queue).into_iter())
-            .map(|(id, transaction)| (id, block.apply_transaction(&transaction)))
-            .collect();
-        for expiry in block.list_due_expiries(0) {
-            block.apply_transaction(&expiry).unwrap();
-        }
-        let extra_result = extra.map(|transaction| block.apply_transaction(transaction));
-        let (state, _, effects) = block.finish(0);
-        self.state = state;
-        self.blocks.push(effects);
-        for (id, result) in results {
-            match (id, result) {
-                (Some(id), Ok(receipt)) => {
-                    self.respond(self.leader, LedgerResponse::Receipt { id, receipt })
-                }
-                (Some(id), Err(error)) => {
-                    self.respond(self.leader, LedgerResponse::Refused { id, error })
-                }
-                (None, _) => {}
-            }
-        }
-        self.advance_time(Duration::ZERO);
-        extra_result
     }
 
     fn respond(&mut self, node: NodeIndex, response: LedgerResponse) {
@@ -326,6 +318,41 @@ impl Fixture {
     }
 }
 
+/// Adds a block with the queued transactions of `fixtures`, and then `extra`, to their chain.
+pub fn seal_block(
+    fixtures: &mut [Fixture],
+    extra: Option<&SignedTransaction>,
+) -> Option<Result<Receipt, Error>> {
+    let mut block = fixtures[0].state.begin_block();
+    let mut apply_queue = |fixture: &mut Fixture| -> Vec<_> {
+        fixture.queue.drain(..).map(|(id, signed)| (id, block.apply_transaction(&signed))).collect()
+    };
+    let results: Vec<_> = fixtures.iter_mut().map(&mut apply_queue).collect();
+    for expiry in block.list_due_expiries(0) {
+        block.apply_transaction(&expiry).unwrap();
+    }
+    let extra_result = extra.map(|transaction| block.apply_transaction(transaction));
+    let (state, _, effects) = block.finish(0);
+    let effects = Rc::new(effects);
+    for (fixture, results) in fixtures.iter_mut().zip(results) {
+        fixture.state = state.clone();
+        fixture.blocks.push(effects.clone());
+        for (id, result) in results {
+            match (id, result) {
+                (Some(id), Ok(receipt)) => {
+                    fixture.respond(fixture.leader, LedgerResponse::Receipt { id, receipt })
+                }
+                (Some(id), Err(error)) => {
+                    fixture.respond(fixture.leader, LedgerResponse::Refused { id, error })
+                }
+                (None, _) => {}
+            }
+        }
+        fixture.advance_time(Duration::ZERO);
+    }
+    extra_result
+}
+
 /// The keys are `NAME/0`, `NAME/1` and so on, and a checkpoint is due in every block.
 pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
     Delegate {
@@ -343,10 +370,10 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
     }
 }
 
-fn create_engine(seed: u64) -> Engine {
+fn create_engine(number: usize, seed: u64) -> Engine {
     Engine::new(EngineConfig {
-        name: "executor-1".to_owned(),
-        address: "127.0.0.1:1".to_owned(),
+        name: format!("executor-{number}"),
+        address: format!("127.0.0.1:{number}"),
         capacity: 10_000,
         capacity_bytes: CAPACITY_BYTES,
         training_bytes: Some(TRAINING_BYTES),

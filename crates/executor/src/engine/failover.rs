@@ -1,0 +1,209 @@
+//! Routes the input that concerns standbys to the engine's parts: that of streams, and the feed's
+//! events about groups.
+
+use leasehold_protocol::wire::{CloseReason, RequestId};
+use leasehold_protocol::{
+    DelegationNumber, Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time,
+};
+
+use super::delegations::DelegationIndex;
+use super::standby::{Standby, StandbyContext};
+use super::{ConnectionId, Engine, StreamAction, StreamId};
+
+impl Engine {
+    pub fn poll_stream_action(&mut self) -> Option<StreamAction> {
+        self.standby.groups.poll_action()
+    }
+
+    /// Follows the exchange of `Hello`s.
+    pub fn handle_stream_connected(&mut self, id: StreamId, now: Time) {
+        self.update_standby(now, |standby, context| standby.groups.handle_connected(context, id));
+    }
+
+    /// Appends the next payload of a connected stream to `payload`, or nothing if there is none.
+    /// Clients wait for it, so a driver asks after each batch of input and of tasks.
+    pub fn take_stream_output(&mut self, id: StreamId, payload: &mut Vec<u8>) {
+        self.standby.groups.take_output(&mut self.channels, id, payload);
+    }
+
+    pub fn handle_stream_payload(&mut self, id: StreamId, payload: &[u8], now: Time) {
+        let lost_group = self.update_standby(now, |standby, context| {
+            standby.groups.handle_payload(context, id, payload)
+        });
+        if let Some(group) = lost_group.flatten() {
+            self.hand_over_group(group, now);
+        }
+    }
+
+    /// Also reports a `Connect` that failed.
+    pub fn handle_stream_closed(&mut self, id: StreamId, now: Time) {
+        self.update_standby(now, |standby, context| standby.groups.handle_closed(context, id));
+    }
+
+    /// Returns `None` without a lease.
+    fn borrow_standby(&mut self, now: Time) -> Option<(&mut Standby, StandbyContext<'_>)> {
+        let context = StandbyContext {
+            now,
+            lease: self.lease.get_id()?,
+            height: self.feed.get_height(),
+            handover_height: self.lease.get_handover_height(),
+            is_draining: self.lease.is_draining(),
+            config: &self.config,
+            voters: &mut self.voters,
+            channels: &mut self.channels,
+            delegations: &mut self.delegations,
+            counters: &mut self.counters,
+        };
+        Some((&mut self.standby, context))
+    }
+
+    /// Runs `update`, and sends the ledger the changes and commits that it made due.
+    pub(super) fn update_standby<T>(
+        &mut self,
+        now: Time,
+        update: impl FnOnce(&mut Standby, &mut StandbyContext<'_>) -> T,
+    ) -> Option<T> {
+        let (standby, mut context) = self.borrow_standby(now)?;
+        let result = update(standby, &mut context);
+        standby.submit_changes(&mut context);
+        self.checkpointer.commits.send_released(&mut self.voters, &self.channels.gates, now);
+        Some(result)
+    }
+
+    /// Handles the `OpenStream` requests of a turn.
+    pub(super) fn accept_streams(&mut self, now: Time) {
+        while let Some((connection, open)) = self.channels.stream_requests.pop() {
+            match self.borrow_standby(now) {
+                Some((standby, mut context)) => {
+                    standby.replicas.handle_open(&mut context, connection, open)
+                }
+                None => {
+                    let error = Error::Unavailable("the executor has no lease".to_owned());
+                    self.disconnect_client(connection, error);
+                }
+            }
+        }
+    }
+
+    /// Handles a payload of a connection that has sent `OpenStream`.
+    pub(super) fn replicate_payload(&mut self, id: ConnectionId, payload: &[u8], now: Time) {
+        if !self.is_disconnecting(id)
+            && let Some((standby, mut context)) = self.borrow_standby(now)
+        {
+            standby.replicas.handle_payload(&mut context, id, payload);
+        }
+    }
+
+    pub(super) fn handle_group_answer(
+        &mut self,
+        id: RequestId,
+        height: Height,
+        report: Option<GroupReport>,
+        now: Time,
+    ) {
+        self.update_standby(now, |Standby { groups, replicas, .. }, context| {
+            groups.handle_answer(context, id, report.as_ref());
+            replicas.handle_answer(context, groups, (id, height), report.as_ref());
+        });
+    }
+
+    pub(super) fn change_group(&mut self, info: GroupInfo, now: Time) {
+        let is_primary = self.lease.get_id() == Some(info.primary);
+        if !is_primary {
+            self.hand_over_group(info.id, now);
+        }
+        self.update_standby(now, |standby, context| match is_primary {
+            true if info.epoch == info.term => standby.groups.insert_group(context.channels, info),
+            true => standby.groups.handle_change(context, info),
+            false => standby.replicas.handle_change(context, info),
+        });
+    }
+
+    pub(super) fn end_group(&mut self, id: GroupId, now: Time) {
+        self.update_standby(now, |standby, context| {
+            standby.groups.remove_group(context, id, false);
+            standby.replicas.discard_replica(context, id);
+        });
+    }
+
+    /// Drops a group in which another executor was promoted, with all outputs that it holds.
+    fn hand_over_group(&mut self, id: GroupId, now: Time) {
+        let (members, loading) = self.standby.groups.list_members(id);
+        if !members.is_empty() {
+            tracing::warn!(group = %id, member_count = members.len(), "the standby has taken over");
+        }
+        loading.into_iter().for_each(|number| self.voters.loader.cancel_load(number));
+        self.checkpointer.forget_checkpoints(|number| {
+            let index = self.delegations.find_index(number);
+            let membership = index.and_then(|index| self.delegations[index].membership);
+            membership.is_some_and(|it| self.channels.gates[it.gate.into()].group == id)
+        });
+        for index in members {
+            let error = Error::StaleDelegation(self.delegations[index].assignment.number);
+            self.remove_delegation(index, &CloseReason::Error(error));
+        }
+        self.update_standby(now, |standby, context| standby.groups.remove_group(context, id, true));
+    }
+
+    /// Drops all groups and replicas. The delegations must have been removed.
+    pub(super) fn leave_groups(&mut self, now: Time) {
+        self.standby.groups.list_ids().into_iter().for_each(|id| self.hand_over_group(id, now));
+        self.update_standby(now, |standby, context| standby.replicas.discard_all(context));
+    }
+
+    /// Serves the members of a group in which the block at `height` promoted this executor.
+    pub(super) fn take_over_group(
+        &mut self,
+        height: Height,
+        info: GroupInfo,
+        members: Vec<PromotedMember>,
+        now: Time,
+    ) {
+        let Some((standby, mut context)) = self.borrow_standby(now) else { return };
+        let states = standby.replicas.take_promoted(&mut context, info);
+        let Some(mut states) = states.or(members.is_empty().then(Default::default)) else {
+            // Serving the committed state would silently drop applied transactions. The expiry of
+            // this lease rolls them back, and tells their clients.
+            tracing::error!(group = %info.id, "promoted without a replica; giving up the lease");
+            return self.abandon_lease(now);
+        };
+        if !members.is_empty() {
+            tracing::warn!(group = %info.id, member_count = members.len(), "taking over a group");
+            context.counters.promotions += 1;
+        }
+        standby.groups.insert_group(context.channels, info);
+        for member in members {
+            let number = member.notice.number;
+            context.voters.loader.add_grant(height, member.notice);
+            standby.groups.expect_member(number, info.id);
+            if member.is_revoked {
+                context.voters.loader.mark_revoked(number);
+            }
+            // The primary released nothing about a member that the stream lacks.
+            if let Some(state) = states.remove(&number) {
+                let index = context.delegations.insert_promoted(
+                    state,
+                    &member,
+                    (context.lease, height),
+                    now,
+                );
+                standby.groups.add_member(&mut context, info.id, index);
+            }
+        }
+    }
+
+    /// Adds a loaded delegation to its group, if it has one.
+    pub(super) fn join_group(
+        &mut self,
+        number: DelegationNumber,
+        index: DelegationIndex,
+        now: Time,
+    ) {
+        if let Some((standby, mut context)) = self.borrow_standby(now)
+            && let Some(group) = standby.groups.finish_load(number)
+            && context.delegations[index].membership.is_none()
+        {
+            standby.groups.add_member(&mut context, group, index);
+        }
+    }
+}

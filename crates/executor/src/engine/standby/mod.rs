@@ -1,0 +1,133 @@
+//! Standbys: this executor's groups as their primary, and its replicas of other executors' groups.
+//!
+//! The ledger decides who has which role, by a compare-and-swap on a group's epoch. Both sides
+//! only request a change, and act on it when their own feed shows it. `journal/standby.md` has the
+//! rules and their reasons.
+
+mod candidates;
+mod group;
+mod groups;
+mod replica;
+mod replicas;
+
+use std::time::Duration;
+
+use leasehold_protocol::limits::ITEMS_PER_WRITE;
+use leasehold_protocol::wire::{LedgerRequest, RequestId};
+use leasehold_protocol::{
+    Body, Consistency, GroupChange, GroupId, Height, LeaseId, Query, Time, Transaction,
+};
+
+use self::groups::Groups;
+pub use self::groups::{StreamAction, StreamId};
+use self::replicas::Replicas;
+use super::channels::Channels;
+use super::delegations::Delegations;
+use super::voters::Voters;
+use super::{Counters, EngineConfig};
+
+/// Every timeout of a stream counts ticks. A tick that is late counts once, and the driver reads
+/// its sockets between two ticks, so a pause of this process never looks like a peer's silence.
+const TICK: Duration = Duration::from_millis(25);
+/// After this many ticks without its peer, either side asks the ledger to continue without it.
+const TIMEOUT_TICKS: u32 = 10;
+/// For a query, a connection attempt, and progress in the copying of a group.
+const SETUP_TIMEOUT_TICKS: u32 = 40;
+/// A change that the feed has not shown is submitted again after each block, or this long.
+const RESUBMIT_PERIOD: Duration = Duration::from_millis(500);
+const CHANGE_VALIDITY_BLOCKS: u64 = 10;
+
+/// What the standby logic borrows from the engine for one call.
+pub(super) struct StandbyContext<'a> {
+    pub now: Time,
+    pub lease: LeaseId,
+    /// The last block that the executor has processed.
+    pub height: Height,
+    /// The height from which this executor counts as unable to renew its lease.
+    pub handover_height: Height,
+    pub is_draining: bool,
+    pub config: &'a EngineConfig,
+    pub voters: &'a mut Voters,
+    pub channels: &'a mut Channels,
+    pub delegations: &'a mut Delegations,
+    pub counters: &'a mut Counters,
+}
+
+impl StandbyContext<'_> {
+    fn query_group(&mut self, group: GroupId) -> RequestId {
+        let id = self.voters.allocate_request_id();
+        let (consistency, query) = (Consistency::Linearizable, Query::Group(group));
+        self.voters.send_to_leader(LedgerRequest::Query { id, consistency, query });
+        id
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Standby {
+    pub groups: Groups,
+    pub replicas: Replicas,
+    tick_at: Time,
+    /// The changes that were last submitted.
+    submitted: Vec<GroupChange>,
+    resubmit_at: Time,
+    submission_count: u64,
+}
+
+impl Standby {
+    pub fn get_deadline(&self, channels: &Channels) -> Time {
+        let is_submitted = |change| self.submitted.contains(&change);
+        if self.groups.can_copy(channels) || !self.replicas.iterate_changes().all(is_submitted) {
+            Time::ZERO
+        } else if self.groups.is_empty() && self.replicas.is_empty() {
+            Time::MAX
+        } else {
+            self.tick_at
+        }
+    }
+
+    pub fn run_tasks(&mut self, context: &mut StandbyContext<'_>) {
+        if context.now >= self.tick_at {
+            self.tick_at = context.now + TICK;
+            self.groups.run_tick(context);
+            self.replicas.run_tick(context);
+        }
+        self.groups.copy_members(context);
+    }
+
+    /// Follows the events of a block.
+    pub fn complete_block(&mut self, context: &mut StandbyContext<'_>) {
+        self.replicas.complete_block(context);
+        self.request_resubmission();
+    }
+
+    /// The next `submit_changes` repeats all changes, because a block or a leader may have lost them.
+    pub fn request_resubmission(&mut self) {
+        self.resubmit_at = Time::ZERO;
+    }
+
+    /// Submits the changes that the groups and replicas now need. A repeated one fails on the
+    /// ledger, where it uses no budget.
+    pub fn submit_changes(&mut self, context: &mut StandbyContext<'_>) {
+        let iterate_changes =
+            || self.replicas.iterate_changes().chain(self.groups.iterate_changes());
+        let is_due = context.now >= self.resubmit_at;
+        if !iterate_changes().any(|change| is_due || !self.submitted.contains(&change)) {
+            return;
+        }
+        (self.submitted, self.resubmit_at) =
+            (iterate_changes().collect(), context.now + RESUBMIT_PERIOD);
+        for changes in self.submitted.chunks(ITEMS_PER_WRITE as usize) {
+            self.submission_count += 1;
+            let transaction = Transaction {
+                chain_id: context.config.chain_id,
+                signer: context.config.key.get_public_key(),
+                valid_until_height: context.height + CHANGE_VALIDITY_BLOCKS,
+                nonce: self.submission_count,
+                body: Body::Reconfigure { lease: context.lease, changes: changes.to_vec() },
+            };
+            let encoding = transaction.sign(&context.config.key).encoding;
+            let id = context.voters.allocate_request_id();
+            context.voters.send_commit(id, encoding, true, context.now);
+        }
+    }
+}

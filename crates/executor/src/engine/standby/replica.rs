@@ -1,0 +1,137 @@
+//! A standby's copy of one group: the machines that a stream's records build.
+
+use leasehold_machine::DelegationMachine;
+use leasehold_protocol::prefetch::prefetch_memory;
+use leasehold_protocol::wire::{MemberIndex, StreamRecord, decode_value, take_frame};
+use leasehold_protocol::{DelegationNumber, Error, Height, LogEntry, check_limit};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::engine::delegation::MemberState;
+use crate::engine::lookahead::{BATCH_LENGTH, prefetch_written_buffers, prefetch_written_pages};
+
+/// Above any member's state, and any write set: a transfer of 6 bytes becomes two patches.
+const MAX_RECORD_BYTES: usize = 4 * 1024 * 1024;
+/// A primary reuses the indexes of removed members, and first inserts in ascending order. So it
+/// skips only as many as it once had members.
+const MAX_MEMBER_INDEX: usize = 1 << 21;
+
+fn get_value_bytes(state: &MemberState) -> u64 {
+    state.machine.get_records().get_value_bytes() as u64
+}
+
+pub(super) struct Replica {
+    members: Vec<Option<MemberState>>,
+    pub member_count: usize,
+    pub value_bytes: u64,
+    /// The length of the records that have been applied.
+    pub position: u64,
+    pub handover_height: Height,
+    /// The start of a record whose rest has not arrived.
+    partial_record: Vec<u8>,
+}
+
+impl Replica {
+    pub fn new() -> Self {
+        Self {
+            members: Vec::new(),
+            member_count: 0,
+            value_bytes: 0,
+            position: 0,
+            handover_height: Height::MAX,
+            partial_record: Vec::new(),
+        }
+    }
+
+    pub fn into_members(self) -> FxHashMap<DelegationNumber, MemberState> {
+        self.members.into_iter().flatten().map(|state| (state.assignment.number, state)).collect()
+    }
+
+    /// Applies the records that `bytes` completes. After an error the replica is unusable.
+    pub fn apply_bytes(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        if self.partial_record.is_empty() {
+            let length = self.apply_records(bytes)?;
+            self.partial_record = bytes[length..].to_vec();
+        } else {
+            let mut buffer = std::mem::take(&mut self.partial_record);
+            buffer.extend_from_slice(bytes);
+            buffer.drain(..self.apply_records(&buffer)?);
+            self.partial_record = buffer;
+        }
+        Ok(())
+    }
+
+    /// Returns the length of the whole records. It prefetches as `Lookahead` does on a primary.
+    fn apply_records(&mut self, bytes: &[u8]) -> Result<usize, Error> {
+        let mut rest = bytes;
+        loop {
+            let mut batch = SmallVec::<[StreamRecord<'_>; BATCH_LENGTH]>::new();
+            while batch.len() < BATCH_LENGTH
+                && let Some(encoding) = take_frame(&mut rest, MAX_RECORD_BYTES)?
+            {
+                batch.push(decode_value(encoding)?);
+            }
+            if batch.is_empty() {
+                self.position += (bytes.len() - rest.len()) as u64;
+                return Ok(bytes.len() - rest.len());
+            }
+            let written = batch.iter().filter_map(|record| Some(self.find_written(record)?.0));
+            written.clone().for_each(prefetch_memory);
+            written.for_each(prefetch_written_pages);
+            for (index, record) in batch.iter().enumerate() {
+                let next = batch.get(index + 1).and_then(|next| self.find_written(next));
+                let values =
+                    next.map(|(machine, length)| prefetch_written_buffers(machine, length));
+                prefetch_memory(values.unwrap_or_default());
+                self.apply_record(record)?;
+            }
+        }
+    }
+
+    /// Returns the machine that a transaction's record changes, and the size of its write set.
+    #[inline]
+    fn find_written(&self, record: &StreamRecord<'_>) -> Option<(&DelegationMachine, usize)> {
+        let StreamRecord::Entry { member, entry: LogEntry::Transaction(entry) } = record else {
+            return None;
+        };
+        Some((&self.members.get(*member as usize)?.as_ref()?.machine, entry.writes.len()))
+    }
+
+    #[inline]
+    fn apply_record(&mut self, record: &StreamRecord<'_>) -> Result<(), Error> {
+        match *record {
+            StreamRecord::Entry { member, ref entry } => {
+                let Some(Some(state)) = self.members.get_mut(member as usize) else {
+                    return Err(Error::NotFound(format!("member {member} of the stream")));
+                };
+                self.value_bytes -= get_value_bytes(state);
+                let result = state.machine.replay_entry(entry);
+                self.value_bytes += get_value_bytes(state);
+                return result;
+            }
+            StreamRecord::Insert { member, state } => {
+                self.replace_member(member, Some(decode_value(state)?))?;
+            }
+            StreamRecord::Remove { member } => self.replace_member(member, None)?,
+            StreamRecord::Heartbeat { handover_height } => self.handover_height = handover_height,
+        }
+        Ok(())
+    }
+
+    fn replace_member(
+        &mut self,
+        member: MemberIndex,
+        new: Option<MemberState>,
+    ) -> Result<(), Error> {
+        let member = member as usize;
+        check_limit("the member index", member, MAX_MEMBER_INDEX)?;
+        self.members.resize_with(self.members.len().max(member + 1), || None);
+        self.member_count += usize::from(new.is_some());
+        self.value_bytes += new.as_ref().map_or(0, get_value_bytes);
+        if let Some(old) = std::mem::replace(&mut self.members[member], new) {
+            self.member_count -= 1;
+            self.value_bytes -= get_value_bytes(&old);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,325 @@
+//! The standby's side of streams: accepting them, acknowledging them, and taking over.
+
+use std::collections::BTreeMap;
+
+use leasehold_protocol::wire::{ExecutorResponse, OpenStream, RequestId, StreamStatus};
+use leasehold_protocol::{
+    DelegationNumber, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport,
+    Height,
+};
+use rustc_hash::FxHashMap;
+
+use super::groups::Groups;
+use super::replica::Replica;
+use super::{SETUP_TIMEOUT_TICKS, StandbyContext, TIMEOUT_TICKS};
+use crate::engine::ConnectionId;
+use crate::engine::delegation::MemberState;
+
+/// Anyone can send `OpenStream`, and each one costs the ledger a query.
+const MAX_PENDING_STREAMS: usize = 256;
+
+/// An `OpenStream` whose proof waits for the primary's key.
+struct PendingStream {
+    /// `None` once it has closed. The entry still counts toward the limit.
+    connection: Option<ConnectionId>,
+    open: Box<OpenStream>,
+    tick_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Acknowledging,
+    /// For good, because the primary must release nothing more once `Promote` is submitted.
+    Stopped,
+    /// A record could not be applied, so the replica must never serve.
+    Corrupt,
+}
+
+struct Receiver {
+    replica: Replica,
+    number: GroupEpoch,
+    connection: Option<ConnectionId>,
+    phase: Phase,
+    /// The feed has shown this executor as the standby of epoch `number`.
+    is_attached: bool,
+    ticks_since_input: u32,
+    query: Option<RequestId>,
+    /// At this height the ledger was past the epoch in which the primary could attach this stream.
+    superseded_height: Height,
+}
+
+impl Receiver {
+    fn stop_acknowledging(&mut self, group: GroupId, reason: &str) {
+        if self.phase == Phase::Acknowledging {
+            self.phase = Phase::Stopped;
+            if self.is_attached && self.replica.member_count > 0 {
+                tracing::warn!(%group, reason, "requesting promotion");
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(in crate::engine) struct Replicas {
+    receivers: BTreeMap<GroupId, Receiver>,
+    pending: BTreeMap<RequestId, PendingStream>,
+}
+
+impl Replicas {
+    pub fn is_empty(&self) -> bool {
+        self.receivers.is_empty() && self.pending.is_empty()
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.receivers.values().map(|receiver| receiver.replica.member_count).sum()
+    }
+
+    pub fn count_value_bytes(&self) -> u64 {
+        self.receivers.values().map(|receiver| receiver.replica.value_bytes).sum()
+    }
+
+    /// Whether an exit would make some primary hold its outputs, or lose a promotion.
+    pub fn is_needed(&self) -> bool {
+        self.receivers.values().any(|receiver| {
+            receiver.replica.member_count > 0
+                && (receiver.is_attached || receiver.phase == Phase::Acknowledging)
+        })
+    }
+
+    fn is_unavailable(&self, context: &StandbyContext<'_>) -> bool {
+        context.is_draining || self.count_value_bytes() > context.config.capacity_bytes
+    }
+
+    pub(super) fn iterate_changes(&self) -> impl Iterator<Item = GroupChange> {
+        let stopped = (self.receivers.iter())
+            .filter(|(_, receiver)| receiver.is_attached && receiver.phase == Phase::Stopped);
+        stopped.map(|(&group, receiver)| GroupChange {
+            group,
+            epoch: receiver.number,
+            action: GroupAction::Promote,
+        })
+    }
+
+    pub fn handle_open(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        connection: ConnectionId,
+        open: Box<OpenStream>,
+    ) {
+        if self.pending.len() >= MAX_PENDING_STREAMS {
+            let error = Error::Unavailable("too many streams wait for the ledger".to_owned());
+            return context.channels.disconnect_client(context.delegations, connection, error);
+        }
+        let id = context.query_group(open.group);
+        self.pending
+            .insert(id, PendingStream { connection: Some(connection), open, tick_count: 0 });
+    }
+
+    /// The ledger answered query `id` at `height`.
+    pub fn handle_answer(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        groups: &Groups,
+        (id, height): (RequestId, Height),
+        report: Option<&GroupReport>,
+    ) {
+        if let Some(receiver) = self.receivers.values_mut().find(|it| it.query == Some(id))
+            && report.is_none_or(|report| report.info.epoch >= receiver.number)
+        {
+            receiver.superseded_height = height;
+        }
+        let Some(PendingStream { connection: Some(connection), open, .. }) =
+            self.pending.remove(&id)
+        else {
+            return;
+        };
+        if let Err(error) = self.check_stream(context, groups, &open, report) {
+            return context.channels.disconnect_client(context.delegations, connection, error);
+        }
+        self.discard_replica(context, open.group);
+        let receiver = Receiver {
+            replica: Replica::new(),
+            number: open.number,
+            connection: Some(connection),
+            phase: Phase::Acknowledging,
+            is_attached: false,
+            ticks_since_input: 0,
+            query: None,
+            superseded_height: Height::MAX,
+        };
+        self.receivers.insert(open.group, receiver);
+        send_status(
+            context,
+            connection,
+            StreamStatus::Acknowledged { position: 0, requests_detach: false },
+        );
+    }
+
+    fn check_stream(
+        &self,
+        context: &StandbyContext<'_>,
+        groups: &Groups,
+        open: &OpenStream,
+        report: Option<&GroupReport>,
+    ) -> Result<(), Error> {
+        let &OpenStream { group, number, .. } = open;
+        let GroupReport { info, primary_key, .. } =
+            report.ok_or_else(|| Error::NotFound(format!("group {group}")))?;
+        let digest = open.compute_digest(context.config.chain_id, context.lease);
+        primary_key.verify_digest(&digest, &open.proof)?;
+        let is_next = info.epoch.0 + 1 == number.0 && info.standby.is_none();
+        let is_new = self.receivers.get(&group).is_none_or(|receiver| receiver.number < number);
+        if !is_next || !is_new {
+            Err(Error::Invalid(format!("stream {number} is not the next of group {group}")))
+        } else if info.primary == context.lease || groups.contains(group) {
+            Err(Error::Unavailable(format!("the executor is the primary of group {group}")))
+        } else if self.is_unavailable(context) {
+            Err(Error::Unavailable(
+                "the executor is draining or has no room for replicas".to_owned(),
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn handle_payload(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        connection: ConnectionId,
+        payload: &[u8],
+    ) {
+        let requests_detach = self.is_unavailable(context);
+        let result = match self.receivers.iter_mut().find(|it| it.1.connection == Some(connection))
+        {
+            None => Err(Error::Invalid("the stream has not been accepted".to_owned())),
+            Some((_, receiver)) if receiver.phase != Phase::Acknowledging => return,
+            Some((group, receiver)) => {
+                receiver.ticks_since_input = 0;
+                let result = receiver.replica.apply_bytes(payload);
+                result.map(|()| receiver.replica.position).inspect_err(|error| {
+                    tracing::error!(%group, %error, "cannot apply a primary's stream");
+                    receiver.phase = Phase::Corrupt;
+                })
+            }
+        };
+        match result {
+            Ok(position) => {
+                send_status(
+                    context,
+                    connection,
+                    StreamStatus::Acknowledged { position, requests_detach },
+                );
+            }
+            Err(error) => {
+                context.channels.disconnect_client(context.delegations, connection, error)
+            }
+        }
+    }
+
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        for pending in self.pending.values_mut() {
+            pending.connection.take_if(|id| *id == connection);
+        }
+        for (&group, receiver) in &mut self.receivers {
+            if receiver.connection.take_if(|id| *id == connection).is_some() {
+                receiver.stop_acknowledging(group, "the stream closed");
+            }
+        }
+    }
+
+    pub(super) fn run_tick(&mut self, context: &mut StandbyContext<'_>) {
+        self.pending.retain(|_, pending| {
+            pending.tick_count += 1;
+            let is_late = pending.tick_count > SETUP_TIMEOUT_TICKS;
+            if let Some(connection) = pending.connection.filter(|_| is_late) {
+                let error = Error::Unavailable("the ledger did not confirm the stream".to_owned());
+                context.channels.disconnect_client(context.delegations, connection, error);
+            }
+            !is_late
+        });
+        for (&group, receiver) in &mut self.receivers {
+            receiver.ticks_since_input += 1;
+            if receiver.ticks_since_input > TIMEOUT_TICKS {
+                receiver.stop_acknowledging(group, "the primary is silent");
+                // The feed tells a candidate nothing unless it is attached.
+                if !receiver.is_attached && receiver.ticks_since_input % SETUP_TIMEOUT_TICKS == 0 {
+                    receiver.query = Some(context.query_group(group));
+                }
+            }
+        }
+    }
+
+    /// Follows the events of a block.
+    pub fn complete_block(&mut self, context: &mut StandbyContext<'_>) {
+        let mut superseded = Vec::new();
+        for (&group, receiver) in &mut self.receivers {
+            if !receiver.is_attached {
+                superseded.extend((receiver.superseded_height <= context.height).then_some(group));
+            } else if (receiver.replica.handover_height..context.handover_height)
+                .contains(&context.height)
+            {
+                receiver.stop_acknowledging(group, "the primary does not renew its lease");
+            }
+        }
+        superseded.into_iter().for_each(|group| self.discard_replica(context, group));
+    }
+
+    /// Handles a `GroupChanged`. An epoch below the stream's number predates the stream.
+    pub fn handle_change(&mut self, context: &mut StandbyContext<'_>, info: GroupInfo) {
+        match self.receivers.get_mut(&info.id) {
+            Some(receiver)
+                if info.epoch == receiver.number && info.standby == Some(context.lease) =>
+            {
+                receiver.is_attached = true;
+            }
+            Some(receiver) if info.epoch >= receiver.number => {
+                self.discard_replica(context, info.id)
+            }
+            _ => {}
+        }
+    }
+
+    /// Removes the replica of a group in which the ledger has promoted this executor. Returns
+    /// `None` if it has no usable one.
+    pub fn take_promoted(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        info: GroupInfo,
+    ) -> Option<FxHashMap<DelegationNumber, MemberState>> {
+        let receiver = self.receivers.remove(&info.id)?;
+        if let Some(connection) = receiver.connection {
+            // A primary that has lost the ledger learns of its successor only from here.
+            send_status(context, connection, StreamStatus::Promoted);
+            close_stream(context, connection, info.id);
+        }
+        let is_usable = receiver.phase != Phase::Corrupt && receiver.number.0 + 1 == info.epoch.0;
+        is_usable.then(|| receiver.replica.into_members())
+    }
+
+    pub fn discard_replica(&mut self, context: &mut StandbyContext<'_>, group: GroupId) {
+        if let Some(Receiver { connection: Some(connection), .. }) = self.receivers.remove(&group) {
+            close_stream(context, connection, group);
+        }
+    }
+
+    /// To be called when this executor's lease has ended.
+    pub fn discard_all(&mut self, context: &mut StandbyContext<'_>) {
+        while let Some(&group) = self.receivers.keys().next() {
+            self.discard_replica(context, group);
+        }
+        for PendingStream { connection, open, .. } in
+            std::mem::take(&mut self.pending).into_values()
+        {
+            connection.inspect(|&connection| close_stream(context, connection, open.group));
+        }
+    }
+}
+
+fn send_status(context: &mut StandbyContext<'_>, connection: ConnectionId, status: StreamStatus) {
+    context.channels.connections.send_response(connection, &ExecutorResponse::Replicated(status));
+}
+
+fn close_stream(context: &mut StandbyContext<'_>, connection: ConnectionId, group: GroupId) {
+    let error = Error::Unavailable(format!("the executor no longer stands by for group {group}"));
+    context.channels.disconnect_client(context.delegations, connection, error);
+}

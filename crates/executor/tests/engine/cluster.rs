@@ -1,0 +1,180 @@
+//! Several fixtures on one chain, with the streams between their engines.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use leasehold_executor::engine::{ConnectionId, StreamAction, StreamId};
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::*;
+
+use crate::fixture::*;
+
+const STEP: Duration = Duration::from_millis(5);
+
+struct Link {
+    primary: usize,
+    id: StreamId,
+    standby: usize,
+    connection: ConnectionId,
+    /// Sent by the primary, and not delivered yet.
+    payloads: VecDeque<Vec<u8>>,
+}
+
+pub struct Cluster {
+    pub executors: Vec<Fixture>,
+    /// Stream bytes leave their primaries, but do not arrive.
+    pub holds_streams: bool,
+    /// The standbys' answers do not arrive.
+    pub holds_answers: bool,
+    links: Vec<Link>,
+}
+
+impl Cluster {
+    pub fn new(executor_count: usize) -> Self {
+        let executors =
+            (1..=executor_count).map(|n| Fixture::create(Budget::default(), n)).collect();
+        let mut cluster =
+            Self { executors, holds_streams: false, holds_answers: false, links: Vec::new() };
+        cluster.run_blocks(2);
+        cluster
+    }
+
+    /// Lets time pass without blocks.
+    pub fn advance_time(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f64(STEP).round() as usize {
+            self.exchange_messages();
+            self.executors.iter_mut().for_each(|executor| executor.advance_time(STEP));
+        }
+        self.exchange_messages();
+    }
+
+    pub fn run_blocks(&mut self, block_count: u64) {
+        (0..block_count).for_each(|_| _ = self.run_block(None));
+    }
+
+    /// Includes a transaction of the owner in the next block.
+    pub fn submit(&mut self, body: Body) -> Effect {
+        let transaction = self.executors[0].sign_as_owner(body);
+        self.run_block(Some(&transaction)).unwrap().unwrap().result.unwrap()
+    }
+
+    fn run_block(&mut self, extra: Option<&SignedTransaction>) -> Option<Result<Receipt, Error>> {
+        self.advance_time(CREDIT_DELAY);
+        self.executors.iter_mut().for_each(Fixture::send_credit);
+        self.advance_time(BLOCK_TIME - CREDIT_DELAY);
+        self.seal_block(extra)
+    }
+
+    /// Seals a block without letting time pass.
+    pub fn seal_block(
+        &mut self,
+        extra: Option<&SignedTransaction>,
+    ) -> Option<Result<Receipt, Error>> {
+        let result = seal_block(&mut self.executors, extra);
+        self.exchange_messages();
+        result
+    }
+
+    /// Delegates one record to the first executor, with a standby.
+    pub fn delegate(&mut self, name: &str) -> Assignment {
+        let placement =
+            Placement { executor: Some("executor-1".to_owned()), ..Placement::default() };
+        let delegate = Delegate { has_standby: true, placement, ..create_delegate(name, 1) };
+        match self.submit(Body::Delegate(delegate)) {
+            Effect::Delegated { assignment, .. } => assignment,
+            effect => panic!("expected Delegated, not {effect:?}"),
+        }
+    }
+
+    pub fn get_group(&self, assignment: Assignment) -> GroupInfo {
+        self.executors[0].get_info(assignment).group.unwrap()
+    }
+
+    /// Stops an executor for good, and resets its connections.
+    pub fn kill_executor(&mut self, index: usize) {
+        self.executors[index].is_paused = true;
+        self.close_links(|link| link.primary == index || link.standby == index);
+    }
+
+    pub fn reset_streams(&mut self) {
+        self.close_links(|_| true);
+    }
+
+    fn close_links(&mut self, is_closed: impl Fn(&Link) -> bool) {
+        for link in self.links.extract_if(.., |link| is_closed(link)) {
+            self.executors[link.standby].engine.close_connection(link.connection);
+            let Fixture { engine, now, .. } = &mut self.executors[link.primary];
+            engine.handle_stream_closed(link.id, *now);
+        }
+    }
+
+    /// Carries one round trip on each stream.
+    pub fn exchange_messages(&mut self) {
+        for primary in 0..self.executors.len() {
+            while !self.executors[primary].is_paused
+                && let Some(action) = self.executors[primary].engine.poll_stream_action()
+            {
+                self.run_action(primary, action);
+            }
+        }
+        let mut closed = Vec::new();
+        for link in &mut self.links {
+            let [primary, standby] =
+                self.executors.get_disjoint_mut([link.primary, link.standby]).unwrap();
+            while !primary.is_paused {
+                let mut payload = Vec::new();
+                primary.engine.take_stream_output(link.id, &mut payload);
+                if payload.is_empty() {
+                    break;
+                }
+                link.payloads.push_back(payload);
+            }
+            if !standby.is_paused && !self.holds_streams {
+                for payload in link.payloads.drain(..) {
+                    standby.engine.handle_client_payload(
+                        link.connection,
+                        &payload,
+                        Duration::ZERO,
+                        standby.now,
+                    );
+                }
+            }
+            if !standby.is_paused && !primary.is_paused && !self.holds_answers {
+                let mut payload = Vec::new();
+                standby.engine.take_output(link.connection, standby.now, &mut payload);
+                primary.engine.handle_stream_payload(link.id, &payload, primary.now);
+                closed.extend(
+                    standby
+                        .engine
+                        .is_disconnecting(link.connection)
+                        .then_some((link.primary, link.id)),
+                );
+            }
+        }
+        self.close_links(|link| closed.contains(&(link.primary, link.id)));
+        self.executors.iter_mut().for_each(|executor| executor.advance_time(Duration::ZERO));
+    }
+
+    fn run_action(&mut self, primary: usize, action: StreamAction) {
+        match action {
+            StreamAction::Close(id) => {
+                self.close_links(|link| (link.primary, link.id) == (primary, id))
+            }
+            StreamAction::Connect { id, address } => {
+                let standby = address.rsplit_once(':').unwrap().1.parse::<usize>().unwrap() - 1;
+                let now = self.executors[primary].now;
+                if !self.executors[standby].is_paused {
+                    let connection = self.executors[standby].engine.open_connection(now);
+                    self.links.push(Link {
+                        primary,
+                        id,
+                        standby,
+                        connection,
+                        payloads: VecDeque::new(),
+                    });
+                    self.executors[primary].engine.handle_stream_connected(id, now);
+                }
+            }
+        }
+    }
+}
