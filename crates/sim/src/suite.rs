@@ -47,6 +47,8 @@ const RARE_PATHS: &[&str] = &[
     "executor.suspended",
     "ledger.election",
     "ledger.forwarded",
+    "ledger.held_credit",
+    "ledger.refund",
     "ledger.log_compacted",
     "ledger.log_loaded",
     "ledger.log_truncated",

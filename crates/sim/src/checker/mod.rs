@@ -67,7 +67,7 @@ impl Checker {
             self.check_automatic_revokes(counters);
             self.check_delegations(now, counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
-            self.model.check_block(&previous_state, &block);
+            self.model.check_block(&previous_state, &block, counters);
         }
         // A live lease's executor may need any of these blocks, from any node.
         let base_height = view.get_height() - view.blocks.len() as u64;

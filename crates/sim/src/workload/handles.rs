@@ -16,6 +16,7 @@ use leasehold_protocol::{
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::payments::{add_entry_fee, draw_credit, get_pool_key};
 use super::{Match, Request, Workload, draw_transfer};
 use crate::checker::{MARKS_BYTES, TransferId};
 use crate::context::Context;
@@ -149,16 +150,19 @@ impl Workload {
         let accounts = (0..ACCOUNT_COUNT).choose_multiple(&mut context.rng, count);
         let name = format!("marks/match-{}", context.matches.len());
         let account_keys = accounts.iter().flat_map(|it| [get_balance_key(*it), get_item_key(*it)]);
-        let keys = KeyList::new(account_keys.chain([name.clone(), get_padding_key(&name)]))
-            .expect("the keys are valid");
+        let keys = KeyList::new(account_keys.chain([
+            name.clone(),
+            get_padding_key(&name),
+            get_pool_key(&name),
+        ]))
+        .expect("the keys are valid");
         let create_marks = Transaction::new().put(&name, [0; MARKS_BYTES]);
-        let (_, entry_fee) = draw_transfer(context, &name, &accounts, false, create_marks)
+        let (_, opening) = draw_transfer(context, &name, &accounts, false, create_marks)
             .expect("the marks record is new");
-        let operations = entry_fee.resolve_keys(&keys).expect("the transfer is within the match");
         let delegate = Delegate {
             name: name.clone(),
             keys: keys.clone(),
-            operations: operations.as_bytes().to_vec().into(),
+            operations: Default::default(),
             placement: Placement::default(),
             unlocked_keys: Default::default(),
             refunds: Default::default(),
@@ -168,6 +172,7 @@ impl Workload {
             has_standby: false,
             reassigns: false,
         };
+        let delegate = add_entry_fee(context, delegate, opening);
         let has_padding = context.rng.random_ratio(1, 6);
         let target = Match { owner: self.process, name, accounts, keys, has_padding };
         context.matches.push(target.clone());
@@ -265,7 +270,9 @@ impl Workload {
         }
         // A finish that always passes lets a match end whatever its balances are.
         let has_transfer = !is_finish || context.rng.random();
-        let drawn = has_transfer.then(|| draw_transfer(context, name, accounts, false, base));
+        // A player's credit is refused.
+        let draw = if is_finish && context.rng.random() { draw_credit } else { draw_transfer };
+        let drawn = has_transfer.then(|| draw(context, name, accounts, false, base));
         let (transfer, transaction) = drawn.flatten().unzip();
         let buffer = transaction.unwrap_or_default().resolve_keys(keys).expect("the keys match");
         match self.core.submit_transaction(id, &buffer, is_finish.then_some(b"result")) {

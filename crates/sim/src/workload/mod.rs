@@ -2,6 +2,7 @@
 
 mod bulk;
 mod handles;
+mod payments;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,7 +69,7 @@ fn draw_transfer(
 ) -> Option<(TransferId, Transaction)> {
     let [source, target] = accounts.choose_multiple_array(&mut context.rng)?;
     let (amount, moves_item) = (context.rng.random_range(1..12), context.rng.random_ratio(1, 8));
-    let transfer = Transfer { source, target, amount, moves_item };
+    let transfer = Transfer { source, target, amount, moves_item, is_credit: false };
     let (id, offset, addend) =
         context.checker.model.add_transfer(marks_key, transfer, is_direct)?;
     // The mark comes first, so that a failed guard must undo it.
@@ -137,9 +138,10 @@ impl Workload {
             None => (0..ACCOUNT_COUNT).collect(),
         };
         let marks_key = format!("marks/direct-{}", context.checker.model.get_transfer_count());
-        let (id, transaction) =
-            draw_transfer(context, &marks_key, &accounts, true, Transaction::new())
-                .expect("the marks record is new");
+        let draw =
+            if context.rng.random_ratio(1, 3) { payments::draw_credit } else { draw_transfer };
+        let (id, transaction) = draw(context, &marks_key, &accounts, true, Transaction::new())
+            .expect("the marks record is new");
         let (keys, operations) = transaction.to_keys_and_operations().expect("the keys are valid");
         let body = Body::Write { keys, operations: operations.to_vec().into() };
         self.submit_body(context, now, body, Request::DirectWrite(id));
