@@ -102,7 +102,7 @@ async fn names_the_cause_of_bad_input_and_keeps_serving() -> Result<()> {
     let other_chain = Hello { chain_id: ChainId([0; 8]), nonce: [0; 16] }.encode();
     for (input, expected) in [
         (encode_frames(&[b"not a handshake"]), "malformed"),
-        (encode_frames(&[&other_chain]), "unauthorized"),
+        (encode_frames(&[&other_chain]), "chain_mismatch"),
         (encode_frames(&[&hello, &[200, 1]]), "malformed"),
         ([encode_frames(&[&hello]), vec![0xff; 4]].concat(), "too_large"),
     ] {
