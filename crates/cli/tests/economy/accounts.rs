@@ -1,98 +1,84 @@
-//! The records of the economy. Each holds 64-bit counts: gold first, and for a player then one per
-//! item. Game servers and the marketplace overwrite whole records with values that they computed,
-//! so any write from stale state changes a total.
+//! The records of the economy. Each holds 64-bit integers: its gold, and in an account then the IDs
+//! of its items. Game servers and the marketplace overwrite whole accounts with values that they
+//! computed, so any write from stale state changes a total.
 
-use anyhow::{Result, ensure};
-use leasehold_client::{Client, Records, Transaction};
+use anyhow::Result;
+use leasehold_client::{Client, Transaction};
 use rand::Rng;
-use rand::seq::IndexedRandom;
 
-pub const PLAYER_COUNT: usize = 240;
-const ITEM_COUNT: usize = PLAYER_COUNT / 2;
-const PLAYER_GOLD: u64 = 1_000_000;
-pub const TREASURY_GOLD: u64 = 1_000_000_000;
-pub const ENTRY_FEE: u64 = 10;
-/// The treasury adds this to each pool that it pays out.
-pub const BONUS: u64 = 5;
-
+pub const PREFIX: &str = "economy/";
 pub const TREASURY: &str = "economy/treasury";
-pub const POOL_PREFIX: &str = "economy/pool/";
+/// Of each account and of each wallet.
+pub const INITIAL_GOLD: u64 = 1_000_000;
 
-pub fn get_player_key(player: usize) -> String {
-    format!("economy/player/{player}")
+/// The numbers of records of each kind.
+#[derive(Clone, Copy)]
+pub struct Population {
+    /// Every second account starts with an item.
+    pub account_count: usize,
+    /// So few that a wallet often pays into several matches at once.
+    pub wallet_count: usize,
 }
 
-/// Prizes have records of their own, because a winner may already be in another match.
-pub fn get_prize_key(player: usize) -> String {
-    format!("economy/prize/{player}")
+impl Population {
+    pub fn new(match_count: usize) -> Self {
+        Self { account_count: 12 * match_count, wallet_count: 2 * match_count }
+    }
+
+    pub fn count_gold(self) -> u64 {
+        (self.account_count + self.wallet_count) as u64 * INITIAL_GOLD
+    }
+
+    pub fn count_items(self) -> usize {
+        self.account_count.div_ceil(2)
+    }
+
+    pub async fn create_records(self, client: &Client) -> Result<()> {
+        let create_account = |index: usize| {
+            let items = index.is_multiple_of(2).then_some(index as u64).into_iter().collect();
+            (get_account_key(index), Account { gold: INITIAL_GOLD, items }.encode())
+        };
+        let create_wallet = |index| (get_wallet_key(index), INITIAL_GOLD.to_le_bytes().into());
+        let accounts = (0..self.account_count).map(create_account);
+        let records: Vec<_> = accounts.chain((0..self.wallet_count).map(create_wallet)).collect();
+        let write_chunk = |chunk: &[(String, Vec<u8>)]| {
+            client.write(chunk.iter().fold(Transaction::new(), |all, it| all.put(&it.0, &it.1)))
+        };
+        futures_util::future::try_join_all(records.chunks(1024).map(write_chunk)).await?;
+        Ok(())
+    }
 }
 
-pub fn get_pool_key(name: &str) -> String {
-    format!("{POOL_PREFIX}{name}")
+pub fn get_account_key(index: usize) -> String {
+    format!("economy/account/{index}")
 }
 
-pub fn get_payment_count_key(name: &str) -> String {
-    format!("payments/{name}")
+pub fn get_wallet_key(index: usize) -> String {
+    format!("economy/wallet/{index}")
 }
 
-#[derive(Clone)]
-pub struct Account(Vec<u64>);
+#[derive(Clone, Default)]
+pub struct Account {
+    pub gold: u64,
+    pub items: Vec<u64>,
+}
 
 impl Account {
+    /// Also decodes a wallet, a pool or an absent record, none of which has items.
     pub fn decode(value: Option<&[u8]>) -> Self {
-        let (counts, _) = value.expect("the account exists").as_chunks();
-        Self(counts.iter().copied().map(u64::from_le_bytes).collect())
+        let integers = value.unwrap_or_default().as_chunks().0;
+        let mut integers = integers.iter().copied().map(u64::from_le_bytes);
+        Self { gold: integers.next().unwrap_or(0), items: integers.collect() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        self.0.iter().flat_map(|count| count.to_le_bytes()).collect()
+        [&self.gold].into_iter().chain(&self.items).flat_map(|it| it.to_le_bytes()).collect()
     }
 
-    pub fn pay_fee(&mut self) {
-        self.0[0] -= 1;
-    }
-
-    /// Gives `buyer` one of this account's items, if it has any, for one gold.
-    pub fn sell_item(&mut self, buyer: &mut Self, random: &mut impl Rng) {
-        let items: Vec<usize> = (1..=ITEM_COUNT).filter(|&item| self.0[item] > 0).collect();
-        if let Some(&item) = items.choose(random) {
-            (self.0[item], buyer.0[item]) = (self.0[item] - 1, buyer.0[item] + 1);
+    /// Gives `receiver` one of this account's items, if it has any.
+    pub fn give_item(&mut self, receiver: &mut Self, random: &mut impl Rng) {
+        if !self.items.is_empty() {
+            receiver.items.push(self.items.swap_remove(random.random_range(0..self.items.len())));
         }
-        (self.0[0], buyer.0[0]) = (self.0[0] + 1, buyer.0[0] - 1);
     }
-}
-
-pub fn create_accounts() -> Transaction {
-    let treasury = Transaction::new().put(TREASURY, TREASURY_GOLD.to_le_bytes());
-    (0..PLAYER_COUNT).fold(treasury, |transaction, player| {
-        let items = (0..ITEM_COUNT).map(|item| u64::from(2 * item == player));
-        let account = Account([PLAYER_GOLD].into_iter().chain(items).collect());
-        transaction.put(get_player_key(player), account.encode())
-    })
-}
-
-/// Reads the whole economy at one height, and checks its totals.
-pub async fn audit_economy(client: &Client) -> Result<Records> {
-    let page = client.list_records("economy/", None, 1024).await?;
-    ensure!(page.next_after.is_none(), "the economy does not fit one page");
-    let mut totals = vec![0; 1 + ITEM_COUNT];
-    for record in page.records.iter() {
-        totals
-            .iter_mut()
-            .zip(Account::decode(record.value).0)
-            .for_each(|(total, count)| *total += count);
-    }
-    let (height, expected_gold) =
-        (page.records.height, TREASURY_GOLD + PLAYER_COUNT as u64 * PLAYER_GOLD);
-    ensure!(
-        totals[0] == expected_gold,
-        "height {height} has {} gold, expected {expected_gold}",
-        totals[0]
-    );
-    ensure!(
-        totals[1..].iter().all(|&count| count == 1),
-        "height {height} has item counts {:?}",
-        &totals[1..]
-    );
-    Ok(page.records)
 }

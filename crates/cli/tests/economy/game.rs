@@ -11,10 +11,11 @@ use rand::rngs::StdRng;
 use rand::seq::index::sample;
 
 use crate::Run;
-use crate::accounts::{Account, ENTRY_FEE, PLAYER_COUNT, get_player_key, get_pool_key};
+use crate::accounts::{Account, TREASURY, get_account_key, get_wallet_key};
 
-const MATCH_PLAYER_COUNT: usize = 3;
-const TICK_INTERVAL: Duration = Duration::from_millis(20);
+const PLAYER_COUNT: usize = 3;
+const ENTRY_FEE: u64 = 10;
+pub const RAKE: u64 = 1;
 /// A server that resumes by itself waits this long, so that the marketplace gets to trade first.
 const RESUME_DELAY: Duration = Duration::from_millis(1200);
 
@@ -25,109 +26,156 @@ enum Recovery {
     DelayedResume,
 }
 
-pub async fn run_game_server(run: Arc<Run>, index: u64, mut random: StdRng) -> Result<()> {
-    let client = run.create_client()?;
+/// What a game server knows about its match.
+struct Match {
+    name: String,
+    recovery: Recovery,
+    /// Those that pay an entry fee.
+    wallets: Vec<usize>,
+    accounts: Vec<(String, Account)>,
+    pool_key: String,
+    pool: u64,
+}
+
+pub async fn run_game_server(
+    run: Arc<Run>,
+    client: Client,
+    index: usize,
+    mut random: StdRng,
+) -> Result<()> {
     let recovery =
-        [Recovery::Replay, Recovery::AutomaticResume, Recovery::DelayedResume][index as usize % 3];
+        [Recovery::Replay, Recovery::AutomaticResume, Recovery::DelayedResume][index % 3];
     for match_index in (0..).take_while(|_| run.is_running()) {
-        let name = format!("match/{index}/{match_index}");
-        let players = sample(&mut random, PLAYER_COUNT, MATCH_PLAYER_COUNT).into_vec();
-        let committed_count = match start_match(&client, &name, &players, recovery).await {
-            Ok(game) => {
+        let name = format!("economy/match/{index}/{match_index}");
+        let mut game = Match {
+            pool_key: format!("{name}/pool"),
+            name,
+            recovery,
+            wallets: sample(&mut random, run.population.wallet_count, PLAYER_COUNT).into_vec(),
+            accounts: Vec::new(),
+            pool: 0,
+        };
+        let committed_count = match game.start_match(&run, &client, &mut random).await {
+            Ok(handle) => {
                 run.count_event("matches");
-                game.set_auto_resume(recovery != Recovery::DelayedResume);
-                play_match(&run, &game, &players, recovery, &mut random).await?
+                handle.set_auto_resume(recovery != Recovery::DelayedResume);
+                game.play_match(&run, &handle, &mut random).await?
             }
             Err(Error::Refused(Refusal::Delegated { .. })) => continue,
             // It reverted before it opened, and a trade took its records.
             Err(Error::Ended(_)) => 0,
-            Err(error) => bail!("{name} did not start: {error}"),
+            Err(error) => bail!("{} did not start: {error}", game.name),
         };
-        run.committed_counts.lock().unwrap().insert(name, committed_count);
+        run.committed_counts.lock().unwrap().insert(game.name, committed_count);
     }
     Ok(())
 }
 
-async fn start_match(
-    client: &Client,
-    name: &str,
-    players: &[usize],
-    recovery: Recovery,
-) -> Result<Delegation, Error> {
-    let (pool, keys) = (get_pool_key(name), players.iter().map(|&player| get_player_key(player)));
-    let builder = client.delegate(name).keys(keys.clone().chain([pool.clone()]));
-    let builder = keys.fold(builder, |builder, key| builder.transfer(key, &pool, ENTRY_FEE));
-    builder.auto_resume(true).replay(recovery == Recovery::Replay).await
-}
+impl Match {
+    /// Some matches lock one of their wallets, so that credits to it are held.
+    async fn start_match(
+        &self,
+        run: &Run,
+        client: &Client,
+        random: &mut StdRng,
+    ) -> Result<Delegation, Error> {
+        let accounts = sample(random, run.population.account_count, PLAYER_COUNT);
+        let locked_wallet = random.random_bool(0.25).then(|| get_wallet_key(self.wallets[0]));
+        let keys = accounts.iter().map(get_account_key).chain([self.pool_key.clone()]);
+        let mut builder = client.delegate(&self.name).keys(keys.chain(locked_wallet));
+        for &wallet in &self.wallets {
+            builder = builder.fee(get_wallet_key(wallet), &self.pool_key, ENTRY_FEE);
+        }
+        builder.auto_resume(true).replay(self.recovery == Recovery::Replay).await
+    }
 
-fn load_accounts(state: &State) -> Vec<Account> {
-    state.values.iter().take(MATCH_PLAYER_COUNT).map(Account::decode).collect()
-}
+    fn load_state(&mut self, state: &State) {
+        let accounts = state.iter().filter(|(key, _)| key.contains("/account/"));
+        self.accounts = accounts.map(|(key, it)| (key.to_owned(), Account::decode(it))).collect();
+        self.pool = state.get_integer(&self.pool_key).expect("the pool is an integer");
+    }
 
-/// Returns the number of transactions that the SDK reported as committed.
-async fn play_match(
-    run: &Run,
-    game: &Delegation,
-    players: &[usize],
-    recovery: Recovery,
-    random: &mut StdRng,
-) -> Result<u64> {
-    let (mut accounts, first_number) = (load_accounts(game.get_snapshot()), game.get_number());
-    let (tick_count, mut applied) = (random.random_range(50..300), Vec::<Applied>::new());
-    let is_finished = loop {
-        let result = if applied.len() < tick_count && run.is_running() {
-            tokio::time::sleep(TICK_INTERVAL).await;
-            game.apply(play_tick(game, &mut accounts, random)).await.map(|tick| applied.push(tick))
-        } else {
-            let winner = players[random.random_range(0..MATCH_PLAYER_COUNT)] as u8;
-            match game.finish_with_result(Transaction::new(), &[winner]).await {
-                Ok(_) => break true,
-                Err(error) => Err(error),
+    /// Returns the number of transactions that the SDK reported as committed.
+    async fn play_match(
+        &mut self,
+        run: &Run,
+        handle: &Delegation,
+        random: &mut StdRng,
+    ) -> Result<u64> {
+        self.load_state(handle.get_snapshot());
+        let first_number = handle.get_number();
+        let (tick_count, mut applied) = (random.random_range(50..300), Vec::<Applied>::new());
+        let is_finished = loop {
+            let result = if applied.len() < tick_count && run.is_running() {
+                tokio::time::sleep(run.tick_interval).await;
+                handle.apply(self.play_tick(random)).await.map(|tick| applied.push(tick))
+            } else {
+                match self.finish_match(run, handle, random).await {
+                    Ok(()) => break true,
+                    error => error,
+                }
+            };
+            match result {
+                Ok(()) => continue,
+                Err(Error::RolledBack(_)) => run.count_event("rollbacks"),
+                Err(Error::Ended(_) | Error::Conflict(_)) => {}
+                Err(error) => bail!("delegation {} failed: {error}", handle.get_number()),
+            }
+            if self.recovery == Recovery::DelayedResume {
+                tokio::time::sleep(RESUME_DELAY).await;
+            }
+            handle.acknowledge_rollback();
+            match handle.resume().await {
+                Ok(state) => self.load_state(&state),
+                Err(Error::Conflict(_)) => break false,
+                Err(error) => bail!("delegation {} did not resume: {error}", handle.get_number()),
             }
         };
-        match result {
-            Ok(()) => continue,
-            Err(Error::RolledBack(_)) => run.count_event("rollbacks"),
-            Err(Error::Ended(_) | Error::Conflict(_)) => {}
-            Err(error) => bail!("delegation {} failed: {error}", game.get_number()),
+        if handle.get_number() != first_number {
+            run.count_event("successors");
         }
-        if recovery == Recovery::DelayedResume {
-            tokio::time::sleep(RESUME_DELAY).await;
+        run.count_event(if is_finished { "finished matches" } else { "refunded matches" });
+        let mut committed_count = u64::from(is_finished);
+        for tick in applied {
+            match tick.committed().await {
+                Ok(_) => committed_count += 1,
+                Err(Error::RolledBack(_)) => run.count_event("ticks rolled back"),
+                Err(error) => bail!("an applied transaction ended with: {error}"),
+            }
         }
-        game.acknowledge_rollback();
-        match game.resume().await {
-            Ok(state) => accounts = load_accounts(&state),
-            Err(Error::Conflict(_)) => break false,
-            Err(error) => bail!("delegation {} did not resume: {error}", game.get_number()),
-        }
-    };
-    if game.get_number() != first_number {
-        run.count_event("successors");
+        Ok(committed_count)
     }
-    if !is_finished {
-        run.count_event("resume conflicts");
-    }
-    let mut committed_count = u64::from(is_finished);
-    for tick in applied {
-        match tick.committed().await {
-            Ok(_) => committed_count += 1,
-            Err(Error::RolledBack(_)) => run.count_event("ticks rolled back"),
-            Err(error) => bail!("an applied transaction ended with: {error}"),
-        }
-    }
-    Ok(committed_count)
-}
 
-fn play_tick(game: &Delegation, accounts: &mut [Account], random: &mut StdRng) -> Transaction {
-    let indexes = sample(random, MATCH_PLAYER_COUNT, 2);
-    let indexes = [indexes.index(0), indexes.index(1)];
-    let [seller, buyer] = accounts.get_disjoint_mut(indexes).expect("the indexes differ");
-    seller.sell_item(buyer, random);
-    // Overwrites alone would converge on the memory's totals, even from stale memory. The fee is
-    // added to the pool instead, so one stale, lost or repeated tick changes the total for good.
-    seller.pay_fee();
-    let fee = Transaction::new().add(game.get_keys().get_key(MATCH_PLAYER_COUNT as u16), 1);
-    indexes.into_iter().fold(fee, |transaction, index| {
-        transaction.put(game.get_keys().get_key(index as u16), accounts[index].encode())
-    })
+    fn play_tick(&mut self, random: &mut StdRng) -> Transaction {
+        let indexes = sample(random, self.accounts.len(), 2);
+        let [(giver_key, giver), (receiver_key, receiver)] = (self.accounts)
+            .get_disjoint_mut([indexes.index(0), indexes.index(1)])
+            .expect("the indexes differ");
+        giver.give_item(receiver, random);
+        // Overwrites alone would converge on the memory's totals, even from stale memory. The stake
+        // is added to the pool instead, so one stale, lost or repeated tick changes the total.
+        (giver.gold, self.pool) = (giver.gold - 1, self.pool + 1);
+        let stake = Transaction::new().add(&self.pool_key, 1);
+        stake.put(giver_key, giver.encode()).put(receiver_key, receiver.encode())
+    }
+
+    /// Pays the rake. The prize is paid with it, or else by the payout service.
+    async fn finish_match(
+        &self,
+        run: &Run,
+        handle: &Delegation,
+        random: &mut StdRng,
+    ) -> Result<(), Error> {
+        let (winner, prize) =
+            (self.wallets[random.random_range(0..PLAYER_COUNT)], self.pool - RAKE);
+        let (pool, wallet) = (&self.pool_key, get_wallet_key(winner));
+        let mut last = Transaction::new().credit(pool, TREASURY, RAKE);
+        if random.random_bool(0.7) {
+            last = last.credit(pool, &wallet, prize).delete(pool);
+        }
+        handle.finish_with_result(last, wallet.as_bytes()).await?;
+        let fees = self.wallets.iter().map(|&wallet| (wallet, -(ENTRY_FEE as i64)));
+        run.record_payments(fees.chain([(winner, prize as i64)]));
+        Ok(())
+    }
 }

@@ -7,6 +7,7 @@ mod payout_service;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use leasehold_client::protocol::Permission;
 use leasehold_client::{Client, TokenOptions, Transaction};
 use tokio::task::JoinSet;
@@ -17,6 +18,10 @@ use crate::fixture::*;
 const MATCHES_PER_S: u32 = 200;
 const WALLET_COUNT: u64 = 20;
 const FEE: u64 = 10;
+
+fn read_match_count() -> Result<u64> {
+    Ok(std::env::var("LEASEHOLD_PAYOUT_MATCHES").map_or(Ok(600), |text| text.parse())?)
+}
 
 /// Returns the balance and the held credit of each key.
 async fn read_balances(
@@ -49,8 +54,7 @@ async fn play_match(client: Client, index: u64) -> Result<Option<u64>> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn payout_example_pays_or_refunds_each_match_once_although_it_crashes() -> Result<()> {
-    let match_count: u64 =
-        std::env::var("LEASEHOLD_PAYOUT_MATCHES").map_or(Ok(600), |it| it.parse())?;
+    let match_count = read_match_count()?;
     let fixture = Fixture::start(|_| {})?;
     let client = &fixture.client;
     client.write(Transaction::new().add("entrants", (match_count * FEE) as i64)).await?;
@@ -147,5 +151,33 @@ async fn replayed_finish_pays_its_credit_once() -> Result<()> {
     fixture.cluster.kill_node(fixture.find_executor(&game))?;
     with_timeout(game.finish(Transaction::new().credit("pool", "bob", 11))).await?;
     assert_eq!(read_balances(client, ["ann", "pool", "bob"]).await?, [(0, 0), (0, 0), (11, 0)]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn matches_that_end_together_pay_their_winners_and_the_treasury() -> Result<()> {
+    let (match_count, fixture) = (read_match_count()?, Fixture::start(|_| {})?);
+    let client = &fixture.client;
+    client.write(Transaction::new().add("entrants", (match_count * FEE) as i64)).await?;
+    // Each winner's wallet is locked by the next match, which ends before or after this one.
+    let get_wallet = |index: u64| format!("wallet/{}", index % match_count);
+    let get_pool = |index: u64| format!("pool/{index}");
+    let openings = (0..match_count).map(|index| {
+        let (pool, wallet) = (get_pool(index), get_wallet(index));
+        client.delegate(&pool).keys([&pool, &wallet]).fee("entrants", &pool, FEE).into_future()
+    });
+    let games = with_timeout(try_join_all(openings)).await?;
+
+    let start_time = Instant::now();
+    let finishes = (0..).zip(&games).map(|(index, game)| {
+        let prize = Transaction::new().credit(get_pool(index), get_wallet(index + 1), FEE - 1);
+        game.finish(prize.credit(get_pool(index), "treasury", 1))
+    });
+    with_timeout(try_join_all(finishes)).await?;
+    println!("{match_count} matches paid in {:?}", start_time.elapsed());
+    assert_eq!(fixture.read_integer("treasury").await?, match_count);
+    for wallets in Vec::from_iter((0..match_count).map(get_wallet)).chunks(1024) {
+        assert_eq!(read_balances(client, wallets).await?, vec![(FEE - 1, 0); wallets.len()]);
+    }
     Ok(())
 }
