@@ -1,3 +1,7 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
 use leasehold_sim::{run_seeds, run_simulation};
 
 #[test]
@@ -14,4 +18,23 @@ fn repeats_a_run_exactly() {
     for seed in 0..4 {
         assert_eq!(run_simulation(seed, false), run_simulation(seed, false));
     }
+}
+
+/// `scripts/check-injected-bugs` takes long, so this reports a patch that a change has outdated.
+#[test]
+fn applies_every_injected_bug() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let is_outdated = |path: &PathBuf| {
+        let mut command = Command::new("patch");
+        command.args(["--dry-run", "--forward", "-p1", "-i"]).arg(path);
+        !command
+            .current_dir(directory.join("../.."))
+            .output()
+            .expect("`patch` runs")
+            .status
+            .success()
+    };
+    let paths =
+        fs::read_dir(directory.join("injected-bugs")).unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(paths.filter(is_outdated).collect::<Vec<_>>(), [] as [PathBuf; 0]);
 }

@@ -8,3 +8,4 @@ mod ledger;
 mod links;
 mod payouts;
 mod recovery;
+mod released;
