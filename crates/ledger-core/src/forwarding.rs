@@ -1,28 +1,33 @@
-//! Carries demand, commits and credits through a follower, for an executor that cannot reach the
-//! leader. See `journal/renewal-and-progress.md`.
+//! Carries requests through another node, for a sender that cannot reach the leader: an executor's
+//! demand, commits and credits, and a client's submissions. See `journal/renewal-and-progress.md`.
 //!
-//! The follower's session has authenticated the executor and verified its signatures. Responses
-//! are addressed by lease, because a follower reuses its connection IDs after a restart.
+//! That node's session has authenticated the sender and verified its signatures. Responses are
+//! addressed by lease or by relay ID, because a node reuses its connection IDs after a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use leasehold_ledger_state::State;
+use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value, encode_value};
 use leasehold_protocol::{Demand, Error, LeaseId, NodeIndex, SignedTransaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, ConnectionId, Output, Requester};
+use crate::leader::{refuse_request, report_undecided};
+use crate::relay::{Arrival, RelayedRequests, Relays};
+use crate::{Command, ConnectionId, Output, Requester, View};
 
-/// The leader's ID for an executor behind a follower has this bit, the follower and the lease.
+/// The leader's ID for a sender behind another node has this bit, that node and the lease.
 const FORWARDED_FLAG: ConnectionId = 1 << 63;
 const LEASE_BITS: u32 = 63 - NodeIndex::BITS;
+/// Marks the messages of submissions. Lease IDs start at 1.
+const NO_LEASE: LeaseId = LeaseId(0);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
     Demand(Demand),
     Commit { request: RequestId, transaction: Bytes, is_renewal: bool },
     Response(LedgerResponse),
+    Submit { request: RequestId, term: Term, transaction: Bytes },
 }
 
 pub(crate) enum Received {
@@ -34,12 +39,15 @@ pub(crate) enum Received {
 pub(crate) struct Forwarder {
     /// The local connection whose command was last forwarded, for each live lease.
     connections: BTreeMap<LeaseId, ConnectionId>,
+    relays: Relays,
+    relayed: RelayedRequests,
 }
 
 impl Forwarder {
     /// Returns `None` for a command that is not forwarded. The leader needs no `Detach`, because
     /// an unused credit cancels the demand.
-    pub fn forward_command(&mut self, leader: NodeIndex, command: &Command) -> Option<Output> {
+    pub fn forward_command(&mut self, view: &View, command: &Command) -> Option<Output> {
+        let leader = view.leader.filter(|leader| *leader != view.node)?;
         let (connection, lease, message) = match command {
             Command::Demand { connection, lease, demand } => {
                 (*connection, *lease, Message::Demand(demand.clone()))
@@ -48,16 +56,25 @@ impl Forwarder {
                 let (request, transaction) = (requester.request, transaction.encoding.clone());
                 (requester.connection, lease, Message::Commit { request, transaction, is_renewal })
             }
-            Command::Submit { .. } | Command::Detach { .. } => return None,
+            &Command::Submit { requester, ref transaction, .. } => {
+                let target = self.relays.get_target()?;
+                return Some(
+                    match self.relays.add_request(requester, transaction, view.get_height()) {
+                        Ok(request) => encode_submission(target, request, transaction),
+                        Err(error) => refuse_request(requester, error),
+                    },
+                );
+            }
+            Command::Detach { .. } => return None,
         };
         self.connections.insert(lease, connection);
         Some(encode_message(leader, lease, message))
     }
 
-    /// Returns `None` if the message is obsolete. `state` is the committed state.
+    /// Returns `None` if the message is obsolete.
     pub fn receive_message(
-        &self,
-        state: &State,
+        &mut self,
+        view: &View,
         from: NodeIndex,
         data: &[u8],
     ) -> Result<Option<Received>, Error> {
@@ -71,30 +88,124 @@ impl Forwarder {
                 let requester = Requester { connection, request };
                 let transaction = SignedTransaction::decode(transaction)?;
                 // The follower's state may have been older.
-                state.find_receipt(&transaction.id).is_none().then_some(Received::Command(
+                view.state.find_receipt(&transaction.id).is_none().then_some(Received::Command(
                     Command::Commit { requester, lease, transaction, is_renewal },
                 ))
+            }
+            Message::Submit { request, term, transaction } => {
+                let transaction = SignedTransaction::decode(transaction)?;
+                self.receive_submission(
+                    view,
+                    from,
+                    Requester { connection, request },
+                    term,
+                    transaction,
+                )
+            }
+            Message::Response(response) if lease == NO_LEASE => {
+                self.return_response(response).map(Received::Response)
             }
             Message::Response(response) => (self.connections.get(&lease))
                 .map(|&connection| Received::Response(Output::Respond { connection, response })),
         })
     }
 
-    pub fn remove_ended_leases(&mut self, state: &State) {
-        self.connections.retain(|lease, _| !state.has_lease_ended(*lease));
+    /// Turns a response for a sender behind another node into a message to that node.
+    pub fn route_output(&mut self, output: Output) -> Output {
+        match output {
+            Output::Respond { connection, mut response } if connection & FORWARDED_FLAG != 0 => {
+                let lease = LeaseId(connection & ((1 << LEASE_BITS) - 1));
+                let node = (connection >> LEASE_BITS) as NodeIndex;
+                if let Some(&mut id) = get_request_id(&mut response).filter(|_| lease == NO_LEASE) {
+                    self.relayed.record_response((node, id), &response);
+                }
+                encode_message(node, lease, Message::Response(response))
+            }
+            output => output,
+        }
+    }
+
+    /// Follows each change of the leader.
+    pub fn handle_leader_change(&mut self, view: &View, outputs: &mut VecDeque<Output>) {
+        self.set_target(view, None, outputs);
+    }
+
+    /// Follows each commit.
+    pub fn handle_commit(&mut self, view: &View, outputs: &mut VecDeque<Output>) {
+        self.connections.retain(|lease, _| !view.state.has_lease_ended(*lease));
+        self.relayed.remove_expired(view.get_height());
+        let leader = view.leader.filter(|leader| *leader != view.node);
+        let target = leader.map(|leader| (leader, view.position.term));
+        self.set_target(view, target, outputs);
+        let Some(target) = target else { return };
+        let resends = self.relays.poll_resends(view.get_height());
+        outputs
+            .extend(resends.map(|(id, relay)| encode_submission(target, id, &relay.transaction)));
+    }
+
+    fn set_target(
+        &mut self,
+        view: &View,
+        target: Option<(NodeIndex, Term)>,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        let abandoned = self.relays.set_target(target).into_iter();
+        outputs.extend(abandoned.map(|requester| report_undecided(requester, view.leader)));
+    }
+
+    fn receive_submission(
+        &mut self,
+        view: &View,
+        from: NodeIndex,
+        requester: Requester,
+        term: Term,
+        transaction: SignedTransaction,
+    ) -> Option<Received> {
+        let Requester { connection, request: id } = requester;
+        let respond = |response| Some(Received::Response(Output::Respond { connection, response }));
+        if let Some(receipt) = view.state.find_receipt(&transaction.id) {
+            return respond(LedgerResponse::Receipt { id, receipt });
+        }
+        if view.leading_term != Some(term) {
+            return Some(Received::Response(report_undecided(requester, view.leader)));
+        }
+        // A refusal of the check is recorded too, because a later check could pass.
+        match self.relayed.record_arrival((from, id), transaction.transaction.valid_until_height) {
+            Arrival::Duplicate(response) => respond(response?),
+            Arrival::First => Some(match view.state.check_transaction(&transaction) {
+                Ok(principal) => {
+                    Received::Command(Command::Submit { requester, principal, transaction })
+                }
+                Err(error) => Received::Response(refuse_request(requester, error)),
+            }),
+        }
+    }
+
+    /// Addresses the leader's response to the client that waits for it.
+    fn return_response(&mut self, mut response: LedgerResponse) -> Option<Output> {
+        let id = get_request_id(&mut response)?;
+        let Requester { connection, request } = self.relays.take_requester(*id)?;
+        *id = request;
+        Some(Output::Respond { connection, response })
     }
 }
 
-/// Turns a response for an executor behind a follower into a message to that follower.
-pub(crate) fn route_output(output: Output) -> Output {
-    match output {
-        Output::Respond { connection, response } if connection & FORWARDED_FLAG != 0 => {
-            let lease = LeaseId(connection & ((1 << LEASE_BITS) - 1));
-            let follower = (connection >> LEASE_BITS) as NodeIndex;
-            encode_message(follower, lease, Message::Response(response))
-        }
-        output => output,
+fn get_request_id(response: &mut LedgerResponse) -> Option<&mut RequestId> {
+    match response {
+        LedgerResponse::Receipt { id, .. }
+        | LedgerResponse::Refused { id, .. }
+        | LedgerResponse::Undecided { id, .. } => Some(id),
+        _ => None,
     }
+}
+
+fn encode_submission(
+    (leader, term): (NodeIndex, Term),
+    request: RequestId,
+    transaction: &SignedTransaction,
+) -> Output {
+    let transaction = transaction.encoding.clone();
+    encode_message(leader, NO_LEASE, Message::Submit { request, term, transaction })
 }
 
 fn encode_message(to: NodeIndex, lease: LeaseId, message: Message) -> Output {

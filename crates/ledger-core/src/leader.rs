@@ -231,7 +231,7 @@ pub(crate) fn refuse_request(requester: Requester, error: Error) -> Output {
     Output::Respond { connection: requester.connection, response }
 }
 
-fn report_undecided(requester: Requester, leader: Option<NodeIndex>) -> Output {
+pub(crate) fn report_undecided(requester: Requester, leader: Option<NodeIndex>) -> Output {
     let response = LedgerResponse::Undecided { id: requester.request, leader };
     Output::Respond { connection: requester.connection, response }
 }

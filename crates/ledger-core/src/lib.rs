@@ -9,6 +9,7 @@ mod class;
 mod forwarding;
 mod leader;
 mod message;
+mod relay;
 mod sequencer;
 mod session;
 mod view;

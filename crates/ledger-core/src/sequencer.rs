@@ -8,7 +8,7 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{Block, Error, Height, NodeIndex, Time};
 
-use crate::forwarding::{Forwarder, Received, route_output};
+use crate::forwarding::{Forwarder, Received};
 use crate::leader::{Leader, refuse_request};
 use crate::{BlockRecord, Command, Output, PerClass, View};
 
@@ -76,7 +76,7 @@ impl Sequencer {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front().map(route_output)
+        self.outputs.pop_front().map(|output| self.forwarder.route_output(output))
     }
 
     /// An error means that this node cannot execute its leader's block, and must stop.
@@ -107,8 +107,8 @@ impl Sequencer {
                 self.publish(|view| view.is_recovered = true);
             }
             Event::Forwarded { from, data } => {
-                // The executor repeats what is lost, so a message that does not decode is dropped.
-                match self.forwarder.receive_message(&self.view.state, from, &data) {
+                // The sender repeats what is lost, so a message that does not decode is dropped.
+                match self.forwarder.receive_message(&self.view, from, &data) {
                     Ok(Some(Received::Command(command))) => self.execute_command(now, command),
                     Ok(Some(Received::Response(output))) => self.outputs.push_back(output),
                     Ok(None) | Err(_) => {}
@@ -156,8 +156,7 @@ impl Sequencer {
     }
 
     pub fn handle_command(&mut self, now: Time, command: Command) {
-        let leader = self.view.leader.filter(|leader| *leader != self.view.node);
-        match leader.and_then(|leader| self.forwarder.forward_command(leader, &command)) {
+        match self.forwarder.forward_command(&self.view, &command) {
             Some(output) => self.outputs.push_back(output),
             None => self.execute_command(now, command),
         }
@@ -214,7 +213,7 @@ impl Sequencer {
         if let Some(leader) = &mut self.leader {
             leader.handle_published(now, &self.view.state, &mut self.outputs);
         }
-        self.forwarder.remove_ended_leases(&self.view.state);
+        self.forwarder.handle_commit(&self.view, &mut self.outputs);
         self.advance_restart_point();
     }
 
@@ -232,6 +231,7 @@ impl Sequencer {
     }
 
     fn step_down(&mut self, successor: Option<NodeIndex>) {
+        self.forwarder.handle_leader_change(&self.view, &mut self.outputs);
         if let Some(leader) = self.leader.take() {
             leader.step_down(successor, &mut self.outputs);
         }

@@ -112,9 +112,9 @@ impl NodeHandle {
         self.wait_for_view(|view| view.get_height() >= height).await;
     }
 
-    /// A node that does not lead refuses with `Error::NotLeader`.
+    /// A node that does not lead relays the transaction, or refuses with `Error::NotLeader`.
     pub async fn submit(&self, transaction: Bytes) -> Result<Receipt, SubmitError> {
-        let mut session = self.start_request(LedgerRequest::Submit { id: 0, transaction });
+        let mut session = self.start_request(LedgerRequest::Relay { id: 0, transaction });
         match session.receive_response().await {
             LedgerResponse::Receipt { receipt, .. } => Ok(receipt),
             LedgerResponse::Refused { error, .. } => Err(SubmitError::Refused(error)),

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use leasehold_client_core::{self as core, Action, Core, CoreConfig, Peer};
 use leasehold_protocol::Time;
-use leasehold_protocol::wire::{Hello, append_frame, append_value, decode_messages, take_frame};
+use leasehold_protocol::wire::{
+    Hello, LedgerRequest, append_frame, append_value, decode_messages, take_frame,
+};
 use rand::Rng;
 
 use crate::context::{Context, LEDGER_NODES, ProcessIndex};
@@ -128,6 +130,9 @@ impl ClientNode {
             }
             for request in decode_messages(frame) {
                 let request = request.expect("the SDK sends valid requests");
+                if let LedgerRequest::Relay { .. } = request {
+                    context.increment_counter("client.relayed");
+                }
                 context.write_trace(self.process, format_args!("-> c{connection} {request:?}"));
                 context.send_payload(connection, Side::Client, Payload::Request(request));
             }

@@ -163,3 +163,26 @@ fn lets_no_node_with_an_erased_disk_elect_a_leader_that_lacks_a_checkpoint() {
         },
     );
 }
+
+#[test]
+fn serves_a_client_that_is_cut_off_from_the_leader_through_another_voter() {
+    let configure = |options: &mut leasehold_cluster::ClusterOptions| {
+        options.proxies.client_to_ledger = true;
+    };
+    run_system(configure, async |system| {
+        system.client.write(Transaction::new().add("count", 1)).await?;
+        let leader = system.find_leader(TIMEOUT)?;
+        let _partition = system.isolate_from_clients(leader)?;
+        // The first client has a connection to the leader, and the second never gets one.
+        let second = leasehold_client::Client::new(&system.get_profile())?;
+        for client in [&system.client, &second] {
+            client.write(Transaction::new().add("count", 1)).await?;
+        }
+        let game = second.delegate("match").keys(["count"]).await?;
+        let refusal = second.write(Transaction::new().add("count", 1)).await.unwrap_err();
+        assert_eq!(refusal.get_code(), "delegated");
+        game.revoke().await?;
+        assert_eq!(game.resume().await?.get_integer("count"), Some(3));
+        Ok(())
+    });
+}

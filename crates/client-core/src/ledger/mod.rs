@@ -3,6 +3,7 @@
 
 mod nodes;
 mod queries;
+mod route;
 mod submissions;
 mod watches;
 
@@ -18,6 +19,7 @@ use leasehold_protocol::{
 pub(crate) use nodes::describe_cause;
 use nodes::{Nodes, PROBE_INTERVAL};
 use queries::Queries;
+use route::Route;
 use submissions::Submissions;
 use watches::Watches;
 
@@ -27,8 +29,6 @@ use crate::{ConnectionId, NodeChoice, ReadOptions, RequestOptions, Result};
 
 /// A connection that leaves a probe unanswered for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A probe waits behind the transactions that precede it, which get this rate in bytes per ms.
-const MIN_UPLOAD_RATE: u64 = 16;
 /// The connections stay open this long after an application's request or a transaction.
 const APPLICATION_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// They stay open this long after a handle's lookup, so a player holds none while it plays.
@@ -323,6 +323,12 @@ impl Ledger {
             queries.extend_timeouts(elapsed);
             submissions.extend_timeouts(elapsed);
         }
+        if nodes.update_route(now, |node| submissions.get_upload_time(node)) {
+            // A former relay still answers, so only a new one takes over what was sent.
+            if let Route::Relay(relay) = nodes.get_route() {
+                submissions.detach_submissions(now, |node| node != relay);
+            }
+        }
         queries.check_timeouts(environment, nodes);
         submissions.check_timeouts(environment, nodes);
         // A client that only reads has no other occasion to learn which node leads.
@@ -338,7 +344,8 @@ impl Ledger {
         for node in 0..self.nodes.get_count() as NodeIndex {
             let source = Source { node, is_for_watches };
             let silence = self.get_nodes(source).get_silence(environment.now, node);
-            if silence >= SILENCE_TIMEOUT && silence >= SILENCE_TIMEOUT + self.get_upload_time(node)
+            if silence >= SILENCE_TIMEOUT
+                && silence >= SILENCE_TIMEOUT + self.submissions.get_upload_time(node)
             {
                 let reason = format!("no response for {} ms", silence.as_millis());
                 self.drop_connection(environment, source, &reason);
@@ -349,10 +356,6 @@ impl Ledger {
 
     fn get_nodes(&mut self, source: Source) -> &mut Nodes {
         if source.is_for_watches { &mut self.watch_nodes } else { &mut self.nodes }
-    }
-
-    fn get_upload_time(&self, node: NodeIndex) -> Duration {
-        Duration::from_millis(self.submissions.count_sent_bytes(node) / MIN_UPLOAD_RATE)
     }
 
     fn count_requests(&self) -> usize {

@@ -9,6 +9,7 @@ use leasehold_protocol::{
 };
 use rand::Rng;
 
+use super::route::{Outage, Route};
 use crate::backoff::{Backoff, Schedule};
 use crate::environment::{Environment, PROBE_ID};
 use crate::network::{ConnectionId, Peer};
@@ -35,6 +36,8 @@ struct Node {
     read_time: Time,
     /// The time of the first probe since the node's last bytes.
     silent_since: Option<Time>,
+    /// Unlike `silent_since`, it spans connections.
+    outage: Option<Outage>,
 }
 
 pub(crate) struct Nodes {
@@ -43,6 +46,8 @@ pub(crate) struct Nodes {
     /// An assumption, which refusals and statuses correct.
     leader: NodeIndex,
     term: u64,
+    /// The voter that relays transactions while `leader` does not answer.
+    relay: Option<NodeIndex>,
     /// A status or a submission has tested the assumption.
     is_leader_known: bool,
     discover_at: Time,
@@ -63,6 +68,7 @@ impl Nodes {
             next_node: environment.random.random_range(0..node_count),
             leader: 0,
             term: 0,
+            relay: None,
             is_leader_known: false,
             discover_at: environment.now,
             height: Height::ZERO,
@@ -98,6 +104,8 @@ impl Nodes {
     pub(super) fn confirm_height(&mut self, now: Time, height: Height) {
         if height >= self.height {
             self.confirmation_time = Some(now);
+            let outages = self.nodes.iter_mut().filter_map(|node| node.outage.as_mut());
+            outages.for_each(|outage| outage.observe_height(height));
         }
         self.raise_height(now, height);
     }
@@ -108,6 +116,39 @@ impl Nodes {
 
     pub(super) fn get_leader(&self) -> NodeIndex {
         self.leader
+    }
+
+    pub(super) fn get_route(&self) -> Route {
+        self.relay.map_or(Route::Direct(self.leader), Route::Relay)
+    }
+
+    /// Starts, moves or ends relaying. Returns whether the route has changed.
+    pub(super) fn update_route(
+        &mut self,
+        now: Time,
+        get_upload_time: impl Fn(NodeIndex) -> Duration,
+    ) -> bool {
+        let needs_relay = self.get_node(self.leader).outage.is_some_and(|outage| {
+            outage.is_established(now)
+                && (self.relay.is_some()
+                    || outage.needs_relay(now, self.height, get_upload_time(self.leader)))
+        });
+        let can_relay = |&index: &NodeIndex| {
+            let Node { hello_time, outage, .. } = self.get_node(index);
+            needs_relay
+                && index != self.leader
+                && hello_time.is_some()
+                && outage.is_none_or(|outage| {
+                    !outage.is_established(now)
+                        || !outage.is_established(now - get_upload_time(index))
+                })
+        };
+        // Clients start at different voters, which spreads their load.
+        let voter_count = self.get_voter_count();
+        let rotation =
+            (0..voter_count).map(|offset| (self.next_node as NodeIndex + offset) % voter_count);
+        let relay = self.relay.into_iter().chain(rotation).find(can_relay);
+        std::mem::replace(&mut self.relay, relay) != relay
     }
 
     pub(super) fn copy_leader(&mut self, other: &Self) {
@@ -124,12 +165,20 @@ impl Nodes {
             || (status.term == self.term && status.role == NodeRole::Leader);
         let leader = status.leader.filter(|&leader| is_newer && self.is_voter(leader))?;
         (self.term, self.leader, self.is_leader_known) = (status.term, leader, true);
+        self.relay = None;
         Some(leader)
     }
 
     /// Replaces the assumed leader if it is `node`, which does not lead or does not respond.
     pub(super) fn abandon_leader(&mut self, node: NodeIndex, hint: Option<NodeIndex>) {
-        if self.leader == node {
+        if let Some(relay) = self.relay {
+            // A relay's view of the leader is better than a guess.
+            if let Some(hint) =
+                hint.filter(|&hint| node == relay && hint != self.leader && self.is_voter(hint))
+            {
+                (self.leader, self.relay) = (hint, None);
+            }
+        } else if self.leader == node {
             let next_voter = (node + 1) % self.get_voter_count();
             self.leader =
                 hint.filter(|&hint| hint != node && self.is_voter(hint)).unwrap_or(next_voter);
@@ -148,9 +197,9 @@ impl Nodes {
 
     /// Returns the connection on which a transaction can be signed and sent now. A copy on a
     /// connection that then fails to open would be in doubt for no reason.
-    pub(super) fn connect_leader(&mut self, environment: &mut Environment) -> Option<ConnectionId> {
+    pub(super) fn connect_route(&mut self, environment: &mut Environment) -> Option<ConnectionId> {
         self.is_leader_known = true;
-        self.connect_node(environment, self.leader).filter(|&connection| {
+        self.connect_node(environment, self.get_route().get_node()).filter(|&connection| {
             environment.network.is_established(connection)
                 && self.has_current_height(environment.now)
         })
@@ -212,7 +261,8 @@ impl Nodes {
     }
 
     pub(super) fn observe_input(&mut self, index: NodeIndex) {
-        self.get_node_mut(index).silent_since = None;
+        let node = self.get_node_mut(index);
+        (node.silent_since, node.outage) = (None, None);
     }
 
     /// Returns for how long the node has left a probe unanswered.
@@ -253,13 +303,17 @@ impl Nodes {
         node.close_connection(environment);
         node.reconnect.start_delay(environment, RECONNECT_SCHEDULE, 0);
         (node.is_suspect, node.probe_at) = (true, node.reconnect.get_due_time());
+        node.outage.get_or_insert(Outage::new(environment.now));
         self.last_failure = Some(format!("ledger node {index}: {reason}"));
         self.abandon_leader(index, None);
     }
 
     pub(super) fn close_connections(&mut self, environment: &mut Environment) {
-        self.nodes.iter_mut().for_each(|node| node.close_connection(environment));
-        self.last_failure = None;
+        for node in &mut self.nodes {
+            node.close_connection(environment);
+            node.outage = None;
+        }
+        (self.last_failure, self.relay) = (None, None);
     }
 
     pub fn get_last_failure(&self) -> Option<&str> {
@@ -279,7 +333,9 @@ impl Nodes {
     ) {
         if let Some(connection) = self.connect_node(environment, index) {
             environment.network.send(connection, request);
-            self.get_node_mut(index).silent_since.get_or_insert(environment.now);
+            let node = self.get_node_mut(index);
+            node.silent_since.get_or_insert(environment.now);
+            node.outage.get_or_insert(Outage::new(environment.now));
         }
     }
 

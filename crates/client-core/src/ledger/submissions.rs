@@ -17,7 +17,7 @@ use leasehold_protocol::{
 };
 use rand::Rng;
 
-use super::{Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Submitted, collect_ids};
+use super::{Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Route, Submitted, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
 use crate::{NodeChoice, RequestOptions, Result};
@@ -26,6 +26,7 @@ use crate::{NodeChoice, RequestOptions, Result};
 const VALIDITY_BLOCKS: u64 = 25;
 /// For a transaction that has expired before, as one does whose upload takes over 10 s.
 const LONG_VALIDITY_BLOCKS: u64 = 100;
+const MIN_UPLOAD_BYTES_PER_S: u64 = 16 * 1024;
 /// A transaction that has waited longer than a block may have been sent to a former leader.
 const DISCOVERY_DELAY: Duration = Duration::from_millis(600);
 
@@ -99,9 +100,11 @@ impl Submissions {
         self.pending.contains_key(&id)
     }
 
-    pub fn count_sent_bytes(&self, node: NodeIndex) -> u64 {
+    /// Returns how long the large transactions that `node` has not answered may take to reach it.
+    pub fn get_upload_time(&self, node: NodeIndex) -> Duration {
         let sent = self.pending.values().filter(|entry| entry.is_sent_to(|target| target == node));
-        sent.flat_map(|entry| &entry.signed).map(|signed| signed.encoding.len() as u64).sum()
+        let sizes = sent.flat_map(|entry| &entry.signed).map(|signed| signed.encoding.len() as u64);
+        Duration::from_secs(sizes.map(|byte_count| byte_count / MIN_UPLOAD_BYTES_PER_S).sum())
     }
 
     pub fn start_submission(
@@ -288,7 +291,7 @@ impl Submissions {
         nodes: &mut Nodes,
         id: RequestId,
     ) -> bool {
-        let Some(connection) = nodes.connect_leader(environment) else {
+        let Some(connection) = nodes.connect_route(environment) else {
             nodes.discover_leader(environment);
             return false;
         };
@@ -303,8 +306,13 @@ impl Submissions {
         signed.unanswered_count += 1;
         let transaction = signed.encoding.clone();
         submission.signed = Some(signed);
-        submission.stage = Stage::Sent { node: nodes.get_leader(), time: environment.now };
-        environment.network.send(connection, &LedgerRequest::Submit { id, transaction });
+        let route = nodes.get_route();
+        submission.stage = Stage::Sent { node: route.get_node(), time: environment.now };
+        let request = match route {
+            Route::Direct(_) => LedgerRequest::Submit { id, transaction },
+            Route::Relay(_) => LedgerRequest::Relay { id, transaction },
+        };
+        environment.network.send(connection, &request);
         true
     }
 

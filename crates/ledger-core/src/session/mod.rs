@@ -89,8 +89,12 @@ impl Session {
             LedgerRequest::Operate { id, .. } => {
                 (id, Err(Error::Invalid("only a connection's driver serves operations".to_owned())))
             }
-            LedgerRequest::Submit { id, transaction } => {
-                (id, view.check_recovered().and_then(|()| self.submit(view, id, transaction)))
+            LedgerRequest::Submit { id, transaction } => (
+                id,
+                view.check_recovered().and_then(|()| self.submit(view, id, transaction, false)),
+            ),
+            LedgerRequest::Relay { id, transaction } => {
+                (id, view.check_recovered().and_then(|()| self.submit(view, id, transaction, true)))
             }
             LedgerRequest::Commit { id, transaction, is_renewal } => {
                 self.responses.push_back(LedgerResponse::Received { id });
@@ -184,13 +188,21 @@ impl Session {
         })
     }
 
-    fn submit(&mut self, view: &View, id: RequestId, encoding: Bytes) -> Result<(), Error> {
+    fn submit(
+        &mut self,
+        view: &View,
+        id: RequestId,
+        encoding: Bytes,
+        may_relay: bool,
+    ) -> Result<(), Error> {
         let transaction = SignedTransaction::decode(encoding)?;
         if let Some(receipt) = view.state.find_receipt(&transaction.id) {
             self.responses.push_back(LedgerResponse::Receipt { id, receipt });
             return Ok(());
         }
-        view.check_leading()?;
+        if !may_relay || view.leader.is_none() {
+            view.check_leading()?;
+        }
         if self.submissions.len() >= MAX_PENDING_SUBMISSIONS {
             return Err(refuse_overload("transactions", MAX_PENDING_SUBMISSIONS));
         }

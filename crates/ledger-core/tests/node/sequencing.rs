@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leasehold_consensus::Event;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
-use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Height, Operation};
 
 use crate::fixture::*;
@@ -99,4 +99,38 @@ fn makes_a_snapshot_the_restart_point_only_when_the_feeds_can_be_replayed() {
     assert_eq!(node.restart_points, []);
     node.run_block();
     assert_eq!(node.restart_points, node.snapshots);
+}
+
+#[test]
+fn executes_a_relayed_transaction_at_most_once_and_only_in_its_term() {
+    let mut node = Node::start_leading();
+    node.run_block();
+    let guard = Operation::ExpectValue { record: 0, value: b"set" };
+    let transaction = node.sign_body(ALICE, create_body("a", &[guard]));
+
+    // A follower relays once it has committed an entry of the leader, which tells it the term.
+    let mut follower = Node::start_leading();
+    follower.deliver_event(Event::Following { leader: Some(3) });
+    follower.send_request(ALICE, LedgerRequest::Relay { id: 7, transaction: transaction.clone() });
+    assert_eq!(follower.take_kinds(ALICE), ["not_leader"]);
+    follower.append_entry(Default::default());
+    follower.commit_log();
+    follower.send_request(ALICE, LedgerRequest::Relay { id: 8, transaction });
+    let (to, request) = follower.forwarded.pop().unwrap();
+    assert_eq!(to, 3);
+
+    node.deliver_event(Event::Forwarded { from: 4, data: request.clone() });
+    assert_eq!(node.run_block().transactions.len(), 0);
+    let (_, refusal) = node.forwarded.pop().unwrap();
+    follower.deliver_event(Event::Forwarded { from: 3, data: refusal.clone() });
+    assert!(matches!(follower.take_responses(ALICE)[..], [LedgerResponse::Refused { id: 8, .. }]));
+
+    // The guard would pass now.
+    node.submit_body(ALICE, create_write("a", b"set"));
+    node.run_block();
+    node.deliver_event(Event::Forwarded { from: 4, data: request.clone() });
+    assert_eq!(node.forwarded.pop(), Some((4, refusal)));
+    node.win_election();
+    node.deliver_event(Event::Forwarded { from: 4, data: request });
+    assert_eq!(node.run_block().transactions.len(), 0);
 }

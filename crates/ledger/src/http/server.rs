@@ -8,7 +8,6 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use leasehold_net::Connector;
 use leasehold_protocol::{Answer, Consistency, Error, Height, NodeRole, Query};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -40,8 +39,6 @@ pub(super) type Shared = axum::extract::State<Arc<Server>>;
 
 pub(super) struct Server {
     pub node: NodeHandle,
-    /// Reaches the other voters, to forward a transaction to the leader.
-    pub connector: Connector,
     pub activity: Mutex<Activity>,
     pub metrics: Metrics,
     pub watch_events: WatchEvents,
@@ -87,7 +84,6 @@ impl Server {
         let config = node.get_config();
         let max_streams = config.limits.max_connections * STREAM_SHARE_PERCENT / 100;
         Ok(Arc::new(Self {
-            connector: config.create_peer_connector()?,
             activity: Mutex::default(),
             metrics: Metrics::register(&node),
             unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),

@@ -1,16 +1,12 @@
 //! Submission of signed transactions, and their receipts.
 
-use std::io;
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use bytes::Bytes;
 use leasehold_api::{self as api, Base64, ReceiptResponse};
-use leasehold_net::{ClientConnection, NodeIdentity, write_frame};
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
 use leasehold_protocol::{
-    self as protocol, Answer, Error, Height, NodeIndex, Receipt, SignedTransaction, TransactionId,
+    self as protocol, Answer, Error, Height, Receipt, SignedTransaction, TransactionId,
 };
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -59,7 +55,7 @@ async fn submit_to_leader(server: &Server, signed: &SignedTransaction) -> ApiRes
     // Once a copy is unanswered, a refusal of a later copy proves nothing about the transaction.
     let mut is_undecided = false;
     let error = loop {
-        let attempt = timeout_at(deadline, submit_once(server, signed.encoding.clone())).await;
+        let attempt = timeout_at(deadline, server.node.submit(signed.encoding.clone())).await;
         match attempt.unwrap_or(Err(SubmitError::Undecided)) {
             Ok(receipt) => return Ok(receipt),
             Err(SubmitError::Undecided) => is_undecided = true,
@@ -76,47 +72,6 @@ async fn submit_to_leader(server: &Server, signed: &SignedTransaction) -> ApiRes
     }
     let message = format!("transaction {} may still take effect: {error}", signed.id);
     Err(ApiError::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", message))
-}
-
-async fn submit_once(server: &Server, transaction: Bytes) -> Result<Receipt, SubmitError> {
-    let status = server.node.get_status();
-    let Some(leader) = status.leader.filter(|&leader| leader != status.index) else {
-        return server.node.submit(transaction).await;
-    };
-    let address = &server.node.get_config().voters[usize::from(leader)];
-    let Ok(stream) = server.connector.connect_to_node(address, NodeIdentity::Ledger(leader)).await
-    else {
-        return Err(SubmitError::Refused(Error::NotLeader { leader: None }));
-    };
-    let response = tokio::select! {
-        response = forward_transaction(server, stream, transaction) => response.ok(),
-        () = wait_for_other_leader(server, leader) => None,
-    };
-    match response {
-        Some(LedgerResponse::Receipt { receipt, .. }) => Ok(receipt),
-        Some(LedgerResponse::Refused { error, .. }) => Err(SubmitError::Refused(error)),
-        _ => Err(SubmitError::Undecided),
-    }
-}
-
-/// A paused leader leaves its connections open, so only an election reveals it.
-async fn wait_for_other_leader(server: &Server, leader: NodeIndex) {
-    while server.node.get_status().leader.is_none_or(|current| current == leader) {
-        sleep(RETRY_DELAY).await;
-    }
-}
-
-async fn forward_transaction(
-    server: &Server,
-    stream: leasehold_net::Stream,
-    transaction: Bytes,
-) -> io::Result<LedgerResponse> {
-    let ClientConnection { mut reader, mut writer, .. } =
-        ClientConnection::open(stream, server.node.get_chain_id()).await?;
-    write_frame(&mut writer, &encode_value(&LedgerRequest::Submit { id: 0, transaction })).await?;
-    let payload = reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-    let response = decode_messages(&payload).next().ok_or(io::ErrorKind::InvalidData)?;
-    response.map_err(io::Error::other)
 }
 
 /// Gets the receipt of a transaction

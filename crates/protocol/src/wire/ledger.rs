@@ -78,6 +78,12 @@ pub enum LedgerRequest {
         min_height: Height,
         ranges: Vec<GrantRange>,
     },
+    /// Like `Submit`, but a node that does not lead passes it on to the leader. The answers mean the
+    /// same.
+    Relay {
+        id: RequestId,
+        transaction: Bytes,
+    },
 }
 
 /// What an administrator asks of one node, outside the chain.

@@ -26,7 +26,7 @@ const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 32] = [
+pub const FAULTS: [(&str, StartFault); 33] = [
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
@@ -55,6 +55,7 @@ pub const FAULTS: [(&str, StartFault); 32] = [
     ("fault.client_pause", |faults, world| faults.pause(pick_running(CLIENTS, world)?, world)),
     ("fault.client_cut_from_ledger", |faults, world| faults.cut(CLIENTS, LEDGER_NODES, world)),
     ("fault.client_cut_from_executors", |faults, world| faults.cut(CLIENTS, EXECUTORS, world)),
+    ("fault.client_cut_from_leader", Faults::cut_client_from_leader),
     ("fault.client_slow_link", Faults::limit_client_bandwidth),
     ("fault.client_congested_link", Faults::congest_client_link),
     ("fault.client_connections_dropped", Faults::drop_client_connections),
@@ -306,6 +307,17 @@ impl Faults {
         self.end_time += world.context.draw_duration(0..15_000_000);
         world.context.bulk_target = Some(index);
         self.add_undo(Undo::RestoreBandwidth(links))
+    }
+
+    /// Messages between the nodes are often disturbed too, because relayed ones must survive that.
+    fn cut_client_from_leader(&mut self, world: &mut World) -> Option<()> {
+        let (index, leader) = (pick_running(CLIENTS, world)?, find_leader(world)?);
+        self.end_time += Duration::from_secs(2);
+        self.separate_groups(&[index], &[leader], world);
+        if world.context.rng.random() {
+            self.degrade_datagrams(world);
+        }
+        Some(())
     }
 
     fn limit_client_bandwidth(&mut self, world: &mut World) -> Option<()> {

@@ -1,0 +1,132 @@
+//! Submissions that a follower or a replica relays to the leader for its clients.
+//!
+//! A relayed refusal must be as true as a direct one, although messages between nodes may be lost,
+//! duplicated and delayed. So a relayed request names one term, and that term's leader executes it
+//! at most once, and repeats its response to any duplicate. Other leaders do not execute it.
+
+use std::collections::BTreeMap;
+
+use leasehold_consensus::Term;
+use leasehold_protocol::wire::{LedgerResponse, RequestId};
+use leasehold_protocol::{Error, Height, NodeIndex, SignedTransaction};
+
+use crate::Requester;
+
+/// A request without a response is sent again after this many blocks.
+const RESEND_BLOCKS: u64 = 5;
+const MAX_PENDING_BYTES: usize = 64 * 1024 * 1024;
+
+pub(crate) struct PendingRelay {
+    pub requester: Requester,
+    pub transaction: SignedTransaction,
+    resend_height: Height,
+}
+
+/// The relaying node's side.
+#[derive(Default)]
+pub(crate) struct Relays {
+    /// The leader and its term, once that leader has committed an entry here.
+    target: Option<(NodeIndex, Term)>,
+    pending: BTreeMap<RequestId, PendingRelay>,
+    pending_bytes: usize,
+    request_count: u32,
+}
+
+impl Relays {
+    pub fn get_target(&self) -> Option<(NodeIndex, Term)> {
+        self.target
+    }
+
+    /// Returns the requests whose outcome this node can no longer learn.
+    pub fn set_target(&mut self, target: Option<(NodeIndex, Term)>) -> Vec<Requester> {
+        if std::mem::replace(&mut self.target, target) == target {
+            return Vec::new();
+        }
+        self.pending_bytes = 0;
+        std::mem::take(&mut self.pending).into_values().map(|relay| relay.requester).collect()
+    }
+
+    /// Returns the ID under which to send `transaction`. `height` is the committed one.
+    pub fn add_request(
+        &mut self,
+        requester: Requester,
+        transaction: &SignedTransaction,
+        height: Height,
+    ) -> Result<RequestId, Error> {
+        let (_, term) = self.target.ok_or(Error::NotLeader { leader: None })?;
+        if self.pending_bytes > MAX_PENDING_BYTES {
+            let reason = format!("this node is relaying {MAX_PENDING_BYTES} bytes of transactions");
+            return Err(Error::Overloaded { reason, retry_after_ms: 400 });
+        }
+        // After a restart the count repeats. The ID then repeats only for the same transaction in the
+        // same term, whose earlier response is still true.
+        self.request_count = self.request_count.wrapping_add(1);
+        let digest = u64::from_le_bytes(*transaction.id.0.first_chunk().expect("an ID is longer"));
+        let id = digest ^ (term << 32 | u64::from(self.request_count));
+        if self.pending.contains_key(&id) {
+            return self.add_request(requester, transaction, height);
+        }
+        self.pending_bytes += transaction.encoding.len();
+        let (transaction, resend_height) = (transaction.clone(), height + RESEND_BLOCKS);
+        self.pending.insert(id, PendingRelay { requester, transaction, resend_height });
+        Ok(id)
+    }
+
+    pub fn take_requester(&mut self, id: RequestId) -> Option<Requester> {
+        let relay = self.pending.remove(&id)?;
+        self.pending_bytes -= relay.transaction.encoding.len();
+        Some(relay.requester)
+    }
+
+    /// Returns the requests to send again at `height`.
+    pub fn poll_resends(
+        &mut self,
+        height: Height,
+    ) -> impl Iterator<Item = (RequestId, &PendingRelay)> {
+        let due = self.pending.iter_mut().filter(move |(_, relay)| height >= relay.resend_height);
+        due.map(move |(&id, relay)| {
+            relay.resend_height = height + RESEND_BLOCKS;
+            (id, &*relay)
+        })
+    }
+}
+
+struct SeenRequest {
+    valid_until_height: Height,
+    response: Option<LedgerResponse>,
+}
+
+/// The leader's side: the relayed requests of its term whose transactions are still valid.
+#[derive(Default)]
+pub(crate) struct RelayedRequests {
+    seen: BTreeMap<(NodeIndex, RequestId), SeenRequest>,
+}
+
+pub(crate) enum Arrival {
+    First,
+    /// With the response, if there is one yet.
+    Duplicate(Option<LedgerResponse>),
+}
+
+impl RelayedRequests {
+    pub fn record_arrival(
+        &mut self,
+        key: (NodeIndex, RequestId),
+        valid_until_height: Height,
+    ) -> Arrival {
+        if let Some(request) = self.seen.get(&key) {
+            return Arrival::Duplicate(request.response.clone());
+        }
+        self.seen.insert(key, SeenRequest { valid_until_height, response: None });
+        Arrival::First
+    }
+
+    pub fn record_response(&mut self, key: (NodeIndex, RequestId), response: &LedgerResponse) {
+        self.seen.entry(key).and_modify(|request| request.response = Some(response.clone()));
+    }
+
+    /// A duplicate that arrives later gets the receipt or `Expired`.
+    pub fn remove_expired(&mut self, height: Height) {
+        self.seen.retain(|_, request| request.valid_until_height > height);
+    }
+}
