@@ -302,6 +302,10 @@ impl Core {
         self.handles.get(id).is_some_and(|handle| handle.options.replays)
     }
 
+    pub fn get_standby(&self, id: HandleId) -> Option<&str> {
+        self.handles.get(id)?.get_standby()
+    }
+
     pub fn get_connection_state(&self, id: HandleId) -> ConnectionState {
         self.handles.get(id).map_or(ConnectionState::Disconnected, Handle::get_connection_state)
     }

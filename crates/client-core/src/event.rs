@@ -17,7 +17,8 @@ pub type TransactionNumber = u64;
 /// `RolledBack` and `Rejected`.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// The handle follows this delegation: its first, or a successor.
+    /// The handle follows this delegation: its first, or a successor. After a failover it is the
+    /// same delegation on another executor.
     Started(Arc<Started>),
     /// The executor granted a channel, for the first time or after a lost connection. The state
     /// precedes any replay on that channel.

@@ -128,12 +128,25 @@ impl Core {
         let now = environment.now;
         let channel = match response {
             ExecutorResponse::Heartbeat { lease, height, is_suspended, received_bytes } => {
-                executors.observe_heartbeat(now, connection, (lease, is_suspended), received_bytes);
+                executors.observe_heartbeat(
+                    environment,
+                    connection,
+                    (lease, is_suspended),
+                    received_bytes,
+                );
                 ledger.nodes.raise_height(now, height);
                 return Ok(());
             }
             ExecutorResponse::Disconnect(error) => return Err(*error),
-            ExecutorResponse::Replicated(_) | ExecutorResponse::Promoted { .. } => return Ok(()),
+            ExecutorResponse::Replicated(_) => return Ok(()),
+            ExecutorResponse::Promoted { group, term } => {
+                let lease = link.lease;
+                executors.observe_promotion(group, term);
+                for handle in self.handles.values_mut().filter(|handle| handle.is_member(group)) {
+                    handle.follow_primary(&mut self.context, (group, term), lease);
+                }
+                return Ok(());
+            }
             ExecutorResponse::Committed { channel, .. }
             | ExecutorResponse::Standby { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,

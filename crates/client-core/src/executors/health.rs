@@ -7,11 +7,14 @@
 use std::time::Duration;
 
 use leasehold_protocol::Time;
+use leasehold_protocol::limits::HEARTBEAT_INTERVAL;
 
 use crate::core::TICK_INTERVAL;
 
 /// Two heartbeats are missing.
 pub(super) const STALL_DELAY: Duration = Duration::from_millis(1250);
+/// An answer or a heartbeat is late after this much more than it should take. A standby takes longer to decide.
+const LATENESS: Duration = Duration::from_millis(150);
 /// A client that has sent nothing for this long answers the next input with a ping.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -39,6 +42,8 @@ pub(super) struct Health {
     input_time: Time,
     /// The ticks since the oldest request after the last sign that requests arrive.
     unconfirmed_ticks: Option<u32>,
+    /// The ticks since the oldest transaction or read after the last answer.
+    unanswered_ticks: Option<u32>,
     /// The ticks since the last request.
     idle_ticks: u32,
     /// A handshake or a first heartbeat does not show that requests arrive.
@@ -52,6 +57,7 @@ impl Health {
         Self {
             input_time: now,
             unconfirmed_ticks: None,
+            unanswered_ticks: None,
             idle_ticks: 0,
             has_confirmation: false,
             heartbeat: None,
@@ -59,9 +65,18 @@ impl Health {
     }
 
     #[inline]
-    pub fn observe_request(&mut self) {
+    pub fn observe_request(&mut self, has_prompt_answer: bool) {
+        if has_prompt_answer {
+            self.unanswered_ticks.get_or_insert(0);
+        }
         self.unconfirmed_ticks.get_or_insert(0);
         self.idle_ticks = 0;
+    }
+
+    #[inline]
+    pub fn observe_answer(&mut self) {
+        self.unanswered_ticks = None;
+        self.observe_confirmation();
     }
 
     #[inline]
@@ -75,11 +90,15 @@ impl Health {
         }
     }
 
-    pub fn observe_heartbeat(&mut self, state: LeaseState, received_bytes: u64) {
-        let previous = self.heartbeat.replace((state, received_bytes));
-        if previous.is_some_and(|(_, previous_bytes)| received_bytes > previous_bytes) {
-            self.observe_confirmation();
+    /// Returns whether the heartbeat follows another, and shows no progress since.
+    pub fn observe_heartbeat(&mut self, state: LeaseState, received_bytes: u64) -> bool {
+        match self.heartbeat.replace((state, received_bytes)) {
+            // The first count may include the requests, so their confirmation starts from it.
+            None => self.unconfirmed_ticks = self.unconfirmed_ticks.map(|_| 0),
+            Some((_, previous)) if received_bytes > previous => self.observe_confirmation(),
+            Some(_) => return true,
         }
+        false
     }
 
     /// Discounts time for which this process did not run, and so could not read.
@@ -89,6 +108,7 @@ impl Health {
 
     pub fn count_tick(&mut self) {
         self.unconfirmed_ticks = self.unconfirmed_ticks.map(|ticks| ticks + 1);
+        self.unanswered_ticks = self.unanswered_ticks.map(|ticks| ticks.saturating_add(1));
         self.idle_ticks = self.idle_ticks.saturating_add(1);
     }
 
@@ -103,6 +123,11 @@ impl Health {
     /// Returns for how long the worse direction has made no progress.
     pub fn get_delay(&self, now: Time) -> Duration {
         (now - self.input_time).max(self.get_confirmation_delay())
+    }
+
+    pub fn is_late(&self, now: Time) -> bool {
+        TICK_INTERVAL * self.unanswered_ticks.unwrap_or(0) >= LATENESS
+            || now - self.input_time >= HEARTBEAT_INTERVAL + LATENESS
     }
 
     pub fn get_condition(&self, now: Time) -> Condition {

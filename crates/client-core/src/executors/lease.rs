@@ -35,10 +35,11 @@ struct Silence {
 }
 
 pub(crate) struct Lease {
-    /// `None` until the ledger has answered.
-    info: Option<LeaseInfo>,
+    /// The executor's name and address. `None` until the ledger or a primary has supplied them.
+    endpoint: Option<(String, String)>,
+    renewal_height: Height,
     reachability: Reachability,
-    /// The handles that wait for `info`.
+    /// The handles that wait for `endpoint`.
     waiting: BTreeSet<HandleId>,
     is_querying: bool,
     /// The least height of the next query.
@@ -52,7 +53,8 @@ pub(crate) struct Lease {
 impl Lease {
     pub(super) fn new(now: Time) -> Self {
         Self {
-            info: None,
+            endpoint: None,
+            renewal_height: Height::ZERO,
             reachability: Reachability::Undetermined,
             waiting: BTreeSet::new(),
             is_querying: false,
@@ -64,8 +66,12 @@ impl Lease {
         }
     }
 
-    pub fn get_info(&self) -> Option<&LeaseInfo> {
-        self.info.as_ref()
+    pub fn get_executor(&self) -> Option<&str> {
+        self.endpoint.as_ref().map(|(executor, _)| executor.as_str())
+    }
+
+    pub(super) fn set_endpoint(&mut self, executor: &str, address: &str) {
+        self.endpoint.get_or_insert_with(|| (executor.to_owned(), address.to_owned()));
     }
 
     pub fn get_reachability(&self) -> Reachability {
@@ -73,8 +79,9 @@ impl Lease {
     }
 
     pub(super) fn get_address(&self) -> Option<&str> {
-        let info = self.info.as_ref().filter(|_| self.reachability != Reachability::Ended)?;
-        Some(&info.address)
+        let (_, address) =
+            self.endpoint.as_ref().filter(|_| self.reachability != Reachability::Ended)?;
+        Some(address)
     }
 
     pub(super) fn get_query_height(&self) -> Height {
@@ -93,10 +100,10 @@ impl Lease {
         if self.reachability == Reachability::Ended {
             return false;
         }
-        if self.info.is_none() {
+        if self.endpoint.is_none() {
             self.waiting.insert(handle);
         }
-        let needs_query = self.info.is_none() || self.is_silent(now);
+        let needs_query = self.endpoint.is_none() || self.is_silent(now);
         needs_query && !std::mem::replace(&mut self.is_querying, true)
     }
 
@@ -116,7 +123,10 @@ impl Lease {
         let Some((height, info)) = answer else { return BTreeSet::new() };
         self.query_height = height + 1;
         match info {
-            Some(info) => self.info = Some(info.clone()),
+            Some(info) => {
+                self.set_endpoint(&info.executor, &info.address);
+                self.renewal_height = info.renewal_height;
+            }
             None => self.reachability = Reachability::Ended,
         }
         if self.is_silent(now) {
@@ -138,10 +148,9 @@ impl Lease {
         self.silence.take_if(|silence| {
             !is_silent || now - silence.last_answer_time > MAX_LEDGER_ANSWER_AGE
         });
-        let renewal_height = self.info.as_ref().map_or(Height::ZERO, |info| info.renewal_height);
         let is_unreachable = now - self.service_time >= UNREACHABLE_DELAY
             && self.silence.as_ref().is_some_and(|silence| {
-                renewal_height > silence.first_height
+                self.renewal_height > silence.first_height
                     && silence.last_answer_time - silence.first_answer_time >= MIN_LEDGER_CONTACT
             });
         if self.reachability != Reachability::Ended {

@@ -27,14 +27,14 @@ enum ChannelUse {
 
 pub(crate) struct Link {
     connection: ConnectionId,
-    pub(super) lease: LeaseId,
+    pub lease: LeaseId,
     pub(super) is_dedicated: bool,
     channels: Vec<ChannelUse>,
     free_channels: Vec<ChannelId>,
     bound_count: usize,
     pub(super) start_time: Time,
-    /// The last tick at which a handle used the link.
-    use_time: Time,
+    /// The last time at which a handle used the link, or awaited a promotion on it.
+    pub(super) use_time: Time,
     has_pinged: bool,
     pub(super) health: Health,
     condition: Condition,
@@ -78,7 +78,12 @@ impl Link {
     #[inline]
     pub fn send_request(&mut self, network: &mut Network, request: &ExecutorRequest<'_>) {
         network.send(self.connection, request);
-        self.health.observe_request();
+        self.health.observe_request(matches!(
+            request,
+            ExecutorRequest::Apply { .. }
+                | ExecutorRequest::Finish { .. }
+                | ExecutorRequest::Read { .. }
+        ));
         if let ExecutorRequest::Apply { channel, .. } = *request {
             self.coalescer.unwritten_channel = Some(channel);
         }
@@ -102,7 +107,7 @@ impl Link {
 
     #[inline]
     pub fn observe_answer(&mut self, now: Time, channel: ChannelId) {
-        self.health.observe_confirmation();
+        self.health.observe_answer();
         self.coalescer.record_answer(now, channel);
     }
 
@@ -117,6 +122,7 @@ impl Link {
 
     pub(super) fn observe_heartbeat(
         &mut self,
+        network: &mut Network,
         lease: Option<LeaseId>,
         is_suspended: bool,
         received_bytes: u64,
@@ -126,7 +132,10 @@ impl Link {
             true => LeaseState::Suspended,
             false => LeaseState::Held,
         };
-        self.health.observe_heartbeat(state, received_bytes);
+        // A deferred open has no answer, so only a further request can show that requests arrive.
+        if self.health.observe_heartbeat(state, received_bytes) && !self.has_pinged {
+            self.send_ping(network);
+        }
         state
     }
 
@@ -192,6 +201,10 @@ impl Link {
 
     pub(super) fn is_stalled_in_use(&self) -> bool {
         self.condition == Condition::Stalled && self.bound_count > 0
+    }
+
+    pub(super) fn is_late_in_use(&self, now: Time) -> bool {
+        self.bound_count > 0 && self.health.is_late(now)
     }
 
     fn send_ping(&mut self, network: &mut Network) {

@@ -1,21 +1,24 @@
-//! The executors that handles use. Each has a [`Lease`], a [`Dialer`] and some [`Link`]s.
+//! The executors that handles use. Each has a [`Lease`], a [`Dialer`], [`Standbys`] and [`Link`]s.
 
 mod coalescing;
 mod dialer;
 mod health;
 mod lease;
 mod link;
+mod standbys;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use dialer::{Dialer, ProbeStep};
 pub(crate) use health::Condition;
 use health::LeaseState;
 pub(crate) use lease::{Lease, Reachability};
-use leasehold_protocol::wire::ChannelId;
-use leasehold_protocol::{Height, LeaseId, LeaseInfo, Time};
+use leasehold_protocol::wire::{ChannelId, ExecutorRequest, StandbyAddress};
+use leasehold_protocol::{GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, Time};
 pub(crate) use link::Link;
 use slotmap::{Key, SecondaryMap};
+use standbys::Standbys;
 
 use crate::HandleId;
 use crate::environment::Environment;
@@ -32,6 +35,7 @@ pub(crate) struct ChannelAddress {
 struct Executor {
     lease: Lease,
     dialer: Dialer,
+    standbys: Standbys,
     /// An entry may name a connection that has closed.
     shared_links: Vec<Option<ConnectionId>>,
 }
@@ -63,15 +67,57 @@ impl Executors {
         height: Height,
         handle: HandleId,
     ) -> &Lease {
-        let executor = self.executors.entry(id).or_insert_with(|| Executor {
-            lease: Lease::new(now),
-            dialer: Dialer::default(),
-            shared_links: vec![None; self.shared_link_count],
-        });
-        if executor.lease.observe_use(now, height, handle) {
+        if self.get_executor(now, id).lease.observe_use(now, height, handle) {
             self.requested_leases.insert(id);
         }
-        &executor.lease
+        &self.executors[&id].lease
+    }
+
+    fn get_executor(&mut self, now: Time, id: LeaseId) -> &mut Executor {
+        self.executors.entry(id).or_insert_with(|| Executor {
+            lease: Lease::new(now),
+            dialer: Dialer::default(),
+            standbys: Standbys::default(),
+            shared_links: vec![None; self.shared_link_count],
+        })
+    }
+
+    pub fn insert_standby(
+        &mut self,
+        now: Time,
+        primary: LeaseId,
+        address: StandbyAddress,
+    ) -> Arc<StandbyAddress> {
+        self.get_executor(now, primary).standbys.insert_standby(address)
+    }
+
+    /// Asks the standbys of `primary` to announce their promotion, unless they have been asked.
+    pub fn await_promotions(&mut self, environment: &mut Environment, primary: LeaseId) {
+        let Some(executor) = self.executors.get_mut(&primary).filter(|it| !it.standbys.is_empty())
+        else {
+            return;
+        };
+        let (now, mut standbys) = (environment.now, std::mem::take(&mut executor.standbys));
+        for standby in standbys.iter_mut() {
+            if let Some(link) = standby.connection.and_then(|id| self.links.get_mut(id)) {
+                link.use_time = now;
+                continue;
+            }
+            let StandbyAddress { group, lease, ref executor, ref address, .. } = *standby.address;
+            self.get_executor(now, lease).lease.set_endpoint(executor, address);
+            standby.connection = self.connect_link(environment, lease, Some(0));
+            if let Some(connection) = standby.connection {
+                let request = ExecutorRequest::AwaitPromotion { group };
+                self.links[connection].send_request(&mut environment.network, &request);
+            }
+        }
+        self.get_executor(now, primary).standbys = standbys;
+    }
+
+    pub fn observe_promotion(&mut self, group: GroupId, term: GroupEpoch) {
+        self.executors
+            .values_mut()
+            .for_each(|executor| executor.standbys.remove_promoted(group, term));
     }
 
     /// Returns the leases to query, grouped by the least height of the answer.
@@ -113,21 +159,32 @@ impl Executors {
         handle: HandleId,
         is_dedicated: bool,
     ) -> Option<ChannelAddress> {
+        let shared_index = handle.data().as_ffi() as u32 as usize % self.shared_link_count;
+        let connection =
+            self.connect_link(environment, lease, (!is_dedicated).then_some(shared_index))?;
+        Some(ChannelAddress { connection, channel: self.links[connection].bind_channel(handle)? })
+    }
+
+    /// Returns the shared connection with `shared_index`, or a new dedicated one for `None`.
+    fn connect_link(
+        &mut self,
+        environment: &mut Environment,
+        lease: LeaseId,
+        shared_index: Option<usize>,
+    ) -> Option<ConnectionId> {
         let executor = self.executors.get_mut(&lease)?;
         let address = executor.lease.get_address()?;
-        let shared = &mut executor.shared_links
-            [handle.data().as_ffi() as u32 as usize % self.shared_link_count];
-        let existing = shared.filter(|&id| !is_dedicated && self.links.contains_key(id));
+        let shared = shared_index.and_then(|index| executor.shared_links[index]);
+        let existing = shared.filter(|&id| self.links.contains_key(id));
         let connection = existing.or_else(|| executor.dialer.take_spare()).or_else(|| {
             let is_allowed = executor.dialer.start_attempt(environment);
             is_allowed.then(|| open_link(environment, &mut self.links, lease, address))
         })?;
-        if !is_dedicated {
-            *shared = Some(connection);
+        match shared_index {
+            Some(index) => executor.shared_links[index] = Some(connection),
+            None => self.links[connection].is_dedicated = true,
         }
-        let link = &mut self.links[connection];
-        link.is_dedicated = is_dedicated;
-        Some(ChannelAddress { connection, channel: link.bind_channel(handle)? })
+        Some(connection)
     }
 
     /// `needs_close` is false if the channel has not opened, or if the executor has closed it.
@@ -146,16 +203,17 @@ impl Executors {
 
     pub fn observe_heartbeat(
         &mut self,
-        now: Time,
+        environment: &mut Environment,
         connection: ConnectionId,
         (lease, is_suspended): (Option<LeaseId>, bool),
         received_bytes: u64,
     ) {
         if let Some(link) = self.links.get_mut(connection)
-            && link.observe_heartbeat(lease, is_suspended, received_bytes) != LeaseState::NotHeld
+            && link.observe_heartbeat(&mut environment.network, lease, is_suspended, received_bytes)
+                != LeaseState::NotHeld
             && let Some(executor) = self.executors.get_mut(&link.lease)
         {
-            executor.dialer.observe_heartbeat(now, connection);
+            executor.dialer.observe_heartbeat(environment.now, connection);
         }
     }
 
@@ -187,7 +245,7 @@ impl Executors {
     /// Updates the links' conditions, and probes beside stalled ones. Returns the links to close.
     pub fn handle_tick(&mut self, environment: &mut Environment) -> Vec<ConnectionId> {
         let now = environment.now;
-        let mut closing = Vec::new();
+        let (mut closing, mut late_leases) = (Vec::new(), BTreeSet::new());
         let mut stalled: BTreeMap<LeaseId, Vec<ConnectionId>> = BTreeMap::new();
         for (connection, link) in &mut self.links {
             if !link.handle_tick(environment) {
@@ -197,6 +255,9 @@ impl Executors {
             }
             if let Some(executor) = self.executors.get_mut(&link.lease) {
                 executor.lease.observe_link(now, link.health.get_service_time());
+                if !executor.standbys.is_empty() && link.is_late_in_use(now) {
+                    late_leases.insert(link.lease);
+                }
             }
         }
         self.executors.retain(|&id, Executor { lease, dialer, .. }| {
@@ -212,6 +273,7 @@ impl Executors {
             }
             lease.handle_tick(now)
         });
+        late_leases.into_iter().for_each(|lease| self.await_promotions(environment, lease));
         closing
     }
 }

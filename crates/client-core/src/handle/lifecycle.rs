@@ -9,12 +9,13 @@ use std::time::Duration;
 use leasehold_protocol::wire::{ExecutorRequest, Open, Watermark};
 use leasehold_protocol::{
     self as protocol, AbandonCause, Answer, Assignment, Continuation, DelegationInfo,
-    DelegationNumber, Effect, Height, Outcome, Query, SigningKey, Time,
-    UNREACHABLE_REPORT_INTERVAL,
+    DelegationNumber, Effect, GroupEpoch, GroupId, Height, LeaseId, Outcome, Query, SigningKey,
+    Time, UNREACHABLE_REPORT_INTERVAL,
 };
 use rand::Rng;
 
 use super::channel::Channel;
+use super::group::Membership;
 use super::outcomes::{Outcomes, Recovery};
 use super::pipeline::Pipeline;
 use super::reads::Reads;
@@ -29,9 +30,6 @@ use crate::{
     Conflict, ConnectionState, Error, Event, HandleId, HandleOptions, Records, Result, Started,
     State,
 };
-
-/// A new delegation normally opens long before its handle would poll.
-const FIRST_POLL_DELAY: Duration = Duration::from_secs(1);
 
 fn get_continuation(info: &DelegationInfo) -> Option<&Continuation> {
     info.end.as_ref().map(|end| &end.continuation)
@@ -67,6 +65,7 @@ impl Handle {
             admission: Admission::Accepting,
             phase: Phase::Delegating,
             slot: SlotHolder::new(options.slot, holder_id, now + options.vacancy_timeout),
+            membership: Membership::default(),
             intent: Intent::Default,
             startup: Startup::Pending {
                 deadline: now + options.request.timeout,
@@ -154,13 +153,7 @@ impl Handle {
 
     fn advance_active(&mut self, context: &mut Context, assignment: Assignment) -> bool {
         let (now, member) = (context.environment.now, self.get_member());
-        let is_revoking = matches!(self.intent, Intent::Revoke | Intent::Revoked);
-        if let Some(key) = self.credential.get_owner_key()
-            && is_revoking
-            && self.requests.revoke.try_start(now)
-        {
-            context.batches.queue_revoke(member, key);
-        }
+        let is_revoking = self.continue_revoke(context);
         let Phase::Active { channel, .. } = &mut self.phase else { return false };
         let condition = channel.get_condition(&context.executors);
         let is_reopen_due = matches!(*channel, Channel::Closed { reopen_at } if now >= reopen_at);
@@ -181,9 +174,12 @@ impl Handle {
             self.start_fetch(context, Query::Checkpoint(assignment.number));
         }
         let Assignment { lease: lease_id, start_height, .. } = assignment;
-        let lease = context.executors.use_lease(now, lease_id, start_height, member.0);
+        // The lease of a promoted standby may be younger than the delegation.
+        let height = start_height.max(context.ledger.nodes.get_height());
+        context.executors.await_promotions(&mut context.environment, lease_id);
+        let lease = context.executors.use_lease(now, lease_id, height, member.0);
         let reachability = lease.get_reachability();
-        if let Some(executor) = lease.get_info().map(|info| info.executor.clone()) {
+        if let Some(executor) = lease.get_executor().map(str::to_owned) {
             self.report_start(context, assignment, executor);
         }
         if is_reopen_due && (!is_closing || self.outcomes.pipeline.get_in_flight_count() > 0) {
@@ -203,6 +199,37 @@ impl Handle {
             self.start_poll(context);
         }
         true
+    }
+
+    /// Returns whether the owner wants the delegation revoked.
+    fn continue_revoke(&mut self, context: &mut Context) -> bool {
+        let is_revoking = matches!(self.intent, Intent::Revoke | Intent::Revoked);
+        if let Some(key) = self.credential.get_owner_key()
+            && is_revoking
+            && self.requests.revoke.try_start(context.environment.now)
+        {
+            context.batches.queue_revoke(self.get_member(), key);
+        }
+        is_revoking
+    }
+
+    /// Reconnects to `lease` if it is the primary of a later term. The delegation's number, its
+    /// sequence and the slot's count continue there.
+    pub fn follow_primary(
+        &mut self,
+        context: &mut Context,
+        (group, term): (GroupId, GroupEpoch),
+        lease: LeaseId,
+    ) {
+        let Phase::Active { assignment, channel } = &mut self.phase else { return };
+        if !self.membership.observe_term(group, term) || assignment.lease == lease {
+            return;
+        }
+        assignment.lease = lease;
+        if !matches!(channel, Channel::Finished) {
+            self.reopen_channel(context);
+        }
+        self.set_standby(context, None);
     }
 
     fn open_channel(&mut self, context: &mut Context, assignment: Assignment) {
@@ -240,7 +267,10 @@ impl Handle {
         let continuation = get_continuation(&info).expect("the delegation has ended");
         let is_closing = self.admission.get_close_reason().is_some();
         // The resume does not wait for the kept state, so that one block's reverts share a batch.
-        if *continuation == Continuation::Resumable && !is_closing && self.will_resume() {
+        if info.is_reserved {
+            // The ledger starts the successor itself, unless a revoke cancels the reservation.
+            self.continue_revoke(context);
+        } else if *continuation == Continuation::Resumable && !is_closing && self.will_resume() {
             self.start_resume(context);
         }
         let can_replay = !matches!(continuation, Continuation::Terminal(_)) && self.can_replay();
@@ -263,9 +293,10 @@ impl Handle {
             }
             (Continuation::Resumable, _) => {
                 if self.get_idle_end().is_some() {
-                    self.outcomes.reject_unapplied(&mut context.environment, &Error::Ended(info));
+                    self.outcomes
+                        .reject_unapplied(&mut context.environment, &Error::Ended(info.clone()));
                 }
-                if !self.requests.is_resuming() {
+                if !self.requests.is_resuming() && !info.is_reserved {
                     self.complete_revoke(context);
                 }
                 self.start_poll(context);
@@ -287,6 +318,7 @@ impl Handle {
     pub(super) fn get_idle_end(&self) -> Option<&Arc<DelegationInfo>> {
         let Phase::Ended(info) = &self.phase else { return None };
         let is_idle = get_continuation(info) == Some(&Continuation::Resumable)
+            && !info.is_reserved
             && self.credential.get_owner_key().is_some()
             && self.outcomes.recovery == Recovery::None
             && !self.requests.is_resuming()
@@ -351,7 +383,8 @@ impl Handle {
         self.outcomes.delegation = assignment.number;
         let requests = &mut self.requests;
         requests.raise_poll_height(assignment.start_height);
-        (requests.poll_at, requests.report_at) = (now + FIRST_POLL_DELAY, now);
+        requests.delay_polls(now);
+        requests.report_at = now;
         (requests.revoke, requests.resume_validity) = (Request::DUE, None);
         context.environment.ready.push(self.outcomes.handle);
     }
@@ -381,7 +414,9 @@ impl Handle {
             Phase::Active { channel: Channel::Finished, .. } => return,
             Phase::Active { .. } => ConnectionState::Reconnecting,
             Phase::Ended(info) if get_continuation(info) == Some(&Continuation::Resumable) => {
-                let is_waiting = self.credential.get_owner_key().is_some() && !self.will_resume();
+                let is_waiting = self.credential.get_owner_key().is_some()
+                    && !self.will_resume()
+                    && !info.is_reserved;
                 if is_waiting {
                     ConnectionState::Disconnected
                 } else {
@@ -512,8 +547,18 @@ impl Handle {
 
     /// Classifies transactions by the ledger's state of a delegation that was thought active.
     fn handle_progress(&mut self, context: &mut Context, info: DelegationInfo) {
-        self.report_start(context, info.assignment, info.executor.clone());
+        if let Some(group) = info.group {
+            self.follow_primary(context, (group.id, group.term), group.primary);
+        }
+        // The answer may precede a promotion that a standby has announced.
+        let is_current =
+            matches!(self.phase, Phase::Active { assignment, .. } if assignment == info.assignment);
+        if is_current || info.end.is_some() {
+            self.report_start(context, info.assignment, info.executor.clone());
+        }
         if info.end.is_some() {
+            self.set_standby(context, None);
+            self.membership.leave_group();
             self.leave_channel(context, Channel::Finished);
         }
         let (sequence, height) = (info.committed_sequence, info.committed_height);

@@ -9,6 +9,7 @@
 //! mechanism with its own type.
 
 mod channel;
+mod group;
 mod lifecycle;
 mod outcomes;
 mod pipeline;
@@ -21,11 +22,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use channel::{Channel, OpenChannel};
+use group::Membership;
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RESULT_BYTES};
-use leasehold_protocol::wire::{CloseReason, ExecutorResponse, Opened, Snapshot, get_update_cost};
+use leasehold_protocol::wire::{
+    CloseReason, ExecutorResponse, Opened, Snapshot, StandbyAddress, get_update_cost,
+};
 use leasehold_protocol::{
-    self as protocol, Assignment, Delegate, DelegationInfo, DelegationNumber, KeyTable, Origin,
-    Sequence, SigningKey, Time, check_limit,
+    self as protocol, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId, KeyTable,
+    Origin, Sequence, SigningKey, Time, check_limit,
 };
 use outcomes::{Outcomes, Recovery};
 use reads::Reads;
@@ -118,6 +122,7 @@ pub(crate) struct Handle {
     admission: Admission,
     phase: Phase,
     slot: SlotHolder,
+    membership: Membership,
     intent: Intent,
     startup: Startup,
     requests: Requests,
@@ -257,6 +262,14 @@ impl Handle {
         self.started.clone()
     }
 
+    pub fn get_standby(&self) -> Option<&str> {
+        self.membership.get_standby()
+    }
+
+    pub fn is_member(&self, group: GroupId) -> bool {
+        self.membership.is_member(group)
+    }
+
     pub fn get_connection_state(&self) -> ConnectionState {
         self.connection_state
     }
@@ -340,9 +353,11 @@ impl Handle {
             ExecutorResponse::Opened { opened, .. } => self.handle_opened(context, *opened),
             ExecutorResponse::Snapshot { snapshot, .. } => self.handle_snapshot(context, *snapshot),
             ExecutorResponse::Closed { reason, .. } => self.handle_closed(context, *reason),
+            ExecutorResponse::Standby { standby, .. } => {
+                self.set_standby(context, standby.map(|address| *address))
+            }
             ExecutorResponse::Heartbeat { .. }
             | ExecutorResponse::Disconnect(_)
-            | ExecutorResponse::Standby { .. }
             | ExecutorResponse::Replicated(_)
             | ExecutorResponse::Promoted { .. } => {}
         }
@@ -352,6 +367,18 @@ impl Handle {
     /// a slot count decides them.
     pub fn reopen_channel(&mut self, context: &mut Context) {
         self.leave_channel(context, Channel::Closed { reopen_at: context.environment.now });
+        // A standby announces a failover, so its thousands of players need not ask the ledger.
+        if self.membership.get_standby().is_some() {
+            self.requests.delay_polls(context.environment.now);
+        }
+    }
+
+    fn set_standby(&mut self, context: &mut Context, standby: Option<StandbyAddress>) {
+        let Phase::Active { assignment, .. } = self.phase else { return };
+        let now = context.environment.now;
+        let standby =
+            standby.map(|address| context.executors.insert_standby(now, assignment.lease, address));
+        self.membership.set_standby(standby);
     }
 
     fn leave_channel(&mut self, context: &mut Context, next: Channel) {
@@ -363,7 +390,7 @@ impl Handle {
     }
 
     fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
-        let Opened { keys, snapshot, watermark, writer, .. } = opened;
+        let Opened { keys, snapshot, watermark, writer, standby } = opened;
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         let Channel::Opening(address) = *channel else { return };
         let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
@@ -391,6 +418,7 @@ impl Handle {
         self.startup = Startup::Complete(Arc::new(keys));
         self.outcomes.complete_recovery(environment, &state);
         self.outcomes.emit_event(environment, Event::Opened(Arc::new(state)));
+        self.set_standby(context, standby);
         self.reads.repeat_all();
         self.send_transactions(context);
         self.send_reads(context);

@@ -7,6 +7,8 @@ use leasehold_protocol::{Height, Query, Time};
 use crate::batches::Member;
 use crate::core::Context;
 
+/// A new delegation or a new primary normally opens long before its handle would poll.
+const FIRST_POLL_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,6 +77,10 @@ impl Requests {
         if self.fetch.try_start(context.environment.now) {
             context.batches.queue_fetch(member, query);
         }
+    }
+
+    pub fn delay_polls(&mut self, now: Time) {
+        self.poll_at = now + FIRST_POLL_DELAY;
     }
 
     pub fn raise_poll_height(&mut self, height: Height) {

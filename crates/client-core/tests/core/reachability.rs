@@ -42,6 +42,14 @@ fn keeps_the_connection_to_an_executor_that_reads_but_answers_late() {
 }
 
 #[test]
+fn waits_on_one_connection_for_an_open_that_the_executor_defers() {
+    let mut fixture = Fixture::new();
+    open_observer(&mut fixture, Duration::from_secs(30));
+    fixture.advance_time(Duration::from_secs(20));
+    assert_eq!((take_opens(&mut fixture).len(), take_bodies(&mut fixture)), (1, vec![]));
+}
+
+#[test]
 fn opens_a_delegation_whose_snapshot_takes_longer_than_every_timeout() {
     let mut fixture = Fixture::new();
     open_observer(&mut fixture, Duration::from_secs(2));

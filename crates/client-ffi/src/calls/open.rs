@@ -85,6 +85,8 @@ fn describe_delegation(
         "duration_ms" => duration,
         "checkpoint_interval_ms" => checkpoint_interval,
         "weight" => weight,
+        "standby" => standby,
+        "reassign" => reassign,
     });
     for Payment { source, target, amount } in arguments.take_or("fees", Vec::new())? {
         builder = builder.fee(source, target, amount);

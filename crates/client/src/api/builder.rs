@@ -37,6 +37,8 @@ pub struct NewDelegation {
     duration: Duration,
     checkpoint_interval: Duration,
     weight: u8,
+    has_standby: bool,
+    reassigns: bool,
 }
 
 /// The subject of [`Client::attach`], [`Client::attach_by_number`] and [`Client::join`].
@@ -61,6 +63,8 @@ impl Client {
             duration: Duration::from_secs(30 * 60),
             checkpoint_interval: Duration::from_secs(1),
             weight: 1,
+            has_standby: false,
+            reassigns: false,
         })
     }
 
@@ -258,6 +262,20 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Has a second executor follow the delegation, and continue it if the first one fails. Each
+    /// acknowledgement then waits for that executor.
+    pub fn standby(mut self, is_enabled: bool) -> Self {
+        self.subject.has_standby = is_enabled;
+        self
+    }
+
+    /// Has the ledger start a successor in the block that reverts the delegation, so that no other
+    /// writer can come between. The records then stay locked.
+    pub fn reassign(mut self, is_enabled: bool) -> Self {
+        self.subject.reassigns = is_enabled;
+        self
+    }
+
     /// Delegates without opening a handle. Returns the name's latest delegation.
     pub async fn detached(self) -> Result<DelegationInfo> {
         match self.client.submit(Body::Delegate(self.subject.to_body()?)).await?.effect {
@@ -295,8 +313,8 @@ impl NewDelegation {
             duration_blocks: count_blocks(self.duration),
             checkpoint_interval_ms,
             weight: self.weight,
-            has_standby: false,
-            reassigns: false,
+            has_standby: self.has_standby,
+            reassigns: self.reassigns,
         })
     }
 }

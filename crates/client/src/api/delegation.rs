@@ -167,6 +167,12 @@ impl Delegation {
         self.get_driver().update_core(|core, _| core.get_connection_state(self.get_id()))
     }
 
+    /// Returns the executor that is attached as the standby. While there is one, the failure of one
+    /// executor rolls nothing back.
+    pub fn get_standby(&self) -> Option<String> {
+        self.get_driver().update_core(|core, _| core.get_standby(self.get_id()).map(str::to_owned))
+    }
+
     /// Reads the applied state, which includes every transaction that was acknowledged before.
     pub async fn read(&self) -> Result<Arc<State>> {
         self.wait_with_timeout("a snapshot", self.get_driver().read_state(self.get_id())).await

@@ -264,7 +264,8 @@ impl Fixture {
                 LedgerResponse::Received { id }
             }
             LedgerRequest::Submit { .. } if node != self.leader => return,
-            LedgerRequest::Submit { id, transaction } => {
+            LedgerRequest::Submit { id, transaction }
+            | LedgerRequest::Relay { id, transaction } => {
                 return self
                     .queue
                     .push((Some(id), SignedTransaction::decode(transaction).unwrap()));
