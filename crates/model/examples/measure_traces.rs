@@ -22,11 +22,14 @@ struct Arguments {
     /// The ticks between a base and its checkpoint.
     #[arg(long, default_value_t = 30)]
     ticks: usize,
+    /// The same for the training samples [default: --ticks]
+    #[arg(long)]
+    training_ticks: Option<usize>,
     /// The training samples' ticks vary by up to this fraction, as the commit lag does.
     #[arg(long, default_value_t = 0.2)]
     spread: f64,
-    /// The bytes of the training samples. The default is what an executor collects.
-    #[arg(long, default_value_t = leasehold_model::MAX_SAMPLE_BYTES)]
+    /// The bytes of the training samples. The default is the least that a busy executor collects.
+    #[arg(long, default_value_t = leasehold_model::MAX_SAMPLE_BYTES / 2)]
     sample_bytes: usize,
 }
 
@@ -71,12 +74,14 @@ fn draw_sample(matches: &[Vec<RecordSet>], tick_count: usize, rng: &mut StdRng) 
 
 fn main() -> Result<()> {
     const TEST_COUNT: usize = 2000;
-    let Arguments { training, test, ticks, spread, sample_bytes } = Arguments::parse();
+    let Arguments { training, test, ticks, training_ticks, spread, sample_bytes } =
+        Arguments::parse();
     let (training, test) = (load_trace(&training)?, load_trace(&test)?);
-    let (mut rng, margin) = (StdRng::seed_from_u64(1), (ticks as f64 * spread) as usize);
+    let mean = training_ticks.unwrap_or(ticks);
+    let (mut rng, margin) = (StdRng::seed_from_u64(1), (mean as f64 * spread) as usize);
     let (mut samples, mut byte_count) = (Vec::new(), 0);
     while byte_count < sample_bytes {
-        let tick_count = rng.random_range(ticks - margin..=ticks + margin);
+        let tick_count = rng.random_range(mean - margin..=mean + margin);
         samples.push(draw_sample(&training, tick_count, &mut rng));
         byte_count += samples[samples.len() - 1].count_bytes();
     }

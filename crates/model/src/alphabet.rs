@@ -1,13 +1,16 @@
 //! The symbols of one field, and how each determines its token.
 //!
-//! The symbols are `UNCHANGED`, `LITERAL`, the constants, and the *bins*. A bin is a range of
+//! The symbols are `UNCHANGED`, `LITERAL`, the constants, the *rates* and the *bins*. A bin is a range of
 //! fixed-point differences from a reference. The value is then one of the ordinals in that range,
 //! all equally likely, so a narrow bin around a frequent difference needs no further bits.
+//! A rate is a bin that grows with the number of transactions, as a timer or a steady movement
+//! does, so it still fits when the commit lag changes.
 
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::features::TRANSACTION_COUNT_INDEX;
 use crate::layout::{Field, are_equal};
 use crate::range_coder::{RangeDecoder, RangeEncoder};
 use crate::syntax::Syntax;
@@ -24,6 +27,8 @@ pub(crate) struct StoredAlphabet {
     pub reference: Option<u16>,
     /// Tokens, in ascending order of their ordinals.
     pub constants: Vec<ByteBuf>,
+    /// The least and the greatest difference per transaction, in ascending order.
+    pub rates: Vec<(i64, i64)>,
     pub first_edge: i64,
     pub bin_widths: Vec<u64>,
     /// One per symbol, for all contexts together.
@@ -35,9 +40,18 @@ pub(crate) struct Alphabet {
     field: Field,
     reference: Option<usize>,
     constants: Vec<(i64, Box<[u8]>)>,
+    rates: Vec<(i64, i64)>,
     /// Bin `index` has the differences `edges[index]..edges[index + 1]`.
     edges: Vec<i64>,
     weights: Box<[u8]>,
+}
+
+/// What a bin or a rate is relative to.
+#[derive(Clone, Copy)]
+pub(crate) struct Anchor {
+    /// The ordinal of the reference.
+    pub reference: i64,
+    pub transaction_count: i64,
 }
 
 /// A symbol, with the position of the value among the `count` that it stands for.
@@ -61,9 +75,10 @@ impl Alphabet {
         field: Field,
         feature_count: usize,
     ) -> Option<Self> {
-        let StoredAlphabet { reference, constants, first_edge, bin_widths, weights } = stored;
+        let StoredAlphabet { reference, constants, rates, first_edge, bin_widths, weights } =
+            stored;
         let reference = reference.map(usize::from);
-        if weights.len() != FIRST_CONSTANT + constants.len() + bin_widths.len()
+        if weights.len() != FIRST_CONSTANT + constants.len() + rates.len() + bin_widths.len()
             || reference.is_some_and(|index| index >= feature_count)
         {
             return None;
@@ -74,20 +89,43 @@ impl Alphabet {
         }
         let parse_constant = |token: &ByteBuf| (field.syntax.parse_token(token), token[..].into());
         let constants = constants.iter().map(parse_constant).collect();
-        Some(Self { field, reference, constants, edges, weights: weights[..].into() })
+        Some(Self {
+            field,
+            reference,
+            constants,
+            rates: rates.clone(),
+            edges,
+            weights: weights[..].into(),
+        })
     }
 
     #[inline(always)]
-    pub fn get_reference(&self, features: &[i64]) -> i64 {
-        self.reference.map_or(0, |index| features[index])
+    pub fn get_anchor(&self, features: &[i64]) -> Anchor {
+        let reference = self.reference.map_or(0, |index| features[index]);
+        Anchor { reference, transaction_count: features[TRANSACTION_COUNT_INDEX] }
     }
 
-    /// Returns the first ordinal of a bin and their number, for a fixed-point `origin`.
+    /// Returns the first ordinal and the number of ordinals of the rate or bin at `index`.
     #[inline(always)]
-    fn find_ordinals(&self, bin: usize, origin: i64) -> (i64, u64) {
-        let find_edge = |edge: i64| self.field.number.find_ordinal(origin.saturating_add(edge));
-        let first = find_edge(self.edges[bin]);
-        (first, find_edge(self.edges[bin + 1]).abs_diff(first))
+    fn find_ordinals(
+        &self,
+        index: usize,
+        Anchor { reference, transaction_count }: Anchor,
+    ) -> (i64, u64) {
+        let (start, end) = match index.checked_sub(self.rates.len()) {
+            Some(bin) => (self.edges[bin], self.edges[bin + 1]),
+            None => {
+                let (low, high) = self.rates[index];
+                (
+                    low.saturating_mul(transaction_count),
+                    high.saturating_mul(transaction_count).saturating_add(1),
+                )
+            }
+        };
+        let origin = self.field.number.to_fixed(reference);
+        let [first, end] =
+            [start, end].map(|edge| self.field.number.find_ordinal(origin.saturating_add(edge)));
+        (first, end.abs_diff(first))
     }
 
     /// Chooses the symbol of a changed `token`, whose ordinal is `value`. `buffer` is scratch space.
@@ -95,7 +133,7 @@ impl Alphabet {
     pub fn choose_symbol(
         &self,
         (token, value): (&[u8], i64),
-        reference: i64,
+        anchor: Anchor,
         buffer: &mut Vec<u8>,
     ) -> Choice {
         let start = self.constants.partition_point(|&(other, _)| other < value);
@@ -107,23 +145,24 @@ impl Alphabet {
             i32::from(self.weights[usize::from(choice.symbol)])
                 - i32::from(WEIGHT_STEPS) * extra_bits
         };
-        let bin = self.find_bin(value, reference).filter(|&bin| {
+        let bin = self.find_bin(value, anchor).filter(|&bin| {
             constant.is_none_or(|constant| get_score(bin) > get_score(constant))
                 && is_reproducible(self.field.syntax, token, value, buffer)
         });
         bin.or(constant).unwrap_or(Choice::from_symbol(LITERAL.into()))
     }
 
+    /// Returns the rate that has `value`, or else its bin.
     #[inline(always)]
-    fn find_bin(&self, value: i64, reference: i64) -> Option<Choice> {
-        let origin = self.field.number.to_fixed(reference);
-        let difference = self.field.number.to_fixed(value) - origin;
-        let bin = self.edges.partition_point(|&edge| edge <= difference).checked_sub(1)?;
-        if bin + 1 == self.edges.len() {
-            return None;
-        }
-        let (first, count) = self.find_ordinals(bin, origin);
-        let symbol = (FIRST_CONSTANT + self.constants.len() + bin) as u8;
+    fn find_bin(&self, value: i64, anchor: Anchor) -> Option<Choice> {
+        let number = self.field.number;
+        let difference = number.to_fixed(value) - number.to_fixed(anchor.reference);
+        let index = find_rate(&self.rates, difference, anchor.transaction_count).or_else(|| {
+            let bin = self.edges.partition_point(|&edge| edge <= difference).checked_sub(1)?;
+            (bin + 1 < self.edges.len()).then_some(self.rates.len() + bin)
+        })?;
+        let (first, count) = self.find_ordinals(index, anchor);
+        let symbol = (FIRST_CONSTANT + self.constants.len() + index) as u8;
         let offset = value.wrapping_sub(first) as u64;
         // A saturated value is outside its bin.
         (offset < count).then_some(Choice { symbol, offset, count })
@@ -148,10 +187,10 @@ impl Alphabet {
         &self,
         decoder: &mut RangeDecoder<'_>,
         symbol: u8,
-        reference: i64,
+        anchor: Anchor,
         output: &mut Vec<u8>,
     ) -> Option<i64> {
-        let Field { syntax, number } = self.field;
+        let syntax = self.field.syntax;
         let Some(index) = usize::from(symbol).checked_sub(FIRST_CONSTANT) else {
             return decode_literal(decoder, syntax, output);
         };
@@ -159,13 +198,23 @@ impl Alphabet {
             output.extend_from_slice(token);
             return (output.len() <= MAX_RECORD_BYTES).then_some(*value);
         }
-        let origin = number.to_fixed(reference);
-        let (first, count) = self.find_ordinals(index - self.constants.len(), origin);
+        let (first, count) = self.find_ordinals(index - self.constants.len(), anchor);
         let value = first
             .wrapping_add_unsigned(decoder.decode_uniform(Some(count).filter(|&count| count > 0)?));
         syntax.format_ordinal(value, output);
         Some(value)
     }
+}
+
+#[inline(always)]
+pub(crate) fn find_rate(
+    rates: &[(i64, i64)],
+    difference: i64,
+    transaction_count: i64,
+) -> Option<usize> {
+    let index =
+        rates.partition_point(|&(_, high)| high.saturating_mul(transaction_count) < difference);
+    (rates.get(index)?.0.saturating_mul(transaction_count) <= difference).then_some(index)
 }
 
 #[inline(always)]

@@ -115,8 +115,8 @@ impl ModelEncoder {
                     .is_none_or(|old| !are_equal(old, token))
                     .then(|| field.syntax.parse_token(token));
                 if let Some(value) = value {
-                    let reference = alphabet.get_reference(features);
-                    let choice = alphabet.choose_symbol((token, value), reference, buffer);
+                    let anchor = alphabet.get_anchor(features);
+                    let choice = alphabet.choose_symbol((token, value), anchor, buffer);
                     tree.encode_symbol(&mut encoder, features, choice.symbol);
                     alphabet.encode_token(&mut encoder, choice, token);
                 } else {
@@ -284,8 +284,8 @@ fn decode_update(
                 output.extend_from_slice(&base[copied_length..token.start]);
             }
             copied_length = token.end;
-            let reference = alphabet.get_reference(features);
-            value = Some(alphabet.decode_token(decoder, symbol, reference, output)?);
+            let anchor = alphabet.get_anchor(features);
+            value = Some(alphabet.decode_token(decoder, symbol, anchor, output)?);
         }
         store_field(features, field_index, template.layout.fields[field_index], value);
     }
@@ -304,7 +304,7 @@ fn decode_creation(
         let symbol =
             Some(tree.decode_symbol(decoder, features)).filter(|&symbol| symbol != UNCHANGED)?;
         let value =
-            alphabet.decode_token(decoder, symbol, alphabet.get_reference(features), output)?;
+            alphabet.decode_token(decoder, symbol, alphabet.get_anchor(features), output)?;
         store_field(features, field_index, layout.fields[field_index], Some(value));
     }
     output.extend_from_slice(layout.get_literal(layout.fields.len()));

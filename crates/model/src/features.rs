@@ -9,6 +9,7 @@ use std::ops::Range;
 use crate::layout::{Field, Layout};
 
 pub(crate) const GLOBAL_COUNT: usize = 4;
+pub(crate) const TRANSACTION_COUNT_INDEX: usize = 0;
 pub(crate) const FEATURES_PER_FIELD: usize = 3;
 
 pub(crate) fn count_features(field_count: usize) -> usize {

@@ -16,10 +16,12 @@ pub const DEFAULT_TRAINING_BYTES: u64 = 1024 * 1024;
 const MAX_MODELED_BYTES: usize = 64 * 1024;
 /// What a checkpoint usually has besides its delta.
 const HEADER_BYTES: usize = 14;
-/// The time between two trainings doubles while they find no better model. The minimum outlasts
-/// both a `PublishModel` and the commits that name the model which it replaces.
-const MIN_TRAINING_BLOCKS: u64 = 20;
-const MAX_TRAINING_BLOCKS: u64 = 1500;
+/// The pause before sampling quadruples while trainings find no better model. With the sampling, it
+/// outlasts both a `PublishModel` and the commits that name the model which that replaces.
+const MIN_PAUSE_BLOCKS: u64 = 8;
+const MAX_PAUSE_BLOCKS: u64 = 1500;
+/// The checkpoints of one block are all about as old. A model needs to see several ages.
+const SAMPLING_BLOCKS: u64 = 12;
 pub(super) const PUBLICATION_VALIDITY_BLOCKS: u64 = 10;
 
 /// Work for another thread: see [`Engine::poll_training_job`](super::Engine::poll_training_job).
@@ -41,14 +43,45 @@ impl TrainingJob {
 enum Phase {
     #[default]
     Waiting,
-    Sampling {
-        samples: Vec<Sample>,
-        byte_count: usize,
-    },
+    Sampling(Sampler),
     /// The driver has yet to take the job.
     Ready(TrainingJob),
     Training,
     Trained(Option<Bytes>),
+}
+
+/// Keeps every `stride`th checkpoint, and doubles the stride whenever the samples grow too large.
+struct Sampler {
+    start_height: Height,
+    samples: Vec<Sample>,
+    byte_count: usize,
+    stride: u64,
+    offered_count: u64,
+}
+
+impl Sampler {
+    fn new(start_height: Height) -> Self {
+        Self { start_height, samples: Vec::new(), byte_count: 0, stride: 1, offered_count: 0 }
+    }
+
+    fn offer_change(&mut self, Change { base, current, transaction_count }: Change<'_>) {
+        self.offered_count += 1;
+        if !self.offered_count.is_multiple_of(self.stride) {
+            return;
+        }
+        let sample = Sample { base: base.clone(), current: current.clone(), transaction_count };
+        self.byte_count += sample.count_bytes();
+        self.samples.push(sample);
+        if self.byte_count > MAX_SAMPLE_BYTES {
+            let mut is_kept = true;
+            self.samples.retain(|_| {
+                is_kept = !is_kept;
+                is_kept
+            });
+            self.byte_count = self.samples.iter().map(Sample::count_bytes).sum();
+            self.stride *= 2;
+        }
+    }
 }
 
 /// Totals of some checkpoints.
@@ -89,16 +122,12 @@ impl Modeler {
         change: Change<'_>,
         budget: &Budget,
     ) -> (Bytes, Option<ModelSlot>) {
-        let Change { base, current, transaction_count } = change;
+        let Change { base, current, .. } = change;
         if base.get_value_bytes().max(current.get_value_bytes()) > MAX_MODELED_BYTES {
             return (self.encode_plain(change), None);
         }
-        if let Phase::Sampling { samples, byte_count } = &mut self.phase
-            && *byte_count < MAX_SAMPLE_BYTES
-        {
-            let sample = Sample { base: base.clone(), current: current.clone(), transaction_count };
-            *byte_count += sample.count_bytes();
-            samples.push(sample);
+        if let Phase::Sampling(sampler) = &mut self.phase {
+            sampler.offer_change(change);
         }
         let (delta, slot) = self.encode_shorter(change, count_free_bytes(budget));
         for traffic in [&mut self.traffic, &mut self.recent_traffic] {
@@ -159,17 +188,19 @@ impl Modeler {
         }
         let waited_blocks = height.0.saturating_sub(self.last_height.0);
         let has_traffic = self.traffic.delta_bytes >= training_bytes;
-        let backoff = MAX_TRAINING_BLOCKS.min(MIN_TRAINING_BLOCKS << self.failure_count.min(16));
+        let backoff = MAX_PAUSE_BLOCKS.min(MIN_PAUSE_BLOCKS << (2 * self.failure_count.min(8)));
         match &mut self.phase {
             Phase::Waiting if has_traffic && waited_blocks >= backoff => {
                 self.traffic = Traffic::default();
-                self.phase = Phase::Sampling { samples: Vec::new(), byte_count: 0 };
+                self.phase = Phase::Sampling(Sampler::new(height));
             }
-            Phase::Sampling { samples, byte_count }
-                if has_traffic || *byte_count >= MAX_SAMPLE_BYTES =>
+            Phase::Sampling(sampler)
+                if height >= sampler.start_height + SAMPLING_BLOCKS
+                    && (has_traffic || sampler.stride > 1) =>
             {
                 let present = self.model.as_ref().map(|(_, model)| model.clone());
-                let (samples, free_bytes) = (std::mem::take(samples), count_free_bytes(budget));
+                let (samples, free_bytes) =
+                    (std::mem::take(&mut sampler.samples), count_free_bytes(budget));
                 self.phase = Phase::Ready(TrainingJob { samples, present, free_bytes });
             }
             Phase::Trained(result) => {

@@ -7,12 +7,18 @@ use rustc_hash::FxHashMap;
 use serde_bytes::ByteBuf;
 
 use super::trees::{compute_entropy, to_weight};
-use crate::alphabet::{FIRST_CONSTANT, StoredAlphabet, is_reproducible};
+use crate::alphabet::{
+    Anchor, FIRST_CONSTANT, LITERAL, StoredAlphabet, UNCHANGED, find_rate, is_reproducible,
+};
 use crate::layout::Field;
 use crate::number::Number;
 use crate::tree::ESCAPE;
 
 const MAX_CONSTANTS: usize = 96;
+const MAX_RATES: usize = 48;
+/// A rate that leaves more bits than this to choose the value is no better than a bin.
+/// An integer's rate must be exact.
+const MAX_RATE_BITS: f64 = 5.0;
 const MAX_CONSTANT_BYTES: usize = 64;
 /// What a symbol must save on the samples. Below it, the symbol mostly fits noise.
 const SYMBOL_BITS: f64 = 24.0;
@@ -27,8 +33,7 @@ const TAIL_WIDTHS: [i64; 2] = [1, 32];
 pub(super) struct Observation<'a> {
     pub token: &'a [u8],
     pub value: i64,
-    /// The ordinal of the reference.
-    pub reference: i64,
+    pub anchor: Anchor,
 }
 
 /// Returns the alphabet, and an estimate of the bits that the samples need with it and no context.
@@ -41,41 +46,55 @@ pub(super) fn learn_alphabet(
     let Field { syntax, number } = field;
     let mut buffer = Vec::new();
     let differences: Vec<_> = (observations.iter())
-        .map(|&Observation { token, value, reference }| {
+        .map(|&Observation { token, value, anchor }| {
             is_reproducible(syntax, token, value, &mut buffer)
-                .then(|| number.to_fixed(value) - number.to_fixed(reference))
+                .then(|| number.to_fixed(value) - number.to_fixed(anchor.reference))
         })
         .collect();
-    let constants = choose_constants(observations, &differences);
-    let mut constant_counts = vec![0; constants.len()];
-    let (mut binned, mut spacings, mut literal_count) = (Vec::new(), Vec::new(), 0);
-    let mut bits = 0.0;
-    for (observation, &difference) in observations.iter().zip(&differences) {
-        match (constants.binary_search(&(observation.value, observation.token)), difference) {
-            (Ok(index), _) => constant_counts[index] += 1,
-            (_, Some(difference)) => {
-                binned.push(difference);
-                spacings.push(compute_spacing(number, observation.value));
-            }
-            (_, None) => {
-                literal_count += 1;
-                bits += 8.0 * (observation.token.len() + 1) as f64;
-            }
-        }
-    }
     // Below the distance between the finer floats, a narrower bin saves nothing.
+    let mut spacings: Vec<_> =
+        observations.iter().map(|each| compute_spacing(number, each.value)).collect();
     let rank = spacings.len() / 8;
     let spacing = if spacings.is_empty() { 1 } else { *spacings.select_nth_unstable(rank).1 };
-    let max_bins = usize::from(ESCAPE) - FIRST_CONSTANT - constants.len() - 2 * TAIL_WIDTHS.len();
-    let bins = add_tails(learn_bins(binned, spacing, max_bins));
+    let rates = learn_rates(observations, &differences, spacing);
+    let find_own_rate = |observation: &Observation<'_>, difference: Option<i64>| {
+        find_rate(&rates, difference?, observation.anchor.transaction_count)
+    };
+    let (rest, rest_differences): (Vec<_>, Vec<_>) = (observations
+        .iter()
+        .copied()
+        .zip(differences.iter().copied()))
+    .filter(|&(ref observation, difference)| find_own_rate(observation, difference).is_none())
+    .unzip();
+    let constants = choose_constants(&rest, &rest_differences);
 
-    let counts = [unchanged_count, literal_count].into_iter().chain(constant_counts);
-    let counts: Vec<_> = counts.chain(bins.iter().map(|bin| bin.count)).collect();
+    let mut counts = vec![0; FIRST_CONSTANT + constants.len() + rates.len()];
+    counts[usize::from(UNCHANGED)] = unchanged_count;
+    let (mut binned, mut bits) = (Vec::new(), 0.0);
+    for (observation, &difference) in observations.iter().zip(&differences) {
+        if let Some(index) = find_own_rate(observation, difference) {
+            counts[FIRST_CONSTANT + constants.len() + index] += 1;
+            let width = rates[index].1.abs_diff(rates[index].0) as f64;
+            bits +=
+                (1.0 + width * observation.anchor.transaction_count as f64 / spacing as f64).log2();
+        } else if let Ok(index) = constants.binary_search(&(observation.value, observation.token)) {
+            counts[FIRST_CONSTANT + index] += 1;
+        } else if let Some(difference) = difference {
+            binned.push(difference);
+        } else {
+            counts[usize::from(LITERAL)] += 1;
+            bits += 8.0 * (observation.token.len() + 1) as f64;
+        }
+    }
+    let max_bins = usize::from(ESCAPE) - counts.len() - 2 * TAIL_WIDTHS.len();
+    let bins = add_tails(learn_bins(binned, spacing, max_bins));
+    counts.extend(bins.iter().map(|bin| bin.count));
     bits += compute_entropy(&counts) + SYMBOL_BITS * (counts.len() - FIRST_CONSTANT) as f64;
     bits += bins.iter().map(|bin| bin.count as f64 * bin.count_value_bits(spacing)).sum::<f64>();
     let alphabet = StoredAlphabet {
         reference,
         constants: constants.iter().map(|&(_, token)| ByteBuf::from(token)).collect(),
+        rates,
         first_edge: bins.first().map_or(0, |bin| bin.start),
         bin_widths: bins.iter().map(|bin| bin.end.abs_diff(bin.start)).collect(),
         weights: counts.iter().map(|&count| to_weight(count as f64)).collect(),
@@ -86,6 +105,46 @@ pub(super) fn learn_alphabet(
 /// Returns the fixed-point distance to the next ordinal.
 fn compute_spacing(number: Number, value: i64) -> u64 {
     number.to_fixed(value.saturating_add(1)).abs_diff(number.to_fixed(value)).max(1)
+}
+
+/// Returns the narrow clusters of the differences per transaction that several transaction counts
+/// share. One that belongs to a single count is a fixed difference, and not a rate.
+fn learn_rates(
+    observations: &[Observation<'_>],
+    differences: &[Option<i64>],
+    spacing: u64,
+) -> Vec<(i64, i64)> {
+    let to_quotient = |(observation, difference): (&Observation<'_>, &Option<i64>)| {
+        let count = Some(observation.anchor.transaction_count).filter(|&count| count > 0)?;
+        let difference = difference
+            .filter(|&difference| difference != 0 && (spacing > 1 || difference % count == 0))?;
+        Some((difference.div_euclid(count), count))
+    };
+    let mut quotients: Vec<_> =
+        observations.iter().zip(differences).filter_map(to_quotient).collect();
+    quotients.sort_unstable();
+    let Some(&(_, typical_count)) = quotients.get(quotients.len() / 2) else { return Vec::new() };
+    let rate_spacing = (spacing / typical_count as u64).max(1);
+    let bins =
+        learn_bins(quotients.iter().map(|&(rate, _)| rate).collect(), rate_spacing, usize::MAX);
+    let mut rest = &mut quotients[..];
+    let mut clusters: Vec<_> = (bins.into_iter())
+        .filter(|bin| {
+            let members =
+                rest.split_off_mut(..bin.count).expect("the bins partition the quotients");
+            members.sort_unstable_by_key(|&(_, count)| count);
+            let by_count = members.chunk_by(|left, right| left.1 == right.1);
+            let other_count = bin.count - by_count.map(<[_]>::len).max().unwrap_or(0);
+            other_count >= (observations.len() / 500).max(4)
+                && bin.count_value_bits(rate_spacing)
+                    <= if spacing == 1 { 0.0 } else { MAX_RATE_BITS }
+        })
+        .collect();
+    clusters.sort_by_key(|bin| Reverse(bin.count));
+    clusters.truncate(MAX_RATES);
+    clusters.sort_by_key(|bin| bin.start);
+    // A float's quotient was rounded down.
+    clusters.iter().map(|bin| (bin.start, bin.end - i64::from(spacing == 1))).collect()
 }
 
 /// Returns the frequent tokens that their differences do not explain better, in ascending order.

@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 
 use super::alphabets::{Observation, learn_alphabet};
 use super::{Sample, take_evenly};
-use crate::alphabet::is_reproducible;
+use crate::alphabet::{Anchor, is_reproducible};
 use crate::layout::{Field, Layout, MAX_FIELDS};
 use crate::model::MAX_TEMPLATES;
 use crate::number::Number;
@@ -231,11 +231,12 @@ fn estimate_field(syntax: Syntax, range: Range<usize>, pairs: &[Pair<'_>]) -> Op
         .filter(|&(old, token)| old != Some(token))
         .map(|(old, token)| {
             let reference = old.map_or(0, |old| syntax.parse_token(old));
-            Observation { token, value: syntax.parse_token(token), reference }
+            let anchor = Anchor { reference, transaction_count: 0 };
+            Observation { token, value: syntax.parse_token(token), anchor }
         })
         .collect();
     let unchanged_count = pairs.len() - observations.len();
     let relative_cost = learn_alphabet(field, None, &observations, unchanged_count).1;
-    observations.iter_mut().for_each(|observation| observation.reference = 0);
+    observations.iter_mut().for_each(|observation| observation.anchor.reference = 0);
     Some((field, relative_cost.min(learn_alphabet(field, None, &observations, unchanged_count).1)))
 }

@@ -11,14 +11,14 @@ use self::alphabets::{Observation, learn_alphabet};
 use self::layouts::learn_layouts;
 use self::rows::{Rows, collect_rows};
 use self::trees::{learn_tree, to_weight};
-use crate::alphabet::{Alphabet, UNCHANGED};
-use crate::features::{count_features, get_new_index, get_old_index};
+use crate::alphabet::{Alphabet, Anchor, UNCHANGED};
+use crate::features::{TRANSACTION_COUNT_INDEX, count_features, get_new_index, get_old_index};
 use crate::layout::Layout;
 use crate::model::{StoredCoder, StoredModel, StoredTemplate, status};
 use crate::{Change, MAX_MODEL_BYTES, Model, ModelEncoder};
 
 /// More samples than this gain little, and training takes longer.
-pub const MAX_SAMPLE_BYTES: usize = 4 * 1024 * 1024;
+pub const MAX_SAMPLE_BYTES: usize = 6 * 1024 * 1024;
 /// One sample in this many is not trained on, and judges the result.
 const VALIDATION_PERIOD: usize = 8;
 /// A new model must need at most this fraction of the bytes of the plain encoding, to be worth the
@@ -162,7 +162,9 @@ fn learn_coder(layout: &Layout, rows: &Rows<'_>, field_index: usize, penalty: f3
         let token = rows.get_token(row, field_index)?;
         let reference =
             reference.map_or(0, |feature| rows.get_feature(row, field_index, feature.into()));
-        Some(Observation { token, value: field.syntax.parse_token(token), reference })
+        let transaction_count = rows.get_feature(row, field_index, TRANSACTION_COUNT_INDEX);
+        let anchor = Anchor { reference, transaction_count };
+        Some(Observation { token, value: field.syntax.parse_token(token), anchor })
     };
     let learn_from_rows = |selected: &[usize], reference, unchanged_count| {
         let observations: Vec<_> =
@@ -190,8 +192,8 @@ fn learn_coder(layout: &Layout, rows: &Rows<'_>, field_index: usize, penalty: f3
         .expect("training makes valid alphabets");
     let mut buffer = Vec::new();
     let choose_symbol = |row| {
-        observe_row(row, reference).map_or(UNCHANGED, |Observation { token, value, reference }| {
-            alphabet.choose_symbol((token, value), reference, &mut buffer).symbol
+        observe_row(row, reference).map_or(UNCHANGED, |Observation { token, value, anchor }| {
+            alphabet.choose_symbol((token, value), anchor, &mut buffer).symbol
         })
     };
     let symbols: Vec<_> = (0..rows.len()).map(choose_symbol).collect();

@@ -18,6 +18,31 @@ fn shortens_unseen_checkpoints_in_each_encoding() {
 }
 
 #[test]
+fn predicts_steady_changes_after_more_transactions_than_it_has_seen() {
+    let create_sample = |start: u32, transaction_count: u32| {
+        let create_records = |time: u32| -> RecordSet {
+            let create_unit = |index: u32| {
+                let position = (index * 7 + start) as f32 / 3.0 + 0.25 * time as f32;
+                Some(
+                    [position.to_bits(), start * index + 1000 * time]
+                        .map(u32::to_le_bytes)
+                        .concat(),
+                )
+            };
+            (0..40).map(create_unit).collect()
+        };
+        Sample {
+            base: create_records(0),
+            current: create_records(transaction_count),
+            transaction_count: transaction_count.into(),
+        }
+    };
+    let samples: Vec<_> = (0..60).map(|start| create_sample(start, 7 + start % 3)).collect();
+    let (model, sample) = (train_model(&samples), create_sample(20, 25));
+    assert!(encode_sample(&model, &sample).len() * 8 < count_plain_bytes(&sample));
+}
+
+#[test]
 fn declines_a_model_for_random_bytes() {
     let rng = &mut StdRng::seed_from_u64(1);
     for (length, max_offset) in [(64, 0), (12, 0), (12, 52)] {
