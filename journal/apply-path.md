@@ -99,3 +99,30 @@ representation of a record set for 5%. **Wrong guess:** that the heap's time wen
 Applying the delta raised a checkpoint's cost from 9.1 to 10.0 us. In a cluster, the whole process has a peak of
 448 MiB at 40,000 matches (11.5 KiB each), 187 MiB at 15,000 and 85 MiB at 5,000, of which 9 MiB are the program's file.
 With snapshots, the anonymous memory at 5,000 matches crept from 91 to 107 MB in 16 minutes of churn.
+
+## One path for all operations
+
+The fast path validated a transaction of patches and then wrote it, decoding it twice. Anything else was decoded once more by the general
+path, so one guard doubled the time of a tick. The delegation log also needs a write set, which the fast path had no notion of.
+
+There is now one pass with an undo log. A run of short patches of one length is an inner loop of that pass. The write set is the
+request itself until a guard or an addition occurs, and is then assembled with one copy per stretch of patches.
+
+Ns per update, with the released build on the same core at the same time, on three cores of a machine with a load average of 40.
+"Guarded" is `measure_engine 40000 50 --guarded`. Each cell is the range of the ratio to the released build.
+
+| Variant, each added to the previous | Batched | Guarded | Single |
+|---|---|---|---|
+| One pass, and all lines of the next delegation prefetched at once | 1.38 to 1.53 | 0.84 to 0.91 | 1.55 to 1.68 |
+| The run's loop is not inlined, and is instantiated per length class | 1.34 to 1.52 | | 1.64 to 2.00 |
+| The next delegation's values are prefetched a line per write | 1.01 to 1.08 | | 1.51 to 1.80 |
+| The same without saving the old bytes, as a lower bound | 0.99 to 1.02 | | 1.47 to 1.76 |
+| **With the undo log again; a channel's consecutive transactions share their lookups; a lone patch is applied inline** | 1.00 to 1.07 | 0.48 to 0.56 | 1.01 to 1.06 |
+
+In the last row a guarded tick takes 27 to 31 ns per update, against 22 to 28 without the guard in a separate run, and 51 to 56 before.
+
+- **Wrong guess:** that the undo log was the cost, as it had been in the first round. 42% of the samples were on the load of the old
+  bytes, but removing that load gained only 2 to 6% once the prefetches were spread. A burst of 60 prefetches had not arrived in time.
+- So `PrefetchCursor` still pays, by about a quarter. It now lives in the `Transition`'s scratch state, and no apply signature has it.
+- With one update per transaction the profile was flat: about 300 instructions, many of them looking up the connection, the channel and the
+  delegation again for the acknowledgement, the subscribers and the schedule.

@@ -1,0 +1,101 @@
+//! One of a delegation's two executors fails: P6.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use leasehold_cluster::{ClusterOptions, NodeId, Proxies};
+
+use crate::support::*;
+
+fn add_executor(options: &mut ClusterOptions) {
+    options.executor_count = 3;
+}
+
+fn add_executor_and_proxies(options: &mut ClusterOptions) {
+    (options.executor_count, options.proxies) = (3, Proxies::ALL);
+}
+
+async fn start_matches(system: &System) -> Result<Matches> {
+    let options =
+        MatchOptions { executor: Some(EXECUTORS[0]), has_standby: true, ..Default::default() };
+    Matches::start(&system.client, options).await
+}
+
+/// Waits until every match has two executors, neither of which is in `failed`. Returns those of
+/// the first match, the primary first.
+async fn wait_for_protection(system: &System, matches: &Matches, failed: &[NodeId]) -> Result<[NodeId; 2]> {
+    let mut pairs = Vec::new();
+    for game in &matches.all {
+        let find_pair = async || {
+            let info = system.client.get_delegation(game.handle.get_number()).await?;
+            let standby = info.standby.and_then(|name| system.find_node(&name));
+            let pair = system.find_node(&info.executor).zip(standby).map(<[NodeId; 2]>::from);
+            Ok(pair.filter(|pair| !pair.iter().any(|node| failed.contains(node))))
+        };
+        pairs.push(wait_until("an attached standby", find_pair).await?);
+    }
+    matches.wait_for_progress().await?;
+    Ok(pairs[0])
+}
+
+/// Injects a fault into the first match's primary or standby, and keeps what `inject` returns.
+async fn check_failover<T>(system: &System, role: usize, inject: impl FnOnce(NodeId) -> Result<T>) -> Result<()> {
+    let matches = start_matches(system).await?;
+    let node = wait_for_protection(system, &matches, &[]).await?[role];
+    let _fault = inject(node)?;
+    wait_for_protection(system, &matches, &[node]).await?;
+    matches.stop_without_reverts().await
+}
+
+#[test]
+fn survives_the_kills_of_two_primaries_in_turn_over_tls() {
+    run_system(
+        |options| (options.executor_count, options.use_tls) = (3, true),
+        async |system| {
+            let matches = start_matches(system).await?;
+            let [first, _] = wait_for_protection(system, &matches, &[]).await?;
+            system.kill_node(first)?;
+            let [second, _] = wait_for_protection(system, &matches, &[first]).await?;
+            system.kill_node(second)?;
+            matches.stop_without_reverts().await
+        },
+    );
+}
+
+#[test]
+fn survives_a_paused_primary_that_returns() {
+    run_system(add_executor, async |system| {
+        let matches = start_matches(system).await?;
+        let [primary, _] = wait_for_protection(system, &matches, &[]).await?;
+        system.pause_node(primary)?;
+        wait_for_protection(system, &matches, &[primary]).await?;
+        system.resume_node(primary)?;
+        matches.stop_without_reverts().await
+    });
+}
+
+#[test]
+fn survives_a_primary_that_is_cut_off_from_the_ledger() {
+    run_system(add_executor_and_proxies, async |system| {
+        check_failover(system, 0, |node| system.isolate_from_ledger(node)).await
+    });
+}
+
+#[test]
+fn survives_an_isolated_standby() {
+    run_system(add_executor_and_proxies, async |system| {
+        check_failover(system, 1, |node| system.isolate_node(node)).await
+    });
+}
+
+#[test]
+fn reverts_when_both_executors_die() {
+    run_system(keep_defaults, async |system| {
+        let matches = start_matches(system).await?;
+        let executors = wait_for_protection(system, &matches, &[]).await?;
+        let fault_time = Instant::now();
+        system.kill_nodes(&executors)?;
+        system.confirm_writable(matches.all[0].get_counter_key(), fault_time).await?;
+        matches.stop_after_rollback().await.map(drop)
+    });
+}
