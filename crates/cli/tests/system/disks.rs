@@ -24,6 +24,7 @@ const LOAD: MatchOptions = MatchOptions {
     noise_bytes: 2000,
     tick_interval: Duration::from_millis(100),
     replays: false,
+    has_standby: false,
 };
 
 fn snapshot_often(options: &mut ClusterOptions) {

@@ -16,6 +16,7 @@ mod overload;
 mod quotas;
 mod slow_links;
 mod stale_messages;
+mod standby;
 mod subscribers;
 mod support;
 #[path = "../common/websocket.rs"]

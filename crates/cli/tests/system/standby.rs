@@ -23,7 +23,11 @@ async fn start_matches(system: &System) -> Result<Matches> {
 
 /// Waits until every match has two executors, neither of which is in `failed`. Returns those of
 /// the first match, the primary first.
-async fn wait_for_protection(system: &System, matches: &Matches, failed: &[NodeId]) -> Result<[NodeId; 2]> {
+async fn wait_for_protection(
+    system: &System,
+    matches: &Matches,
+    failed: &[NodeId],
+) -> Result<[NodeId; 2]> {
     let mut pairs = Vec::new();
     for game in &matches.all {
         let find_pair = async || {
@@ -39,7 +43,11 @@ async fn wait_for_protection(system: &System, matches: &Matches, failed: &[NodeI
 }
 
 /// Injects a fault into the first match's primary or standby, and keeps what `inject` returns.
-async fn check_failover<T>(system: &System, role: usize, inject: impl FnOnce(NodeId) -> Result<T>) -> Result<()> {
+async fn check_failover<T>(
+    system: &System,
+    role: usize,
+    inject: impl FnOnce(NodeId) -> Result<T>,
+) -> Result<()> {
     let matches = start_matches(system).await?;
     let node = wait_for_protection(system, &matches, &[]).await?[role];
     let _fault = inject(node)?;

@@ -30,6 +30,7 @@ pub struct MatchOptions {
     pub noise_bytes: usize,
     pub tick_interval: Duration,
     pub replays: bool,
+    pub has_standby: bool,
 }
 
 impl Default for MatchOptions {
@@ -42,6 +43,7 @@ impl Default for MatchOptions {
             noise_bytes: 8,
             tick_interval: Duration::from_millis(100),
             replays: false,
+            has_standby: false,
         }
     }
 }
@@ -81,6 +83,7 @@ impl Match {
         let builder = (client.delegate(name).keys(&keys).transaction(setup))
             .placement(options.executor.map(require_executor).unwrap_or_default())
             .checkpoint_interval(Duration::from_millis(400))
+            .standby(options.has_standby)
             .replay(options.replays);
         Ok(Arc::new(Self { handle: builder.await?, progress: Mutex::default() }))
     }
