@@ -9,13 +9,16 @@ use std::time::Duration;
 use leasehold_protocol::Time;
 use leasehold_protocol::wire::RequestId;
 
-/// Takes 1 s at 64 kbit/s. A smaller backlog measures the round trip and not the bandwidth.
-pub(super) const MIN_WINDOW_BYTES: usize = 8 * 1024;
+/// Takes 0.25 s at 64 kbit/s, which is well within the feed's timeout. A backlog of half of it
+/// measures the round trip and not the bandwidth.
+pub(super) const MIN_WINDOW_BYTES: usize = 2 * 1024;
 const INITIAL_WINDOW_BYTES: usize = 32 * 1024;
 /// Holds the commits of a whole block.
 const MAX_WINDOW_BYTES: usize = 4 * 1024 * 1024;
 /// The growth per round trip. A token bucket passes a short burst far faster than its rate.
 const MAX_GROWTH_FACTOR: usize = 4;
+/// A new connection would have to send a smaller backlog again: a few renewals.
+const MIN_DISCARDED_BYTES: usize = 8 * 1024;
 /// A backlog this old was sent before the link became much slower.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1600);
 
@@ -61,9 +64,9 @@ impl FlowWindow {
         };
     }
 
-    /// Whether more is unanswered than any link carries quickly.
+    /// Whether enough is unanswered to make replacing the connection worthwhile.
     pub fn has_backlog(&self) -> bool {
-        self.backlog_bytes > MIN_WINDOW_BYTES / 2
+        self.backlog_bytes > MIN_DISCARDED_BYTES
     }
 
     /// Whether a transfer has been unanswered for far longer than the target delay.
@@ -93,7 +96,7 @@ impl FlowWindow {
 
     /// Returns when the connection should be replaced, which is the only way past its backlog.
     pub fn get_deadline(&self) -> Time {
-        let oldest = self.transfers.front().filter(|_| self.backlog_bytes > 2 * MIN_WINDOW_BYTES);
+        let oldest = self.transfers.front().filter(|_| self.has_backlog());
         oldest.map_or(Time::MAX, |transfer| transfer.send_time + BACKLOG_TIMEOUT)
     }
 
@@ -163,7 +166,9 @@ mod tests {
 
     #[test]
     fn fills_a_link_and_keeps_its_queue_short() {
-        for (bytes_per_s, round_trip_ms) in [(5e4, 1), (1e6, 40), (1.25e7, 1), (1.25e7, 100)] {
+        for (bytes_per_s, round_trip_ms) in
+            [(8e3, 1), (5e4, 1), (1e6, 40), (1.25e7, 1), (1.25e7, 100)]
+        {
             let window = &mut FlowWindow::new(TARGET_DELAY);
             let (used_bytes_per_s, delay_s) = saturate_link(window, bytes_per_s, round_trip_ms);
             assert!(used_bytes_per_s > 0.85 * bytes_per_s, "{used_bytes_per_s} of {bytes_per_s}");

@@ -17,10 +17,15 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The measured bandwidth is a lower bound that varies, so plans allow for this factor either way.
 const BANDWIDTH_MARGIN: f64 = 2.0;
 
+struct QueuedCommit {
+    id: RequestId,
+    unsent: Bytes,
+    is_renewal: bool,
+}
+
 pub(super) struct Uplink {
     window: FlowWindow,
-    /// The commits with their unsent bytes, in order.
-    queue: VecDeque<(RequestId, Bytes)>,
+    queue: VecDeque<QueuedCommit>,
     progress_time: Option<Time>,
 }
 
@@ -49,31 +54,39 @@ impl Uplink {
     pub fn is_quick(&self, byte_count: usize, now: Time) -> bool {
         let min_bytes_per_s = byte_count as f64 / BLOCK_TIME.as_secs_f64();
         !self.window.is_late(now)
+            && (self.queue.is_empty() || byte_count <= self.window.get_window_bytes())
             && self.window.get_limiting_bytes_per_s().is_none_or(|rate| rate >= min_bytes_per_s)
     }
 
-    pub fn push_commit(&mut self, id: RequestId, encoding: Bytes) {
-        if !self.is_queued(id) {
-            self.queue.push_back((id, encoding));
+    /// Returns the request for a renewal that overtakes the queue. Any other commit is queued, and
+    /// so is a renewal that was filled before the link became slow.
+    pub fn push_commit(
+        &mut self,
+        id: RequestId,
+        encoding: Bytes,
+        is_renewal: bool,
+        now: Time,
+    ) -> Option<LedgerRequest> {
+        if is_renewal && encoding.len() <= self.window.get_window_bytes() {
+            self.window.record_transfer(id, encoding.len(), now);
+            return Some(LedgerRequest::Commit { id, transaction: encoding, is_renewal });
         }
-    }
-
-    /// Returns the request for a renewal, which overtakes the queue.
-    pub fn start_renewal(&mut self, id: RequestId, encoding: Bytes, now: Time) -> LedgerRequest {
-        self.window.record_transfer(id, encoding.len(), now);
-        LedgerRequest::Commit { id, transaction: encoding, is_renewal: true }
+        if !self.is_queued(id) {
+            self.queue.push_back(QueuedCommit { id, unsent: encoding, is_renewal });
+        }
+        None
     }
 
     pub fn poll_request(&mut self, now: Time) -> Option<LedgerRequest> {
         let max_bytes = self.window.get_transfer_bytes()?;
-        let (id, unsent) = self.queue.front_mut()?;
-        let (id, bytes) = (*id, unsent.split_to(max_bytes.min(unsent.len())));
+        let &mut QueuedCommit { id, ref mut unsent, is_renewal } = self.queue.front_mut()?;
+        let bytes = unsent.split_to(max_bytes.min(unsent.len()));
         self.window.record_transfer(id, bytes.len(), now);
         if !unsent.is_empty() {
             return Some(LedgerRequest::CommitPart { id, bytes });
         }
         self.queue.pop_front();
-        Some(LedgerRequest::Commit { id, transaction: bytes, is_renewal: false })
+        Some(LedgerRequest::Commit { id, transaction: bytes, is_renewal })
     }
 
     pub fn handle_received(&mut self, id: RequestId, now: Time) {
@@ -86,7 +99,7 @@ impl Uplink {
     /// Drops the rest of a commit that has expired. Returns whether only a slow link delayed it.
     pub fn cancel_commit(&mut self, id: RequestId, now: Time) -> bool {
         let is_incomplete = self.is_queued(id) || self.window.is_unanswered(id);
-        self.queue.retain(|(queued_id, _)| *queued_id != id);
+        self.queue.retain(|commit| commit.id != id);
         is_incomplete && self.progress_time.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
     }
 
@@ -108,10 +121,10 @@ impl Uplink {
     }
 
     fn count_unsent_bytes(&self) -> usize {
-        self.queue.iter().map(|(_, unsent)| unsent.len()).sum()
+        self.queue.iter().map(|commit| commit.unsent.len()).sum()
     }
 
     fn is_queued(&self, id: RequestId) -> bool {
-        self.queue.iter().any(|(queued_id, _)| *queued_id == id)
+        self.queue.iter().any(|commit| commit.id == id)
     }
 }

@@ -130,12 +130,9 @@ impl Voters {
     /// Drops the commit if there is no route, as `send_to_leader` does.
     pub fn send_commit(&mut self, id: RequestId, encoding: Bytes, is_renewal: bool, now: Time) {
         let Some(node) = self.find_source() else { return };
-        if is_renewal {
-            let request = self.uplink.start_renewal(id, encoding, now);
-            self.send_request(node, request);
-        } else {
-            self.uplink.push_commit(id, encoding);
-            self.continue_transfers(now);
+        match self.uplink.push_commit(id, encoding, is_renewal, now) {
+            Some(request) => self.send_request(node, request),
+            None => self.continue_transfers(now),
         }
     }
 
