@@ -53,3 +53,20 @@ Served by age alone, a 1-byte checkpoint waits for a whole round of large ones.
 
 ## Results
 
+`docs/scheduling.md` has the 21 full-size cases, none of which reverted anything. A drain through a `tbf` queue of 500 ms in a network namespace, instead
+of the proxy, gave the same times: 8.8 s and 3.6 s for 20,000 matches at 100 Mbit/s and 1 Gbit/s, and 14.4 s and 4.5 s for 300 of 512 KiB. The queue dropped
+no packet. 157 MB take 12.6 s at 100 Mbit/s, so the window keeps a slow link nearly full. Without a limit, the intake of at most 64 MiB per renewal is what
+bounds a burst, at about 60 MB/s per executor.
+
+## What the simulator found afterwards
+
+All three at 8 kB/s, in about one run of a thousand. None showed until a slow link also started a burst and lasted longer than a lease.
+
+- A change of voter restarted the window at its initial size, while the old connection kept sending its backlog. The window now stays small, and the old
+  connection is reset.
+- The smallest window, 8 KiB, delayed blocks by a second, which is longer than the feed's timeout. The executor changed voters until its lease expired. It is now 2 KiB.
+- A renewal carries up to a write of checkpoints, and bypassed the window. It is now empty on a congested link, and one that was filled earlier is queued.
+
+**A wrong guess.** I expected that removing the window would bring the original fault back in the simulator. It did not in 600 runs: after each
+reconnect the feed's blocks arrive before the first range, so the lease survives even then. The injected bugs therefore make a block wait for its grants, and
+a renewal for the commits before it.

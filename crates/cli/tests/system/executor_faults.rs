@@ -225,3 +225,41 @@ fn restart_expires_the_dead_lease_in_the_block_of_the_new_one() {
         wait_until(&expected, probe).await
     });
 }
+
+#[test]
+fn reassigns_every_match_although_a_write_is_retried_on_each() {
+    run_system(keep_defaults, async |system| {
+        let client = &system.client;
+        let start_match = async |index: usize| {
+            let key = format!("match/{index}");
+            let builder = client.delegate(&key).keys([&key]).reassign(true).replay(true);
+            let handle = builder.placement(require_executor(EXECUTORS[0])).await?;
+            handle.apply(Transaction::new().add(&key, 1)).await?.committed().await?;
+            anyhow::Ok((key, handle))
+        };
+        let matches = futures_util::future::try_join_all((0..100).map(start_match)).await?;
+        let retry_write = async |key: &String| {
+            while let Err(error) = client.write(Transaction::new().put(key, "sold")).await {
+                assert_eq!(error.get_code(), "delegated");
+            }
+        };
+        let writes = matches.iter().map(|(key, _)| Box::pin(retry_write(key)));
+        let continue_matches = async {
+            system.kill_node(EXECUTORS[0])?;
+            let add = async |(key, handle): &(String, leasehold_client::Delegation)| {
+                handle.apply(Transaction::new().add(key, 1)).await?.committed().await?;
+                assert_eq!(client.read([key]).await?.get_integer(key), Some(2));
+                anyhow::Ok(())
+            };
+            futures_util::future::try_join_all(matches.iter().map(add)).await
+        };
+        tokio::select! {
+            _ = futures_util::future::select_all(writes) => panic!("a write came between"),
+            result = continue_matches => result?,
+        };
+        let http = system.create_http(system.find_leader(TIMEOUT)?);
+        assert_eq!(http.get_metric("leasehold_ledger_reassignments_total")?, 100.0);
+        assert_eq!(http.get_metric("leasehold_ledger_writes_total{class=\"resume\"}")?, 2.0);
+        Ok(())
+    });
+}

@@ -20,11 +20,14 @@ impl Checker {
             MAX_LEASE_TTL_BLOCKS - self.get_state().get_parameters().lease_ttl_blocks;
         let is_new = end.height == self.get_height();
         let has_successor = matches!(end.continuation, Continuation::Successor(_));
-        if info.is_reserved {
+        // No client has seen the revert in time to resume in the same block.
+        if info.is_reserved || (is_new && has_successor) {
             assert!(
                 info.terms.reassigns && info.revoke_height.is_none(),
-                "reassign: delegation {number} is reserved against its owner's will"
+                "reassign: delegation {number} is reassigned, but did not ask or was revoked"
             );
+        }
+        if info.is_reserved {
             assert!(
                 self.get_height() < end.height + spare_blocks,
                 "P4: delegation {number} is reserved since height {}",
