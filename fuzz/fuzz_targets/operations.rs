@@ -10,6 +10,7 @@ libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
     let keys = KeyTable::new(KeyList::new(["a", "b", "c"]).unwrap());
     let constraints = Constraints {
         keys: &keys,
+        binding: None,
         allows_credits: true,
         allows_overlapping_transfers: false,
         check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),
@@ -20,7 +21,8 @@ libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
     for operations in transactions {
         let mut replica = records.clone();
         if let Ok(changes) = transition.apply_operations(&mut records, operations, &constraints) {
-            apply_write_set(&mut replica, &keys, changes.write_set, |_| {}).unwrap();
+            let (keys, versions) = (&mut keys.clone(), (&mut Vec::new(), ()));
+            apply_write_set(keys, &mut replica, versions, changes.write_set, |_, _, _| {}).unwrap();
         }
         assert_eq!(records, replica);
         assert_eq!(

@@ -99,6 +99,8 @@ enum LeaseholdOperationKind
   LEASEHOLD_OPERATION_KIND_EXPECT_ABSENT,
   // A 64-bit amount, and the target's key.
   LEASEHOLD_OPERATION_KIND_CREDIT,
+  // Takes the key out of the delegation after the last operation.
+  LEASEHOLD_OPERATION_KIND_RELEASE,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

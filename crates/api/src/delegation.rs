@@ -34,6 +34,8 @@ pub struct Delegation {
     pub committed_height: u64,
     /// Null in listings and watches, and once the keys are no longer retained.
     pub keys: Option<Vec<String>>,
+    /// The prefixes that it owns. Null exactly if `keys` is.
+    pub prefixes: Option<Vec<String>>,
     /// The number of the delegation that continues this one.
     pub successor: Option<u64>,
     /// The number of the first delegation with this name.
@@ -197,6 +199,7 @@ impl From<&DelegationInfo> for Delegation {
             committed_sequence: info.committed_sequence.0,
             committed_height: info.committed_height.0,
             keys: info.keys.as_ref().map(|keys| keys.iter().map(str::to_owned).collect()),
+            prefixes: info.prefixes.as_ref().map(|all| all.iter().map(str::to_owned).collect()),
             successor: match continuation {
                 Some(Continuation::Successor(successor)) => Some(successor.number.0),
                 _ => None,

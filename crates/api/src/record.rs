@@ -90,7 +90,7 @@ pub fn convert_records(
 
 impl CheckpointResponse {
     pub fn new(height: u64, state: &CommittedState) -> Self {
-        let records = std::iter::zip(state.keys.iter(), state.records.iter())
+        let records = std::iter::zip(state.keys.get_keys().iter(), state.records.iter())
             .map(|(key, value)| KeyValue { key: key.to_owned(), value: value.map(Base64::from) })
             .collect();
         Self { height, sequence: state.sequence.0, records }

@@ -46,6 +46,9 @@ pub enum Effect {
         lease: u64,
         expiry_height: u64,
     },
+    KeysAdded {
+        delegation: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -98,6 +101,9 @@ impl From<&protocol::Effect> for Effect {
     fn from(effect: &protocol::Effect) -> Self {
         match effect {
             protocol::Effect::Done => Self::Done,
+            protocol::Effect::KeysAdded { delegation, .. } => {
+                Self::KeysAdded { delegation: delegation.0 }
+            }
             protocol::Effect::Delegated { assignment, is_new } => {
                 Self::Delegated { assignment: assignment.into(), is_new: *is_new }
             }

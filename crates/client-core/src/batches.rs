@@ -43,6 +43,7 @@ pub(crate) enum Purpose {
 }
 
 /// One handle's share of a reply.
+#[allow(clippy::large_enum_variant, reason = "a response is handled at once and never stored")]
 pub(crate) enum Response {
     Delegated(Result<Effect>),
     /// `None` if the query failed.

@@ -24,7 +24,9 @@ pub enum Error {
     OutcomeUnknown { transaction: TransactionId, valid_until_height: Height },
     /// The records are locked, and the delegation's transaction has run. Delegating again with the
     /// same name repeats neither.
-    #[error("delegation {delegation} was granted, but the call did not complete: {cause}")]
+    #[error(
+        "the ledger locked records for delegation {delegation}, but the call did not complete: {cause}"
+    )]
     Incomplete { delegation: DelegationNumber, cause: protocol::Error },
     /// The ledger has another chain or protocol version now, so the outcome cannot be determined.
     #[error("the outcome cannot be determined: {0}")]
@@ -82,7 +84,7 @@ impl Error {
     }
 
     pub fn unknown_key(key: &str) -> Self {
-        Self::invalid(format!("key {key:?} is not one of the delegation's keys"))
+        protocol::Error::unknown_key(key).into()
     }
 
     pub fn not_found(subject: impl Into<String>) -> Self {

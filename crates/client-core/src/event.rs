@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leasehold_protocol::{
-    Assignment, DelegationInfo, DelegationNumber, Height, KeyTable, Sequence, SlotIndex,
-    decode_operations,
+    AdditionId, Assignment, DelegationInfo, DelegationNumber, FIRST_NAMED_ID, Height, KeyList,
+    KeyPreamble, Sequence, SlotIndex, Version, decode_operations,
 };
 
 use crate::{Error, State};
@@ -86,31 +86,42 @@ pub struct Committed {
     pub height: Height,
 }
 
-/// What one transaction changed.
+/// What one transaction, or one addition of keys, changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Update {
     pub sequence: Sequence,
     /// The slot that submitted the transaction, or `None` if no writer did.
     pub writer: Option<SlotIndex>,
-    /// The table in which `operations` name their records.
-    pub keys: Arc<KeyTable>,
-    /// The write set, for [`decode_operations`]: only `Put`, `Patch` and `Delete`.
+    /// Present if the owner added keys. `sequence` is then that of the preceding transaction.
+    pub addition: Option<AdditionId>,
+    /// The keys that `operations` name by ID.
+    pub original_keys: KeyList,
+    /// The write set: a [`KeyPreamble`], and then only `Put`, `Patch` and `Delete`.
     pub operations: Bytes,
 }
 
 impl Update {
-    /// Returns each key that the transaction wrote once, in the order of the delegation's keys.
+    /// Returns each key that was written, added or released once, in the order of the delegation's
+    /// keys.
     pub fn list_changed_keys(&self) -> Vec<&str> {
-        let keys = self.keys.get_keys();
-        let mut is_changed = vec![false; keys.len()];
-        let ids = decode_operations(&self.operations).flatten().map(|write| write.get_header().1);
-        for index in ids.filter_map(|id| self.keys.find_index(id)) {
-            is_changed[usize::from(index)] = true;
-        }
-        keys.iter()
-            .zip(is_changed)
-            .filter_map(|(key, is_changed)| is_changed.then_some(key))
-            .collect()
+        let (preamble, writes) = KeyPreamble::split(&self.operations).unwrap_or_default();
+        let written = decode_operations(writes).flatten().map(|write| write.get_header().1);
+        let added = (FIRST_NAMED_ID..).take(self.addition.map_or(0, |_| preamble.names.len()));
+        let ids = written.chain(added).chain(preamble.releases.iter().copied());
+        let mut keys: Vec<_> = ids
+            .filter_map(|id| {
+                Some((id.min(FIRST_NAMED_ID), preamble.find_key(&self.original_keys, id)?))
+            })
+            .collect();
+        keys.sort_unstable();
+        keys.dedup();
+        keys.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// Returns the version that the changed records have on `delegation`.
+    pub fn get_version(&self, delegation: DelegationNumber) -> Version {
+        let own = Version::Executor { delegation, sequence: self.sequence };
+        self.addition.map_or(own, AdditionId::to_version)
     }
 }
 

@@ -149,6 +149,7 @@ impl Core {
             }
             ExecutorResponse::Committed { channel, .. }
             | ExecutorResponse::Standby { channel, .. }
+            | ExecutorResponse::Addition { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,
             ExecutorResponse::Opened { channel, .. } => {
                 link.observe_answer(now, channel);

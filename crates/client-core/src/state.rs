@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    self as protocol, CommittedState, DelegationNumber, Height, KeyList, RecordIndex, RecordSet,
-    Sequence, Version, apply_write_set,
+    self as protocol, CommittedState, DelegationNumber, Height, KeyList, KeyTable, RecordIndex,
+    RecordSet, Sequence, Version, apply_write_set,
 };
 
 use crate::{Error, Result, Update};
@@ -65,7 +65,9 @@ pub struct State {
     pub sequence: Sequence,
     /// False for applied state that a revert can still roll back.
     pub is_committed: bool,
+    /// The keys that the delegation holds at this point, which are those of `key_table`.
     pub keys: KeyList,
+    pub key_table: KeyTable,
     /// In the order of `keys`.
     pub values: RecordSet,
     /// In the order of `keys` for state from an executor, and empty for a ledger checkpoint.
@@ -74,9 +76,18 @@ pub struct State {
 
 impl State {
     pub fn from_checkpoint(delegation: DelegationNumber, checkpoint: CommittedState) -> Self {
-        let CommittedState { sequence, keys, records } = checkpoint;
+        let CommittedState { sequence, keys: key_table, records } = checkpoint;
+        let keys = key_table.get_keys().clone();
         let values = Arc::unwrap_or_clone(records);
-        Self { delegation, sequence, is_committed: true, keys, values, versions: Vec::new() }
+        Self {
+            delegation,
+            sequence,
+            is_committed: true,
+            keys,
+            key_table,
+            values,
+            versions: Vec::new(),
+        }
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, Option<&[u8]>)> {
@@ -84,35 +95,60 @@ impl State {
     }
 
     pub fn get_value(&self, key: &str) -> Option<&[u8]> {
-        self.values.get_value(find_key(&self.keys, key)?)
+        self.values.get_value(self.key_table.find_key(key)?)
     }
 
-    /// As [`Records::get_integer`].
+    /// As [`Records::get_integer`]. An absent record under an owned prefix is 0 too.
     pub fn get_integer(&self, key: &str) -> Option<u64> {
-        decode_integer(self.values.get_value(find_key(&self.keys, key)?))
+        if self.key_table.find_prefix(key).is_some() {
+            return decode_integer(self.get_value(key));
+        }
+        decode_integer(self.values.get_value(self.key_table.find_key(key)?))
     }
 
     /// Returns `None` for an absent record, and for a ledger checkpoint.
     pub fn get_version(&self, key: &str) -> Option<Version> {
-        let index = find_key(&self.keys, key)?;
+        let index = self.key_table.find_key(key)?;
         self.values.get_value(index).and(self.versions.get(usize::from(index)).copied())
+    }
+
+    pub fn includes_update(&self, update: &Update) -> bool {
+        match update.addition {
+            Some(id) => id.number <= self.key_table.get_addition_count(),
+            None => update.sequence <= self.sequence,
+        }
     }
 
     /// Advances the state of [`Event::Opened`](crate::Event::Opened) or of a read by one update.
     /// Ignores an update that the state includes, and fails if one in between is missing.
     pub fn apply_update(&mut self, update: &Update) -> Result<()> {
-        if update.sequence <= self.sequence {
+        if self.includes_update(update) {
             return Ok(());
         }
-        if update.sequence != self.sequence + 1 {
+        let (sequence, addition_count) = (self.sequence, self.key_table.get_addition_count());
+        let is_next = match update.addition {
+            Some(id) => (update.sequence, id.number) == (sequence, addition_count + 1),
+            None => update.sequence == sequence + 1,
+        };
+        if !is_next {
             return Err(Error::Refused(protocol::Error::Gap { oldest: update.sequence.0 }));
         }
-        let version = Version::Executor { delegation: self.delegation, sequence: update.sequence };
-        apply_write_set(&mut self.values, &update.keys, &update.operations, |index| {
-            if let Some(entry) = self.versions.get_mut(usize::from(index)) {
-                *entry = version;
-            }
-        })?;
+        let has_versions = self.versions.len() == self.values.len();
+        let versions = (&mut self.versions, update.get_version(self.delegation));
+        apply_write_set(
+            &mut self.key_table,
+            &mut self.values,
+            versions,
+            &update.operations,
+            |_, _, _| {},
+        )?;
+        if !has_versions {
+            self.versions.clear();
+        }
+        if let Some(id) = update.addition {
+            self.key_table = self.key_table.clone().with_addition_count(id.number);
+        }
+        self.keys = self.key_table.get_keys().clone();
         self.sequence = update.sequence;
         self.is_committed = false;
         Ok(())

@@ -4,7 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_protocol::{KeyList, Operation, RecordIndex, Version, decode_operations};
+use leasehold_protocol::{
+    KeyList, KeyPreamble, Operation, RecordIndex, Version, decode_operations,
+};
 
 use crate::{Error, Records, Result};
 
@@ -15,6 +17,7 @@ pub struct Transaction {
     /// The index that `operations` use for each key.
     indexes: BTreeMap<String, usize>,
     operations: TransactionBuffer,
+    releases: Vec<RecordIndex>,
 }
 
 impl Transaction {
@@ -77,6 +80,14 @@ impl Transaction {
         self.push(Operation::Credit { record, target: target.as_ref(), amount })
     }
 
+    /// On an executor: takes `key` out of the delegation after the last operation. The checkpoint
+    /// is urgent, and unlocks the record with its value. A revert before that undoes the release.
+    pub fn release(mut self, key: impl AsRef<str>) -> Self {
+        let record = self.intern_key(key.as_ref());
+        self.releases.push(record);
+        self
+    }
+
     pub fn expect_value(mut self, key: impl AsRef<str>, value: impl AsRef<[u8]>) -> Self {
         let record = self.intern_key(key.as_ref());
         self.push(Operation::ExpectValue { record, value: value.as_ref() })
@@ -102,6 +113,7 @@ impl Transaction {
 
     /// Returns the keys that the operations name, and the operations as indexes into them.
     pub fn to_keys_and_operations(&self) -> Result<(KeyList, &[u8])> {
+        self.check_no_release()?;
         let mut keys = vec![""; self.indexes.len()];
         self.indexes.iter().for_each(|(key, &index)| keys[index] = key);
         Ok((KeyList::new(keys)?, self.operations.as_bytes()))
@@ -109,19 +121,52 @@ impl Transaction {
 
     /// Returns the operations as indexes into `keys`, which must have every key that they name.
     pub fn resolve_keys(&self, keys: &KeyList) -> Result<TransactionBuffer> {
-        let mut targets = vec![None; self.indexes.len()];
-        for (target, key) in keys.iter().enumerate() {
-            if let Some(&index) = self.indexes.get(key) {
-                targets[index] = Some(target as RecordIndex);
+        self.check_no_release()?;
+        let ids = self.assign_ids(keys, |key| Err(Error::unknown_key(key)))?;
+        Ok(self.encode_operations(&ids, &KeyPreamble::default()))
+    }
+
+    /// Returns the transaction for an executor. It names the keys outside `original_keys` by text.
+    pub fn resolve_for_executor(&self, original_keys: &KeyList) -> Result<TransactionBuffer> {
+        let mut preamble = KeyPreamble::default();
+        let ids = self.assign_ids(original_keys, |key| Ok(preamble.push_name(key)?))?;
+        preamble.releases.extend(self.releases.iter().map(|&index| ids[usize::from(index)]));
+        Ok(self.encode_operations(&ids, &preamble))
+    }
+
+    fn check_no_release(&self) -> Result<()> {
+        match self.releases.is_empty() {
+            true => Ok(()),
+            false => Err(Error::invalid("only a transaction on an executor can release a key")),
+        }
+    }
+
+    /// Returns, by index, each key's position in `keys`, or else what `name_key` returns.
+    fn assign_ids<'a>(
+        &'a self,
+        keys: &KeyList,
+        mut name_key: impl FnMut(&'a str) -> Result<RecordIndex>,
+    ) -> Result<Vec<RecordIndex>> {
+        let mut ids = vec![RecordIndex::MAX; self.indexes.len()];
+        for (key, id) in keys.iter().zip(0..) {
+            self.indexes.get(key).into_iter().for_each(|&index| ids[index] = id);
+        }
+        for (key, &index) in &self.indexes {
+            if ids[index] == RecordIndex::MAX {
+                ids[index] = name_key(key)?;
             }
         }
-        if let Some((key, _)) = self.indexes.iter().find(|&(_, &index)| targets[index].is_none()) {
-            return Err(Error::unknown_key(key));
-        }
-        let resolve = |index: &mut RecordIndex| {
-            *index = targets[usize::from(*index)].expect("every key was found");
-        };
+        Ok(ids)
+    }
+
+    fn encode_operations(
+        &self,
+        ids: &[RecordIndex],
+        preamble: &KeyPreamble<'_>,
+    ) -> TransactionBuffer {
+        let resolve = |index: &mut RecordIndex| *index = ids[usize::from(*index)];
         let mut buffer = TransactionBuffer::new();
+        buffer.prepend_preamble(preamble);
         for mut operation in decode_operations(self.operations.as_bytes()).flatten() {
             match &mut operation {
                 Operation::Transfer { record, target, .. } => {
@@ -139,7 +184,7 @@ impl Transaction {
             }
             buffer.push(operation);
         }
-        Ok(buffer)
+        buffer
     }
 
     /// Returns the keys that the operations name besides `locked_keys`, and the operations as
@@ -223,6 +268,16 @@ impl TransactionBuffer {
     /// As [`Transaction::credit`].
     pub fn credit(&mut self, source: RecordIndex, target: &str, amount: u64) -> &mut Self {
         self.push(Operation::Credit { record: source, target, amount })
+    }
+
+    /// Lets the operations name added keys and keys under a prefix, and releases keys. Call it at
+    /// most once after `clear`.
+    #[inline]
+    pub fn prepend_preamble(&mut self, preamble: &KeyPreamble<'_>) -> &mut Self {
+        let operation_bytes = self.encoding.len();
+        preamble.encode(&mut self.encoding);
+        self.encoding.rotate_left(operation_bytes);
+        self
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use leasehold_client::protocol::{RecordIndex, Version};
+use leasehold_client::protocol::RecordIndex;
 use leasehold_client::{
     self as client, ConnectionState, Delegation, Error, Result, State, TransactionBuffer,
     TransactionNumber, Update,
@@ -11,14 +11,14 @@ use leasehold_client::{
 use rustc_hash::FxHashMap;
 
 use crate::event::{Event, EventKind};
-use crate::operations::{decode_text, resolve_operations};
+use crate::operations::resolve_operations;
 use crate::value::{ToValue, Value, to_items};
 
 #[derive(Default)]
 pub struct Handle {
     /// `None` until the call that opens the handle has completed.
     pub delegation: Option<Delegation>,
-    /// The indexes of the keys that transactions have named.
+    /// The IDs of the original keys. The first transaction fills it.
     indexes: FxHashMap<Box<[u8]>, RecordIndex>,
     /// The state to which updates apply. `None` after updates were lost, until a read replaces it.
     state: Option<Arc<State>>,
@@ -37,14 +37,10 @@ impl Handle {
         let Self { delegation: Some(delegation), indexes, .. } = self else {
             return Err(crate::create_invalid_error("the handle has not opened yet"));
         };
-        resolve_operations(encoding, buffer, |key| match indexes.get(key) {
-            Some(&index) => Ok(index),
-            None => {
-                let index = delegation.get_record_index(decode_text(key)?)?;
-                indexes.insert(key.into(), index);
-                Ok(index)
-            }
-        })?;
+        if indexes.is_empty() {
+            indexes.extend(delegation.get_keys().iter().map(|key| key.as_bytes().into()).zip(0..));
+        }
+        resolve_operations(encoding, buffer, |key| indexes.get(key).copied())?;
         match result {
             Some(result) => delegation.submit_finish(buffer, result),
             None => delegation.submit(buffer),
@@ -139,24 +135,23 @@ impl Handle {
     }
 
     /// Returns the notice, which has the whole values of the changed records, so that no language
-    /// interprets an update.
+    /// interprets an update. Its `keys` are those of the new state, or null if they are the same.
     fn apply_update(&mut self, update: &Update) -> Option<Value> {
-        let state = self.state.as_mut().filter(|state| state.sequence < update.sequence)?;
+        let state = self.state.as_mut().filter(|state| !state.includes_update(update))?;
+        let old_keys = state.keys.clone();
         if Arc::make_mut(state).apply_update(update).is_err() {
             self.discard_state();
             return None;
         }
-        // The changed keys are in the order of the state's.
         let changed_keys = update.list_changed_keys();
-        let mut remaining_keys = changed_keys.iter().peekable();
-        let changes = state.iter().filter(|(key, _)| remaining_keys.next_if_eq(&key).is_some());
         Some(map! {
             type: "update",
             sequence: update.sequence,
             writer: update.writer,
-            version: Version::Executor { delegation: state.delegation, sequence: update.sequence },
-            values: to_items(changes.map(|(_, value)| value)),
-            changed_keys,
+            version: update.get_version(state.delegation),
+            changed_keys: to_items(changed_keys.iter().copied()),
+            values: to_items(changed_keys.iter().map(|key| state.get_value(key))),
+            keys: (state.keys != old_keys).then_some(&state.keys),
         })
     }
 }

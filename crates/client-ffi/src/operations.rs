@@ -4,8 +4,9 @@
 //! one byte; its offset, the length of its value and the length of its key, each in four
 //! little-endian bytes; the value; and the key.
 
-use leasehold_client::protocol::{self, Operation, RecordIndex, Version};
+use leasehold_client::protocol::{self, KeyPreamble, Operation, RecordIndex, Version};
 use leasehold_client::{Error, Result, Transaction, TransactionBuffer};
+use rustc_hash::FxHashMap;
 
 /// The first byte of an encoded operation. The comments describe the operation's value.
 #[derive(Clone, Copy)]
@@ -27,11 +28,13 @@ pub enum OperationKind {
     ExpectAbsent,
     /// A 64-bit amount, and the target's key.
     Credit,
+    /// Takes the key out of the delegation after the last operation.
+    Release,
 }
 
-const KINDS: [OperationKind; 9] = {
+const KINDS: [OperationKind; 10] = {
     use OperationKind::*;
-    [Patch, Put, Delete, Add, Transfer, ExpectValue, ExpectVersion, ExpectAbsent, Credit]
+    [Patch, Put, Delete, Add, Transfer, ExpectValue, ExpectVersion, ExpectAbsent, Credit, Release]
 };
 const HEADER_BYTES: usize = 13;
 
@@ -60,12 +63,17 @@ pub fn append_operation(
     }
 }
 
+enum Step<'a> {
+    Operation(Operation<'a>),
+    Release(&'a [u8]),
+}
+
 /// Removes the first operation from `input`. `resolve_key` gives each key its index.
 #[inline(always)]
 fn take_operation<'a>(
     input: &mut &'a [u8],
     mut resolve_key: impl FnMut(&'a [u8]) -> Result<RecordIndex>,
-) -> Result<Operation<'a>> {
+) -> Result<Step<'a>> {
     let Some((header, rest)) = input.split_first_chunk::<HEADER_BYTES>() else {
         return Err(create_malformed_error());
     };
@@ -79,7 +87,7 @@ fn take_operation<'a>(
     let (value, key) = (&rest[..value_length], &rest[value_length..value_length + key_length]);
     *input = &rest[value_length + key_length..];
     let record = resolve_key(key)?;
-    Ok(match KINDS.get(usize::from(kind)).ok_or_else(create_malformed_error)? {
+    Ok(Step::Operation(match KINDS.get(usize::from(kind)).ok_or_else(create_malformed_error)? {
         OperationKind::Patch => Operation::Patch { record, offset, bytes: value },
         OperationKind::Put => Operation::Put { record, value },
         OperationKind::Delete => Operation::Delete { record },
@@ -109,29 +117,45 @@ fn take_operation<'a>(
             let (target, amount) = (decode_text(target)?, u64::from_le_bytes(*amount));
             Operation::Credit { record, target, amount }
         }
-    })
+        OperationKind::Release => return Ok(Step::Release(key)),
+    }))
 }
 
-/// Replaces the contents of `buffer` with the operations of `encoding`.
+/// Replaces the contents of `buffer` with the operations of `encoding`. A key for which `find_id`
+/// returns `None` is named by its text.
 #[inline]
-pub fn resolve_operations(
-    mut encoding: &[u8],
+pub fn resolve_operations<'a>(
+    mut encoding: &'a [u8],
     buffer: &mut TransactionBuffer,
-    mut resolve_key: impl FnMut(&[u8]) -> Result<RecordIndex>,
+    find_id: impl Fn(&[u8]) -> Option<RecordIndex>,
 ) -> Result<()> {
     buffer.clear();
+    let (mut preamble, mut named_ids) = (KeyPreamble::default(), FxHashMap::default());
+    let mut resolve_key = |key: &'a [u8]| match find_id(key).or_else(|| named_ids.get(key).copied())
+    {
+        Some(id) => Ok(id),
+        None => Ok(*named_ids.entry(key).or_insert(preamble.push_name(decode_text(key)?)?)),
+    };
+    let mut releases = Vec::new();
     while !encoding.is_empty() {
-        buffer.push(take_operation(&mut encoding, &mut resolve_key)?);
+        match take_operation(&mut encoding, &mut resolve_key)? {
+            Step::Operation(operation) => _ = buffer.push(operation),
+            Step::Release(key) => releases.push(resolve_key(key)?),
+        }
     }
+    preamble.releases.extend(releases);
+    buffer.prepend_preamble(&preamble);
     Ok(())
 }
 
 pub fn decode_transaction(mut encoding: &[u8]) -> Result<Transaction> {
     let mut transaction = Transaction::new();
     while !encoding.is_empty() {
-        let operation =
-            take_operation(&mut encoding, |key| Ok(transaction.intern_key(decode_text(key)?)))?;
-        transaction = transaction.push(operation);
+        let intern_key = |key| Ok(transaction.intern_key(decode_text(key)?));
+        transaction = match take_operation(&mut encoding, intern_key)? {
+            Step::Operation(operation) => transaction.push(operation),
+            Step::Release(key) => transaction.release(decode_text(key)?),
+        };
     }
     Ok(transaction)
 }

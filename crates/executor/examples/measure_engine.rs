@@ -169,8 +169,9 @@ fn create_notice(index: usize) -> LeaseEvent {
             has_standby: false,
             reassigns: false,
         },
-        byte_count: count_grant_bytes(&grant.keys, grant.records.get_value_bytes()),
+        byte_count: count_grant_bytes(grant.keys.get_keys(), grant.records.get_value_bytes()),
         group: None,
+        additions: Default::default(),
     })
 }
 
@@ -181,12 +182,13 @@ fn create_grant(index: usize) -> Grant {
         owner: PrincipalId(0),
         sequence: Sequence(0),
         slots: Vec::new(),
-        keys: KeyList::new(keys).expect("valid keys"),
+        keys: KeyTable::new(KeyList::new(keys).expect("valid keys")),
         records: Arc::new((0..=RECORD_COUNT).map(|_| Some([0; 64])).collect()),
         versions: vec![
             Version::Ledger { height: Height(0), index: 0 };
             usize::from(RECORD_COUNT) + 1
         ],
+        refund_sources: Vec::new(),
     }
 }
 

@@ -40,7 +40,7 @@ impl Class {
             Kind::Commit if footprint.delegations > 0 => Self::Periodic,
             Kind::Commit | Kind::Expire | Kind::Reconfigure => Self::Lease,
             Kind::Resume | Kind::Reassign => Self::Resume,
-            Kind::Delegate => Self::Delegate,
+            Kind::Delegate | Kind::AddKeys => Self::Delegate,
             Kind::Write => Self::Direct,
             Kind::Extend
             | Kind::Revoke

@@ -2,7 +2,7 @@
 
 use leasehold_protocol::limits::{
     BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS, MAX_NAME_BYTES,
-    MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
+    MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
     Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission, Placement,
@@ -84,6 +84,7 @@ impl State {
                 self.check_duration(request.duration_blocks)?;
                 check_delegate(request)
             }
+            Body::AddKeys(request) => check_keys(&request.keys),
             Body::Extend(extensions) => {
                 let end_height = extensions.iter().map(|&(_, height)| height).max();
                 self.check_duration(
@@ -161,6 +162,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         }
         Body::Write { .. }
         | Body::Delegate(_)
+        | Body::AddKeys(_)
         | Body::Extend(_)
         | Body::Resume { .. }
         | Body::RetireNames { .. } => {
@@ -186,7 +188,19 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
 
 fn check_delegate(request: &Delegate) -> Result<(), Error> {
     check_name("delegation name", &request.name)?;
-    check_keys(&request.keys)?;
+    check_positive(
+        "the number of keys and prefixes",
+        (request.keys.len() + request.prefixes.len()) as u64,
+    )?;
+    request.keys.check_distinct()?;
+    check_limit("the number of prefixes", request.prefixes.len(), MAX_PREFIXES)?;
+    let mut prefixes: Vec<_> = request.prefixes.iter().collect();
+    prefixes.sort_unstable();
+    if let Some([outer, inner]) =
+        prefixes.array_windows().find(|[outer, next]| next.starts_with(outer))
+    {
+        return Err(Error::Invalid(format!("the prefix {outer:?} includes the prefix {inner:?}")));
+    }
     check_positive("duration_blocks", request.duration_blocks)?;
     if !(1..=MAX_WEIGHT).contains(&request.weight) {
         let weight = request.weight;

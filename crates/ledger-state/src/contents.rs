@@ -140,14 +140,15 @@ impl Contents {
     pub fn get_value(&self, index: RecordIndex) -> Option<&[u8]> {
         match &self.values {
             Values::Packed(records) => records.get_value(index),
-            Values::Split(_) => self.find_shared(index).map(|value| &value.bytes[..]),
+            Values::Split(values) => values[usize::from(index)].as_ref().map(|it| &it.bytes[..]),
         }
     }
 
+    /// Returns `None` for an index that is out of range too.
     pub fn find_shared(&self, index: RecordIndex) -> Option<&SharedValue> {
         match &self.values {
             Values::Packed(_) => None,
-            Values::Split(values) => values[usize::from(index)].as_ref(),
+            Values::Split(values) => values.get(usize::from(index))?.as_ref(),
         }
     }
 

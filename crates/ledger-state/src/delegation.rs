@@ -5,14 +5,17 @@
 
 use std::sync::Arc;
 
+use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
-    Assignment, Continuation, DelegationInfo, DelegationNumber, End, Grant, GrantNotice, GroupId,
-    Height, KeyList, Principal, PrincipalId, Sequence, SlotState, Terms, count_grant_bytes,
+    AdditionNotice, Assignment, CommittedState, Continuation, DelegationInfo, DelegationNumber,
+    End, Grant, GrantNotice, GroupId, Height, KeyList, Sequence, SlotState, Terms,
+    count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Contents;
-use crate::records::unpack_version;
+use crate::lineage::Lineage;
+use crate::records::{PackedVersion, pack_version, unpack_version};
 use crate::store::{Digest, Row, compute_digest};
 
 /// The charge for a row, its index entries and its cleanup task, beyond its variable parts.
@@ -53,81 +56,49 @@ pub struct Membership {
     pub promotion_height: Height,
 }
 
-/// What a delegation shares with its successors.
-#[derive(Deserialize)]
-#[serde(from = "(PrincipalId, String, KeyList)")]
-pub struct Lineage {
-    pub owner: PrincipalId,
-    pub name: String,
-    pub keys: KeyList,
-    /// A prefix of all keys, which often answers a question about each of them.
-    pub key_prefix: Box<str>,
-    /// Covers the owner, the name, and the keys in their order.
-    pub digest: Digest,
-}
-
-impl From<(PrincipalId, String, KeyList)> for Lineage {
-    fn from(fields: (PrincipalId, String, KeyList)) -> Self {
-        let digest = compute_digest(&fields);
-        let (owner, name, keys) = fields;
-        Self { owner, name, key_prefix: find_common_prefix(&keys).into(), keys, digest }
-    }
-}
-
-impl Default for Lineage {
-    fn default() -> Self {
-        (PrincipalId(0), String::new(), KeyList::default()).into()
-    }
-}
-
-impl Serialize for Lineage {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.owner, &self.name, &self.keys).serialize(serializer)
-    }
-}
-
-impl Lineage {
-    /// Returns a key that `principal` may not write, if there is one.
-    pub fn find_forbidden_key(&self, principal: &Principal) -> Option<&str> {
-        if principal.may_write(&self.key_prefix) {
-            return None;
-        }
-        self.keys.iter().find(|key| !principal.may_write(key))
-    }
-}
-
-fn find_common_prefix(keys: &KeyList) -> &str {
-    let prefix = keys.iter().reduce(|prefix, key| {
-        let length = prefix.bytes().zip(key.bytes()).take_while(|(a, b)| a == b).count();
-        &prefix[..prefix.floor_char_boundary(length)]
-    });
-    prefix.unwrap_or_default()
-}
-
 impl Delegation {
     pub fn get_number(&self) -> DelegationNumber {
         self.assignment.number
     }
 
+    /// Includes the added records.
     pub fn get_value_bytes(&self) -> u64 {
-        self.contents.get_value_bytes()
+        self.contents.get_value_bytes() + self.lineage.count_added_value_bytes()
+    }
+
+    /// Yields the key, the value and the version of each record, the added ones included.
+    pub fn iterate_records(&self) -> impl Iterator<Item = (&str, Option<&[u8]>, PackedVersion)> {
+        let versions = self.contents.get_versions().iter().copied();
+        let added = self.lineage.additions.iter().flat_map(|addition| {
+            let version = pack_version(addition.version.0, addition.version.1);
+            addition.records.iter().map(move |value| (value, version))
+        });
+        let values = self.contents.iterate_values().zip(versions).chain(added);
+        self.lineage.iterate_keys().zip(values).map(|(key, (value, version))| (key, value, version))
     }
 
     /// Returns the row's size for its owner's quota. It is never less than what the same records
     /// are charged outside a delegation, so a hand-back is not growth.
     pub fn count_charged_bytes(&self) -> u64 {
-        let Lineage { name, keys, .. } = &*self.lineage;
+        let Lineage { name, table, additions, .. } = &*self.lineage;
+        let key_count = self.lineage.count_keys() as u64;
+        let added_text = additions.iter().map(|addition| addition.keys.get_text_bytes());
+        let text_bytes = table.get_keys().get_text_bytes() + added_text.sum::<usize>();
+        let key_bytes =
+            KEY_BYTES * key_count + 2 * text_bytes as u64 + table.count_other_key_bytes();
         let epoch_count: usize = self.slots.iter().map(|slot| slot.epoch_starts.len()).sum();
         let own_bytes = ROW_BYTES
             + (name.len() + self.executor.len() + size_of::<u64>() * epoch_count) as u64
             + SLOT_BYTES * self.slots.len() as u64
-            + RECORD_BYTES * keys.len() as u64;
+            + RECORD_BYTES * key_count;
         if let Some(End { continuation: Continuation::Successor(_), .. }) = self.end {
-            // The successor is charged for what it inherited.
+            // The successor is charged for what it inherited. Keys that can change may not be.
+            let has_own_keys = !(table.is_original() && additions.is_empty());
+            let lineage_bytes = key_bytes + self.lineage.count_added_value_bytes();
             return own_bytes
+                + if has_own_keys { lineage_bytes } else { 0 }
                 + self.contents.count_bytes_copied_since(self.assignment.start_height);
         }
-        let key_bytes = KEY_BYTES * keys.len() as u64 + 2 * keys.get_text_bytes() as u64;
         own_bytes + key_bytes + self.get_value_bytes() - u64::from(self.contents.transferred_bytes)
     }
 
@@ -172,30 +143,76 @@ impl Delegation {
             committed_height: self.committed_height,
             slots: self.slots.to_vec(),
             end: self.end.clone(),
-            keys: with_keys.then(|| self.lineage.keys.clone()),
+            keys: with_keys.then(|| self.list_keys()),
+            prefixes: with_keys.then(|| {
+                KeyList::new(self.lineage.table.iterate_prefixes())
+                    .expect("a prefix is a valid key")
+            }),
             group: None,
             standby: None,
             is_reserved: self.reserved_until.is_some(),
         }
     }
 
+    /// A checkpoint can fill the table while an addition is pending. Such keys are omitted: the
+    /// executor declines them.
+    fn list_keys(&self) -> KeyList {
+        match self.lineage.additions.is_empty() {
+            true => self.lineage.table.get_keys().clone(),
+            false => KeyList::new(self.lineage.iterate_keys().take(MAX_RECORDS))
+                .expect("the keys are valid"),
+        }
+    }
+
+    /// Returns the last checkpoint, with the additions since that fit.
+    pub fn to_committed_state(&self) -> CommittedState {
+        let (mut keys, mut records) = (self.lineage.table.clone(), self.contents.to_record_set());
+        for addition in &self.lineage.additions {
+            let inserted: Vec<_> = addition.keys.iter().map(|key| keys.identify_key(key)).collect();
+            if let Ok((table, sources)) = keys.change_keys(&[], &inserted) {
+                let records = Arc::make_mut(&mut records);
+                addition.records.iter().for_each(|value| records.push_value(value));
+                records.select_records(&sources);
+                keys = table;
+            }
+        }
+        let keys = keys.with_addition_count(self.lineage.count_additions());
+        CommittedState { sequence: self.sequence, keys, records }
+    }
+
     pub fn count_grant_bytes(&self) -> u32 {
-        count_grant_bytes(&self.lineage.keys, self.get_value_bytes() as usize)
+        count_grant_bytes(self.lineage.table.get_keys(), self.contents.get_value_bytes() as usize)
+    }
+
+    pub fn to_addition_notice(&self) -> AdditionNotice {
+        let additions = self.lineage.additions.iter();
+        let sizes = additions.map(|it| count_grant_bytes(&it.keys, it.records.get_value_bytes()));
+        AdditionNotice {
+            count: self.lineage.count_additions(),
+            byte_count: sizes.max().unwrap_or(0),
+        }
     }
 
     pub fn to_notice(&self) -> GrantNotice {
         let (number, byte_count) = (self.get_number(), self.count_grant_bytes());
         let group = self.membership.map(|membership| membership.group);
-        GrantNotice { number, terms: self.terms, group, byte_count }
+        GrantNotice {
+            number,
+            terms: self.terms,
+            group,
+            byte_count,
+            additions: self.to_addition_notice(),
+        }
     }
 
-    pub fn to_grant(&self) -> Grant {
+    pub fn to_grant(&self, refund_sources: Vec<String>) -> Grant {
         Grant {
             assignment: self.assignment,
             owner: self.lineage.owner,
             sequence: self.sequence,
             slots: self.slots.to_vec(),
-            keys: self.lineage.keys.clone(),
+            keys: self.lineage.table.clone(),
+            refund_sources,
             records: self.contents.to_record_set(),
             versions: self.contents.get_versions().iter().map(unpack_version).collect(),
         }

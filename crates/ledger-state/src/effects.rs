@@ -10,8 +10,9 @@ use leasehold_protocol::{
 };
 
 use crate::State;
-use crate::delegation::{Delegation, Lineage};
+use crate::delegation::Delegation;
 use crate::intake::Intake;
+use crate::lineage::Lineage;
 use crate::records::collect_records;
 
 pub struct BlockEffects {
@@ -64,6 +65,8 @@ pub(crate) enum ChangedRecords {
     Values(Vec<RecordIndex>),
     /// The delegation started or ended, which changed the lock of every key.
     Locks,
+    /// Keys that entered or left the delegation.
+    Keys(Vec<String>),
 }
 
 /// The values are indexes into `EffectLog::delegation_changes`.
@@ -96,11 +99,12 @@ impl DelegationChange {
     }
 
     fn list_keys(&self) -> Vec<&str> {
-        let keys = &self.lineage.keys;
+        let keys = self.lineage.table.get_keys();
         match &self.records {
             ChangedRecords::None => Vec::new(),
             ChangedRecords::Values(indexes) => indexes.iter().map(|&i| keys.get_key(i)).collect(),
-            ChangedRecords::Locks => keys.iter().collect(),
+            ChangedRecords::Locks => self.lineage.iterate_keys().collect(),
+            ChangedRecords::Keys(keys) => keys.iter().map(String::as_str).collect(),
         }
     }
 }
@@ -212,8 +216,12 @@ impl BlockEffects {
             let mut index = WatchIndex::default();
             for (position, change) in self.log.delegation_changes.iter().enumerate() {
                 index.by_origin.entry(change.assignment.origin).or_default().push(position);
-                let key_prefix = change.lineage.key_prefix.clone();
-                index.by_key_prefix.entry(key_prefix).or_default().push(position);
+                if let ChangedRecords::Keys(keys) = &change.records {
+                    index.written_keys.extend(keys.iter().map(|key| key.as_str().into()));
+                } else {
+                    let key_prefix = change.lineage.key_prefix.clone();
+                    index.by_key_prefix.entry(key_prefix).or_default().push(position);
+                }
             }
             for (keys, changed) in &self.log.writes {
                 index.written_keys.extend(changed.iter().map(|&i| keys.get_key(i).into()));

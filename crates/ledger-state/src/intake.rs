@@ -4,8 +4,9 @@
 //! while their sum is below it.
 
 use leasehold_protocol::limits::INITIAL_INTAKE_BYTES;
-use leasehold_protocol::{DelegationNumber, Grant, LeaseId};
+use leasehold_protocol::{DelegationNumber, Grant, KeyAddition, LeaseId};
 
+use crate::delegation::Delegation;
 use crate::{Lease, State};
 
 /// A small grant may exceed the limit by `SMALL_GRANT_RESERVE_BYTES`, which is more than a large
@@ -69,7 +70,28 @@ impl Intake {
 impl State {
     /// Returns `None` unless the delegation is active on `lease`.
     pub fn find_grant(&self, lease: LeaseId, number: DelegationNumber) -> Option<Grant> {
-        let row = self.find_delegation(number)?;
-        (row.is_active() && row.assignment.lease == lease).then(|| row.to_grant())
+        let row = self.find_leased_row(lease, number)?;
+        let refunds = self.list_refunds(row.lineage.owner, row.assignment.origin);
+        // An addition has its own, so that it does not change this encoding.
+        let sources = refunds.into_iter().map(|refund| refund.source);
+        Some(
+            row.to_grant(sources.filter(|key| row.lineage.table.find_key(key).is_some()).collect()),
+        )
+    }
+
+    /// Returns `None` as `find_grant` does, and once a checkpoint covers the addition.
+    pub fn find_addition(
+        &self,
+        lease: LeaseId,
+        number: DelegationNumber,
+        addition: u32,
+    ) -> Option<&KeyAddition> {
+        let lineage = &self.find_leased_row(lease, number)?.lineage;
+        let index = addition.checked_sub(lineage.table.get_addition_count() + 1)?;
+        Some(lineage.additions.get(index as usize)?)
+    }
+
+    fn find_leased_row(&self, lease: LeaseId, number: DelegationNumber) -> Option<&Delegation> {
+        self.find_delegation(number).filter(|row| row.is_active() && row.assignment.lease == lease)
     }
 }

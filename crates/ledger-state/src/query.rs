@@ -2,11 +2,12 @@
 
 use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
 use leasehold_protocol::{
-    Answer, CommittedState, Counter, DelegationNumber, Error, KeyList, LeaseId, PrincipalId,
-    PublicKey, Query, check_limit,
+    Answer, Counter, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey, Query,
+    check_limit,
 };
 
 use crate::State;
+use crate::delegation::Delegation;
 use crate::records::{RecordReader, collect_records};
 use crate::state::encode_owner;
 use crate::store::{ByteMap, encode_tuple};
@@ -39,13 +40,9 @@ impl State {
             Query::ListDelegations { owner, after, limit } => {
                 self.list_delegations(*owner, *after, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)
             }
-            Query::Checkpoint(number) => {
-                Answer::Checkpoint(self.find_delegation(*number).map(|row| CommittedState {
-                    sequence: row.sequence,
-                    keys: row.lineage.keys.clone(),
-                    records: row.contents.to_record_set(),
-                }))
-            }
+            Query::Checkpoint(number) => Answer::Checkpoint(
+                self.find_delegation(*number).map(Delegation::to_committed_state),
+            ),
             Query::Outcomes { owner, after_cursor, limit } => {
                 self.list_outcomes(*owner, *after_cursor, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)?
             }
@@ -80,13 +77,23 @@ impl State {
         limit: usize,
     ) -> Result<Answer, Error> {
         let mut reader = RecordReader::new(self);
-        let mut present = self
-            .maps
-            .records
-            .iterate_from(after.unwrap_or_default().max(prefix).as_bytes())
-            .skip_while(|&(key, _)| Some(key) == after.map(str::as_bytes))
-            .take_while(|(key, _)| key.starts_with(prefix.as_bytes()))
-            .map(|(key, entry)| (key, reader.read_entry(key, entry)))
+        let [mut entries, mut credits] = [&self.maps.records, &self.maps.held_credits].map(|map| {
+            map.iterate_from(after.unwrap_or_default().max(prefix).as_bytes())
+                .skip_while(move |&(key, _)| Some(key) == after.map(str::as_bytes))
+                .take_while(|(key, _)| key.starts_with(prefix.as_bytes()))
+                .peekable()
+        });
+        // An absent key under an owned prefix can have a held credit, and no entry.
+        let read_next = || {
+            let entry_key = entries.peek().map(|&(key, _)| key);
+            match credits.next_if(|&(key, _)| entry_key.is_none_or(|entry_key| key <= entry_key)) {
+                Some((key, _)) if Some(key) != entry_key => {
+                    Some((key, reader.read_record(str::from_utf8(key).expect("a key is text"))))
+                }
+                _ => entries.next().map(|(key, entry)| (key, reader.read_entry(key, entry))),
+            }
+        };
+        let mut present = std::iter::from_fn(read_next)
             .filter(|(_, view)| view.value.is_some() || view.held_credit > 0);
         let (mut keys, mut views, mut value_bytes) = (Vec::new(), Vec::new(), 0);
         while keys.len() < limit

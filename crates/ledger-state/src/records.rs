@@ -1,12 +1,12 @@
 //! The entries of the record map.
 //!
 //! An entry is either a value with its version and its payer, or a lock: the origin of a delegation
-//! and the key's index in it. The value of a locked key is in the latest delegation with that
+//! and the key's ID in it, if it has one. The value of a locked key is in the latest delegation with that
 //! origin. A lock outlives its delegation until the key changes or cleanup copies the value back.
 
 use leasehold_protocol::{
-    DelegationNumber, Height, KeyList, PrincipalId, RecordIndex, RecordMetadata, RecordSet,
-    Records, UsageKind, Version,
+    DelegationNumber, Height, KeyIdentity, KeyTable, PrincipalId, RecordId, RecordIndex,
+    RecordMetadata, RecordSet, Records, UsageKind, Version,
 };
 use smallvec::SmallVec;
 
@@ -20,6 +20,9 @@ use crate::usage::Charge;
 const TAG_VALUE: u8 = 0;
 const TAG_LOCK: u8 = 1;
 const TAG_CHARGED_VALUE: u8 = 2;
+/// In a lock, the ID of a key that is found by its text. In a view, the index of a record that is
+/// not in its holder's table.
+const NO_POSITION: u16 = u16::MAX;
 /// What a record costs beyond its key and value: its header, and its share of a page.
 const RECORD_OVERHEAD_BYTES: u64 = 32;
 /// The remaining 40 bits of a version hold 13,000 years of heights.
@@ -102,6 +105,14 @@ pub struct RecordView<'a> {
     pub held_credit: u64,
 }
 
+/// An absent record that the delegation holds.
+impl<'a> From<&'a Delegation> for RecordView<'a> {
+    fn from(holder: &'a Delegation) -> Self {
+        let payer = Some(holder.lineage.owner);
+        Self { holder: Some(holder), index: NO_POSITION, payer, ..Self::default() }
+    }
+}
+
 /// Reads records. A run of one delegation's keys in their order costs a single lookup.
 pub struct RecordReader<'a> {
     state: &'a State,
@@ -124,7 +135,7 @@ impl<'a> RecordReader<'a> {
 
     /// `entry` is that of `key` in the record map.
     pub fn read_entry(&mut self, key: &[u8], entry: &'a [u8]) -> RecordView<'a> {
-        RecordView { held_credit: self.read_held_credit(key), ..self.resolve_entry(entry) }
+        RecordView { held_credit: self.read_held_credit(key), ..self.resolve_entry(key, entry) }
     }
 
     fn read_held_credit(&mut self, key: &[u8]) -> u64 {
@@ -137,27 +148,38 @@ impl<'a> RecordReader<'a> {
         // Only an active or resumable delegation is certain to hold all of its keys.
         if let Some((holder, index)) = self.previous
             && (holder.is_active() || holder.is_resumable())
-            && usize::from(index + 1) < holder.lineage.keys.len()
-            && holder.lineage.keys.get_key(index + 1) == key
+            && let keys = holder.lineage.table.get_keys()
+            && usize::from(index + 1) < keys.len()
+            && keys.get_key(index + 1) == key
         {
             return self.read_held_record(holder, index + 1);
         }
-        let entry = self.cursor.get_value(key.as_bytes());
-        entry.map(|entry| self.resolve_entry(entry)).unwrap_or_default()
+        match self.cursor.get_value(key.as_bytes()) {
+            Some(entry) => self.resolve_entry(key.as_bytes(), entry),
+            None => self.state.find_prefix_owner(key).map(RecordView::from).unwrap_or_default(),
+        }
     }
 
-    fn resolve_entry(&mut self, entry: &'a [u8]) -> RecordView<'a> {
-        let Some((origin, index)) = decode_lock(entry) else {
+    fn resolve_entry(&mut self, key: &[u8], entry: &'a [u8]) -> RecordView<'a> {
+        let Some((origin, id)) = decode_lock(entry) else {
             return decode_value(entry).expect("an entry is a lock or a value");
         };
         let holder = match self.previous {
             Some((holder, _)) if holder.assignment.origin == origin => holder,
-            _ => self
-                .state
-                .find_delegation(self.state.find_latest_number(origin))
-                .expect("a delegation's locks are removed with its row"),
+            _ => self.state.get_latest_row(origin),
         };
-        self.read_held_record(holder, index)
+        let lineage = &holder.lineage;
+        if let Some(index) = lineage.table.find_index(id) {
+            return self.read_held_record(holder, index);
+        }
+        let key = str::from_utf8(key).expect("a key is text");
+        if let Some(index) = lineage.table.find_key(key) {
+            return self.read_held_record(holder, index);
+        }
+        let mut added = holder.iterate_records().skip(lineage.table.get_keys().len());
+        let (_, value, version) =
+            added.find(|record| record.0 == key).expect("a lock has a record");
+        RecordView { value, version, ..holder.into() }
     }
 
     fn read_held_record(&mut self, holder: &'a Delegation, index: RecordIndex) -> RecordView<'a> {
@@ -165,10 +187,8 @@ impl<'a> RecordReader<'a> {
         RecordView {
             value: holder.contents.get_value(index),
             version: holder.contents.get_versions()[usize::from(index)],
-            holder: Some(holder),
             index,
-            payer: Some(holder.lineage.owner),
-            held_credit: 0,
+            ..holder.into()
         }
     }
 }
@@ -189,12 +209,28 @@ impl State {
         self.add_charges(UsageKind::Records, charges, 1);
     }
 
-    pub(crate) fn store_locks(&mut self, keys: &KeyList, origin: DelegationNumber) {
-        self.remove_record_charges(keys.iter());
-        self.maps.records.set_values(keys.iter().zip(0..).map(|(key, index): (_, RecordIndex)| {
+    pub(crate) fn store_locks(&mut self, table: &KeyTable, origin: DelegationNumber) {
+        let ids = table.iterate_identities().map(|identity| match identity {
+            KeyIdentity::Original(id) => id,
+            KeyIdentity::Named(_) => NO_POSITION,
+        });
+        self.set_locks(&table.get_keys().iter().zip(ids).collect::<Vec<_>>(), origin);
+    }
+
+    pub(crate) fn store_named_locks<'k>(
+        &mut self,
+        keys: impl Iterator<Item = &'k str>,
+        origin: DelegationNumber,
+    ) {
+        self.set_locks(&keys.map(|key| (key, NO_POSITION)).collect::<Vec<_>>(), origin);
+    }
+
+    fn set_locks(&mut self, keys: &[(&str, RecordId)], origin: DelegationNumber) {
+        self.remove_record_charges(keys.iter().map(|&(key, _)| key));
+        self.maps.records.set_values(keys.iter().map(|&(key, id)| {
             let mut lock = [TAG_LOCK; 11];
             lock[1..9].copy_from_slice(&origin.0.to_le_bytes());
-            lock[9..].copy_from_slice(&index.to_le_bytes());
+            lock[9..].copy_from_slice(&id.to_le_bytes());
             (key.as_bytes(), Some((lock, &[][..])))
         }));
     }

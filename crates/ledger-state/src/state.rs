@@ -132,6 +132,8 @@ define_maps! {
     principal_names,
     /// The set of cordoned executor names.
     cordons,
+    /// Owned prefix to origin: see [`crate::prefixes`].
+    prefixes,
     /// `(principal)` to `usage::Account`.
     accounts,
     /// An executor's name to the principal and the lease of its last registration.

@@ -4,8 +4,8 @@ use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
 use leasehold_protocol::prefetch::PrefetchCursor;
 use leasehold_protocol::varint::Reader;
 use leasehold_protocol::{
-    Error, KeyTable, Operation, OperationFailure, RecordId, RecordIndex, RecordSet, Version,
-    check_limit, integers_overlap,
+    Error, KeyBinding, KeyTable, Operation, OperationFailure, RecordId, RecordIndex, RecordSet,
+    Version, check_limit, integers_overlap, iterate_credits,
 };
 
 use crate::undo::UndoLog;
@@ -13,9 +13,11 @@ use crate::undo::UndoLog;
 const INTEGER_BYTES: usize = size_of::<u64>();
 
 /// What a transaction is checked against, besides the values of its records.
-pub struct Constraints<'a, V, S> {
-    /// Has one key per record.
+pub struct Constraints<'a, 'b, V, S> {
+    /// Has one key per record, other than the new keys of `binding`.
     pub keys: &'a KeyTable,
+    /// Present if the transaction has a preamble.
+    pub binding: Option<&'a KeyBinding<'b>>,
     /// Whether the record at an index, which existed before the transaction, had this version.
     pub has_version: V,
     /// Receives the sum of the value lengths after the last operation, and may refuse it.
@@ -24,6 +26,23 @@ pub struct Constraints<'a, V, S> {
     pub allows_overlapping_transfers: bool,
     /// Whether the caller pays [`Changes::credits`].
     pub allows_credits: bool,
+}
+
+impl<V, S> Constraints<'_, '_, V, S> {
+    #[inline(always)]
+    fn resolve_id(&self, id: RecordId) -> Result<RecordIndex, Error> {
+        match self.binding {
+            Some(binding) => binding.resolve_id(self.keys, id),
+            None => self.keys.resolve_id(id),
+        }
+    }
+
+    fn get_key(&self, index: RecordIndex) -> &str {
+        match self.binding {
+            Some(binding) => binding.get_key(self.keys, index),
+            None => self.keys.get_keys().get_key(index),
+        }
+    }
 }
 
 /// Reusable buffers for [`Transition::apply_operations`].
@@ -78,38 +97,68 @@ impl Transition {
         operations: &'a [u8],
         constraints: &Constraints<
             '_,
+            '_,
             impl Fn(RecordIndex, Version) -> bool,
             impl Fn(usize) -> Result<(), Error>,
         >,
     ) -> Result<Changes<'a>, Error> {
-        check_limit("the operations' size in bytes", operations.len(), MAX_OPERATION_BYTES)?;
-        self.undo_log.start_transaction(operations.len());
-        self.write_set.clear();
-        self.credits.clear();
-        let result = self.apply_each(records, operations, constraints).and_then(|verbatim| {
-            (constraints.check_size)(records.get_value_bytes()).map(|()| verbatim)
-        });
-        if result.is_err() {
-            self.undo_log.roll_back(records);
+        let result =
+            self.apply_tentatively(records, operations, constraints).and_then(|verbatim| {
+                (constraints.check_size)(records.get_value_bytes()).map(|()| verbatim)
+            });
+        match result {
+            Ok(_) => records.reclaim_space(),
+            Err(_) => self.roll_back(records),
         }
-        records.reclaim_space();
-        let mut write_set = result?;
-        if !self.write_set.is_empty() {
-            self.write_set.extend_from_slice(write_set);
-            write_set = &self.write_set;
-        }
-        Ok(Changes { write_set, credits: &self.credits, undo_log: &self.undo_log })
+        Ok(self.collect_changes(result?))
     }
 
-    /// Returns the last operations, which follow `self.write_set` unchanged in the write set.
+    /// Undoes `apply_tentatively`, whether or not it failed.
+    #[cold]
+    pub(crate) fn roll_back(&mut self, records: &mut RecordSet) {
+        self.undo_log.roll_back(records);
+        records.reclaim_space();
+    }
+
+    pub(crate) fn iterate_indexes(&self) -> impl ExactSizeIterator<Item = RecordIndex> {
+        self.undo_log.iterate_indexes()
+    }
+
+    pub(crate) fn map_credit_sources(&mut self, map: impl Fn(RecordIndex) -> RecordIndex) {
+        for credit in iterate_credits(&std::mem::take(&mut self.credits)) {
+            let (record, target, amount) = (map(credit.source), credit.target, credit.amount);
+            Operation::Credit { record, target, amount }.encode(&mut self.credits);
+        }
+    }
+
+    /// `verbatim` is the result of `apply_tentatively`.
     #[inline(always)]
-    fn apply_each<'a, S>(
+    pub(crate) fn collect_changes<'a>(&'a mut self, verbatim: &'a [u8]) -> Changes<'a> {
+        let mut write_set = verbatim;
+        if !self.write_set.is_empty() {
+            self.write_set.extend_from_slice(verbatim);
+            write_set = &self.write_set;
+        }
+        Changes { write_set, credits: &self.credits, undo_log: &self.undo_log }
+    }
+
+    /// Applies `operations` up to the first that fails. Returns the last ones, which follow
+    /// `self.write_set` unchanged in the write set.
+    #[inline(always)]
+    pub(crate) fn apply_tentatively<'a, S>(
         &mut self,
         records: &mut RecordSet,
         operations: &'a [u8],
-        constraints: &Constraints<'_, impl Fn(RecordIndex, Version) -> bool, S>,
+        constraints: &Constraints<'_, '_, impl Fn(RecordIndex, Version) -> bool, S>,
     ) -> Result<&'a [u8], Error> {
-        let (mut remaining, mut verbatim, mut operation_index) = (operations, operations, 0);
+        self.undo_log.start_transaction(operations.len().min(MAX_OPERATION_BYTES));
+        self.write_set.clear();
+        self.credits.clear();
+        check_limit("the operations' size in bytes", operations.len(), MAX_OPERATION_BYTES)?;
+        let mut remaining = constraints.binding.map_or(operations, |binding| {
+            &operations[operations.len() - binding.operations.len()..]
+        });
+        let (mut verbatim, mut operation_index) = (operations, 0);
         let identity_count = constraints.keys.get_identity_count();
         while !remaining.is_empty() {
             let patch_count;
@@ -133,7 +182,7 @@ impl Transition {
         remaining: &'a [u8],
         mut verbatim: &'a [u8],
         operation_index: usize,
-        constraints: &Constraints<'_, impl Fn(RecordIndex, Version) -> bool, S>,
+        constraints: &Constraints<'_, '_, impl Fn(RecordIndex, Version) -> bool, S>,
     ) -> Result<(&'a [u8], &'a [u8]), Error> {
         let mut reader = Reader(remaining);
         let operation = Operation::decode(&mut reader)?;
@@ -149,7 +198,7 @@ impl Transition {
             Err(Failure::Other(error)) => Err(error),
             Err(Failure::Operation(index, cause)) => Err(Error::OperationFailed {
                 operation_index: operation_index as u32,
-                key: constraints.keys.get_keys().get_key(index).to_owned(),
+                key: constraints.get_key(index).to_owned(),
                 cause,
             }),
         }
@@ -160,9 +209,9 @@ impl Transition {
         &mut self,
         records: &mut RecordSet,
         operation: Operation<'_>,
-        constraints: &Constraints<'_, impl Fn(RecordIndex, Version) -> bool, S>,
+        constraints: &Constraints<'_, '_, impl Fn(RecordIndex, Version) -> bool, S>,
     ) -> Result<(), Failure> {
-        let index = constraints.keys.resolve_id(operation.get_header().1)?;
+        let index = constraints.resolve_id(operation.get_header().1)?;
         let require = |holds: bool, cause| {
             if holds { Ok(()) } else { Err(Failure::Operation(index, cause)) }
         };
@@ -184,7 +233,7 @@ impl Transition {
                 self.add_integer(records, (record, index), offset, delta.into())?;
             }
             Operation::Transfer { record, offset, target, target_offset, amount } => {
-                let target_index = constraints.keys.resolve_id(target)?;
+                let target_index = constraints.resolve_id(target)?;
                 let is_overlapping = record == target && integers_overlap(offset, target_offset);
                 require(
                     !is_overlapping || constraints.allows_overlapping_transfers,

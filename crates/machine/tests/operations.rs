@@ -27,15 +27,19 @@ fn apply_encoding(records: &mut RecordSet, encoding: &[u8]) -> Result<Vec<Record
         check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),
         allows_credits: true,
         allows_overlapping_transfers: false,
+        binding: None,
     };
-    let (mut replica, mut replica_indexes) = (records.clone(), Vec::new());
+    let (mut replica, mut is_written) = (records.clone(), vec![false; records.len()]);
     let mut transition = Transition::default();
     let changes = transition.apply_operations(records, encoding, &constraints)?;
-    let report_write = |index| replica_indexes.push(index);
-    apply_write_set(&mut replica, constraints.keys, changes.write_set, report_write).unwrap();
+    let (keys, versions) = (&mut constraints.keys.clone(), (&mut is_written, true));
+    apply_write_set(keys, &mut replica, versions, changes.write_set, |_, _, _| {}).unwrap();
     assert_eq!(&replica, records);
-    assert_eq!(changes.iterate_indexes().collect::<Vec<_>>(), replica_indexes);
-    Ok(replica_indexes)
+    let indexes: Vec<_> = changes.iterate_indexes().collect();
+    assert!(
+        (0..).zip(is_written).all(|(index, is_written)| indexes.contains(&index) == is_written)
+    );
+    Ok(indexes)
 }
 
 fn add_in_model(values: &mut Values, record: RecordIndex, offset: u32, delta: i128) -> Option<()> {
@@ -117,9 +121,10 @@ fn create_machine() -> DelegationMachine {
         owner: PrincipalId(0),
         sequence: Sequence(7),
         slots: Vec::new(),
-        keys: KeyList::new(["a", "b", "c", "d"]).unwrap(),
+        keys: KeyTable::new(KeyList::new(["a", "b", "c", "d"]).unwrap()),
         records: RecordSet::from_iter([Some([1; 16]), None, Some([0; 16]), None]).into(),
         versions: vec![VERSION; RECORD_COUNT.into()],
+        refund_sources: Vec::new(),
     })
 }
 

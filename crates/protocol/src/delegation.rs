@@ -23,6 +23,8 @@ pub struct DelegationInfo {
     pub end: Option<End>,
     /// `None` if they were not requested, or are no longer retained.
     pub keys: Option<KeyList>,
+    /// The prefixes that it owns. Present exactly if `keys` is.
+    pub prefixes: Option<KeyList>,
     /// Present while a delegation with `Terms::has_standby` is active.
     pub group: Option<GroupInfo>,
     /// The name of the group's standby, while one is attached.

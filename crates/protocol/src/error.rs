@@ -98,6 +98,10 @@ pub enum OperationFailure {
 }
 
 impl Error {
+    pub fn unknown_key(key: &str) -> Self {
+        Self::Invalid(format!("key {key:?} is not one of the delegation's keys"))
+    }
+
     /// Returns the stable name that the command line and the HTTP API report.
     pub fn get_code(&self) -> &'static str {
         match self {

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, ModelSlot,
-    Permission, Principal, PrincipalId, PromotedMember, PublicKey, RecordSet, Sequence, SlotState,
-    Terms, TransactionId, Version,
+    Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, KeyTable,
+    ModelSlot, Permission, Principal, PrincipalId, PromotedMember, PublicKey, RecordSet, Sequence,
+    SlotState, Terms, TransactionId, Version,
 };
 
 /// The events of one lease in one committed block, in order. Every height has one, even if empty.
@@ -41,6 +41,11 @@ pub enum LeaseEvent {
     TermsChanged {
         number: DelegationNumber,
         terms: Terms,
+    },
+    /// The executor reads the added records with `LedgerRequest::ReadGrants`.
+    KeysAdded {
+        number: DelegationNumber,
+        additions: AdditionNotice,
     },
     Revoked(DelegationNumber),
     /// Follows the `Committed` of its final checkpoint, if it has one.
@@ -80,12 +85,42 @@ pub struct GrantNotice {
     pub group: Option<GroupId>,
     /// The result of `count_grant_bytes`.
     pub byte_count: u32,
+    pub additions: AdditionNotice,
 }
 
-/// A range of the bytes of an encoded `Grant`. It may extend beyond the encoding's end.
+/// The additions of a name are numbered from 1. One can be read until a checkpoint covers it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdditionNotice {
+    pub count: u32,
+    /// The greatest result of `count_grant_bytes` among those that can be read.
+    pub byte_count: u32,
+}
+
+/// The records that one `AddKeys` locked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyAddition {
+    pub keys: KeyList,
+    pub records: RecordSet,
+    /// The height and the index of that transaction, which are the version of every record.
+    pub version: (Height, u32),
+    /// As in `Grant`.
+    pub refund_sources: Vec<String>,
+}
+
+impl KeyAddition {
+    /// Returns what the addition adds to the size of a delegation with `table`.
+    pub fn count_bytes(&self, table: &KeyTable) -> usize {
+        let key_bytes = self.keys.iter().map(|key| table.identify_key(key).count_bytes());
+        self.records.get_value_bytes() + key_bytes.sum::<usize>()
+    }
+}
+
+/// A range of the bytes of an encoded `Grant` or `KeyAddition`. It may extend beyond the encoding's end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantRange {
     pub number: DelegationNumber,
+    /// The number of an addition, or 0 for the grant.
+    pub addition: u32,
     pub start: u32,
     pub end: u32,
 }
@@ -112,7 +147,9 @@ pub struct Grant {
     pub sequence: Sequence,
     /// Those of the predecessor have their ranks, but no counts or epochs.
     pub slots: Vec<SlotState>,
-    pub keys: KeyList,
+    pub keys: KeyTable,
+    /// The keys from which a declared refund is paid. They cannot be released.
+    pub refund_sources: Vec<String>,
     pub records: Arc<RecordSet>,
     /// One per record. That of an absent record has no meaning.
     pub versions: Vec<Version>,

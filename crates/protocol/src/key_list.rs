@@ -53,6 +53,12 @@ impl KeyList {
         Storage::default().into_list(keys)
     }
 
+    /// Allocates the exact size at once.
+    pub fn from_slice(keys: &[&str]) -> Result<Self, Error> {
+        let text = String::with_capacity(keys.iter().map(|key| key.len()).sum());
+        Storage { text, ends: Vec::with_capacity(keys.len()) }.into_list(keys)
+    }
+
     pub fn len(&self) -> usize {
         self.0.ends.len()
     }
@@ -125,8 +131,6 @@ impl<'de> Visitor<'de> for KeyListVisitor {
             borrowed.push(key);
             check_key_count(borrowed.len()).map_err(serde::de::Error::custom)?;
         }
-        let text = String::with_capacity(borrowed.iter().map(|key| key.len()).sum());
-        let storage = Storage { text, ends: Vec::with_capacity(borrowed.len()) };
-        storage.into_list(borrowed).map_err(serde::de::Error::custom)
+        KeyList::from_slice(&borrowed).map_err(serde::de::Error::custom)
     }
 }

@@ -16,6 +16,8 @@ pub const MAX_RECORD_BYTES: usize = 64 * 1024;
 pub const MAX_RECORDS: usize = 1024;
 /// The sum of a delegation's value lengths. A small budget lowers it: see `Budget`.
 pub const MAX_DELEGATION_BYTES: usize = 512 * 1024;
+/// The prefixes that one delegation owns.
+pub const MAX_PREFIXES: usize = 16;
 pub const MAX_SLOTS: usize = 64;
 /// The sum over all slots of one delegation.
 pub const MAX_SLOT_EPOCHS: usize = 1024;

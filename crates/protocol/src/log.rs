@@ -6,15 +6,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::SlotClaim;
 use crate::{
-    Error, KeyTable, Operation, RecordIndex, RecordSet, Sequence, SlotIndex, decode_operations,
+    Error, Height, KeyBinding, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, RecordSet,
+    Sequence, SlotIndex, Version, decode_operations,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogEntry<'a> {
     Transaction(#[serde(borrow)] TransactionEntry<'a>),
+    Addition(#[serde(borrow)] AdditionEntry<'a>),
     /// A claim that succeeded. It takes no sequence number, and neither does a release.
     SlotClaimed(SlotClaim),
     SlotReleased(SlotIndex),
+    /// The ledger has unlocked the keys that were released up to this sequence.
+    KeysUnlocked(Sequence),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +36,34 @@ pub struct TransactionEntry<'a> {
     pub credits: &'a [u8],
 }
 
+/// Keys that the owner added on the ledger. It takes no sequence number, so a replay and a
+/// checkpoint mean the same whether or not it came before them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdditionEntry<'a> {
+    pub id: AdditionId,
+    /// The input of [`apply_write_set`]. It is empty if the addition did not fit.
+    #[serde(with = "serde_bytes")]
+    pub writes: &'a [u8],
+    /// The encoding of `KeyAddition::refund_sources`.
+    #[serde(with = "serde_bytes")]
+    pub refund_sources: &'a [u8],
+}
+
+/// An addition's number within its name, and the ledger transaction that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdditionId {
+    pub number: u32,
+    pub height: Height,
+    pub index: u32,
+}
+
+impl AdditionId {
+    /// Returns the version of the added records.
+    pub fn to_version(self) -> Version {
+        Version::Ledger { height: self.height, index: self.index }
+    }
+}
+
 /// What caused a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
@@ -39,33 +71,62 @@ pub enum Origin {
     Slot { slot: SlotIndex, number: u64 },
 }
 
-/// Applies a transaction's write set, and reports each write's record, which may repeat.
+/// Applies a transaction's write set, and gives each written record `version`. `visit_release`
+/// gets each released record after the last write, and before it is removed.
 ///
-/// A write set has the encoding of operations, but only `Patch`, `Put` and `Delete`: guards are
+/// A write set has the encoding of a transaction, but only `Patch`, `Put` and `Delete`: guards are
 /// omitted, and arithmetic is replaced by its result. So most transactions are their own write
 /// set. An error means that `records` was not the preceding state, and leaves it partly written.
 #[inline]
-pub fn apply_write_set(
+pub fn apply_write_set<V: Copy>(
+    keys: &mut KeyTable,
     records: &mut RecordSet,
-    keys: &KeyTable,
+    (versions, version): (&mut (impl AsMut<[V]> + FromIterator<V>), V),
+    write_set: &[u8],
+    mut visit_release: impl FnMut(&KeyTable, &RecordSet, RecordIndex),
+) -> Result<(), Error> {
+    let mut set_version = |index: RecordIndex| {
+        versions.as_mut().get_mut(usize::from(index)).into_iter().for_each(|it| *it = version);
+    };
+    if !KeyPreamble::is_present(write_set) {
+        return apply_writes(records, write_set, |id| keys.resolve_id(id), set_version);
+    }
+    let binding = KeyBinding::new(write_set, keys, true)?;
+    let is_in_range = |&index: &RecordIndex| usize::from(index) < keys.get_keys().len();
+    if records.len() != keys.get_keys().len() || !binding.get_released().iter().all(is_in_range) {
+        return Err(create_mismatch_error());
+    }
+    binding.extend_records(records);
+    apply_writes(records, binding.operations, |id| binding.resolve_id(keys, id), &mut set_version)?;
+    binding.get_released().iter().for_each(|&index| visit_release(keys, records, index));
+    binding.compute_difference(keys, records).apply_to(keys, records, (versions, version))
+}
+
+fn create_mismatch_error() -> Error {
+    Error::Malformed("the write set does not fit the records".to_owned())
+}
+
+#[inline(always)]
+fn apply_writes(
+    records: &mut RecordSet,
     writes: &[u8],
+    resolve_id: impl Fn(RecordId) -> Result<RecordIndex, Error>,
     mut report_write: impl FnMut(RecordIndex),
 ) -> Result<(), Error> {
-    let create_error = || Error::Malformed("the write set does not fit the records".to_owned());
     for write in decode_operations(writes) {
         let write = write?;
-        let index = keys.resolve_id(write.get_header().1)?;
+        let index = resolve_id(write.get_header().1)?;
         if usize::from(index) >= records.len() {
-            return Err(create_error());
+            return Err(create_mismatch_error());
         }
         match write {
             Operation::Patch { offset, bytes, .. } => (records.get_value_mut(index))
                 .and_then(|value| value.get_mut(offset as usize..)?.get_mut(..bytes.len()))
-                .ok_or_else(create_error)?
+                .ok_or_else(create_mismatch_error)?
                 .copy_from_slice(bytes),
             Operation::Put { value, .. } => records.set_value(index, Some(value)),
             Operation::Delete { .. } => records.set_value(index, None),
-            _ => return Err(create_error()),
+            _ => return Err(create_mismatch_error()),
         }
         report_write(index);
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DelegationInfo, DelegationNumber, GroupId, GroupInfo, GroupReport, Height, KeyList, LeaseId,
-    LeaseInfo, NodeIndex, OutcomeEntry, Parameters, PrincipalId, PrincipalInfo, PublicKey,
+    DelegationInfo, DelegationNumber, GroupId, GroupInfo, GroupReport, Height, KeyList, KeyTable,
+    LeaseId, LeaseInfo, NodeIndex, OutcomeEntry, Parameters, PrincipalId, PrincipalInfo, PublicKey,
     QuotaReport, Receipt, RecordSet, Sequence, StateHash, TransactionId, Version,
 };
 
@@ -107,7 +107,8 @@ pub struct RecordMetadata {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommittedState {
     pub sequence: Sequence,
-    pub keys: KeyList,
+    /// Includes the keys that were added since the checkpoint.
+    pub keys: KeyTable,
     pub records: Arc<RecordSet>,
 }
 

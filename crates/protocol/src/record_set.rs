@@ -105,6 +105,23 @@ impl RecordSet {
         self.spans.push(span);
     }
 
+    /// Drops the records from index `length` on, which must be absent.
+    pub fn truncate(&mut self, length: usize) {
+        debug_assert!(self.iter().skip(length).all(|value| value.is_none()));
+        self.spans.truncate(length);
+    }
+
+    /// Keeps the records at the distinct indexes `sources`, in that order. An index that is out of
+    /// range gives an absent record.
+    pub fn select_records(&mut self, sources: &[RecordIndex]) {
+        let get_span =
+            |&source| self.spans.get(usize::from(source)).copied().unwrap_or(Span::ABSENT);
+        self.spans = sources.iter().map(get_span).collect();
+        self.value_bytes = self.iter().flatten().map(<[u8]>::len).sum();
+        self.is_fragmented = true;
+        self.reclaim_space();
+    }
+
     pub fn set_value(&mut self, index: RecordIndex, value: Option<&[u8]>) {
         match (self.get_value_mut(index), value) {
             (Some(old), Some(new)) if old.len() == new.len() => old.copy_from_slice(new),

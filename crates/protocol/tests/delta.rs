@@ -147,6 +147,7 @@ fn refuses_a_checkpoint_that_was_made_from_another_base() {
         checksum: truncate_checksum(current.compute_checksum()),
         ending: None,
         delta: encode_delta(&base, &current).into(),
+        key_changes: None,
     };
     assert_eq!(checkpoint.apply_to(&base).unwrap().records, current);
     let error = checkpoint.apply_to(&create_records(b"caaaaaaaaaaaaaaa")).unwrap_err();

@@ -18,8 +18,9 @@ fn find_refusal(
     let (keys, mut encoding) = (create_keys(), Vec::new());
     operations.iter().for_each(|operation| operation.encode(&mut encoding));
     let records: RecordSet = lengths.into_iter().map(|length| Some(vec![0; length?])).collect();
-    let scope = options.to_scope(&keys).unwrap().resolve_keys(&keys);
-    let result = scope.check_operations(&encoding, &records, &keys, MAX_VALUE_BYTES);
+    let scope = options.to_scope().unwrap().resolve_keys(&keys);
+    let result =
+        scope.check_transaction(&encoding, &records, &KeyTable::new(keys), MAX_VALUE_BYTES);
     result.err().map(|error| error.get_code())
 }
 
@@ -97,13 +98,16 @@ fn refuses_options_that_leave_anything_open_and_says_what_to_write() {
     };
     let from_rule = |rule| TokenOptions::from_rules([rule]);
     let round_trip = [Rule::transfer_at("wallet", 0, "pool", 4), Rule::transfer("pool", "wallet")];
+    let later_keys = [("unit/", 0), ("unit/a", 4)]
+        .map(|(prefix, offset)| Rule::increase_at(KeySet::from_prefix(prefix), offset));
     let prefixes = (0..65).map(|index| Rule::put(KeySet::from_prefix(index.to_string())));
     let cases = [
         (create_options(false, None), "pass `rules`"),
         (create_options(true, None), "pass `operations`"),
         (create_options(false, Some(&[OperationKind::Put])), "pass `keys`"),
         (create_options(true, Some(&[OperationKind::Transfer])), "add a transfer rule"),
-        (from_rule(Rule::transfer("wallet", "pol")), "\"pol\" is not in the delegation"),
+        (from_rule(Rule::transfer("wallet", "")), "must not be empty"),
+        (TokenOptions::from_rules(later_keys), "overlapping integers of key \"unit/a\""),
         (from_rule(Rule::put(KeySet::default())), "no key"),
         (from_rule(Rule::patch_at("wallet", 4..4)), "is empty"),
         (TokenOptions::from_rules(round_trip), "overlapping integers of key \"pool\""),
@@ -111,10 +115,10 @@ fn refuses_options_that_leave_anything_open_and_says_what_to_write() {
         (TokenOptions { bytes_per_s: 0, ..from_rule(Rule::put("wallet")) }, "must not be 0"),
     ];
     for (options, expected) in cases {
-        let message = options.to_scope(&create_keys()).unwrap_err().to_string();
+        let message = options.to_scope().unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
-    let scope = create_options(true, Some(&[OperationKind::Add])).to_scope(&create_keys());
+    let scope = create_options(true, Some(&[OperationKind::Add])).to_scope();
     assert_eq!(scope.unwrap().rules, [Rule::increase("wallet"), Rule::decrease("wallet")]);
 }
 

@@ -44,9 +44,7 @@ fn refuses_a_token_with_any_bit_changed_or_from_another_chain() {
     let access = Access::Writer {
         origin: DelegationNumber(4),
         slot: 2,
-        scope: TokenOptions::from_rules([Rule::increase("a")])
-            .to_scope(&KeyList::new(["a"]).unwrap())
-            .unwrap(),
+        scope: TokenOptions::from_rules([Rule::increase("a")]).to_scope().unwrap(),
     };
     let token = Token {
         chain_id: CHAIN_ID,

@@ -42,7 +42,9 @@ fn main() -> Result<(), leasehold_protocol::Error> {
         measure_rounds(name, &mut matches, |records| {
             let call = Call { cause, sequence: Sequence(1), match_seed: 0, keys: &keys, records };
             program.run_call(&call, &mut output).expect("the game does not fail");
-            apply_write_set(records, &keys, &output.operations, drop).expect("the writes fit");
+            let versions = (&mut Vec::new(), ());
+            apply_write_set(&mut keys.clone(), records, versions, &output.operations, |_, _, _| {})
+                .expect("the writes fit");
         });
         println!("  fuel: {}, write set: {} bytes", output.fuel, output.operations.len());
     }

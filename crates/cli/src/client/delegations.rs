@@ -5,6 +5,7 @@ use std::time::Duration;
 use clap::Args;
 use leasehold_api::{Delegation, DelegationResponse, DelegationState};
 use leasehold_client::ReadOptions;
+use leasehold_client::Transaction;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Height, Placement, Query};
 use serde_json::json;
@@ -16,20 +17,16 @@ use super::{Context, NoArguments};
 #[derive(Args)]
 pub struct DelegateArguments {
     /// The keys to lock. They need not exist yet.
-    #[arg(required = true, value_name = "KEY")]
+    #[arg(required_unless_present = "prefixes", value_name = "KEY")]
     keys: Vec<String>,
+    /// Also lock every key under this prefix. The executor can create and delete those.
+    #[arg(long = "prefix", value_name = "PREFIX")]
+    prefixes: Vec<String>,
     /// Repeating a name changes nothing, and prints its delegation [default: a random name]
     #[arg(long)]
     name: Option<String>,
-    /// Move an amount together with the lock. A record that is no KEY stays unlocked.
-    #[arg(long = "transfer", value_names = PAYMENT_NAMES)]
-    transfers: Vec<String>,
-    /// Pay TARGET from the KEY SOURCE if the delegation times out or is abandoned.
-    #[arg(long = "refund", value_names = PAYMENT_NAMES)]
-    refunds: Vec<String>,
-    /// A transfer, and its refund.
-    #[arg(long = "fee", value_names = ["WALLET", "POOL", "AMOUNT"])]
-    fees: Vec<String>,
+    #[command(flatten)]
+    payments: PaymentOptions,
     /// Use this executor, or fail [default: the least loaded]
     #[arg(long, value_name = "NAME")]
     executor: Option<String>,
@@ -42,6 +39,29 @@ pub struct DelegateArguments {
     /// From 1 to 8: the multiple of the checkpoint rate under overload.
     #[arg(long, default_value_t = 1)]
     weight: u8,
+}
+
+/// What `delegate` and `add-keys` run together with the lock.
+#[derive(Args)]
+pub struct PaymentOptions {
+    /// Move an amount together with the lock. A record that is no KEY stays unlocked.
+    #[arg(long = "transfer", value_names = PAYMENT_NAMES)]
+    transfers: Vec<String>,
+    /// Pay TARGET from the KEY SOURCE if the delegation times out or is abandoned.
+    #[arg(long = "refund", value_names = PAYMENT_NAMES)]
+    pub refunds: Vec<String>,
+    /// A transfer, and its refund.
+    #[arg(long = "fee", value_names = ["WALLET", "POOL", "AMOUNT"])]
+    pub fees: Vec<String>,
+}
+
+impl PaymentOptions {
+    pub fn build_transfers(&self) -> Result<Transaction> {
+        let transfers = parse_payments(&self.transfers)?.into_iter();
+        Ok(transfers.fold(Transaction::new(), |all, (source, target, amount)| {
+            all.transfer(source, target, amount)
+        }))
+    }
 }
 
 #[derive(Args)]
@@ -79,13 +99,14 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
         .duration(arguments.duration)
         .checkpoint_interval(arguments.interval)
         .weight(arguments.weight);
-    for (source, target, amount) in parse_payments(&arguments.transfers)? {
-        builder = builder.transfer(source, target, amount);
+    builder = builder.transaction(arguments.payments.build_transfers()?);
+    for prefix in arguments.prefixes {
+        builder = builder.prefix(prefix);
     }
-    for (wallet, pool, amount) in parse_payments(&arguments.fees)? {
+    for (wallet, pool, amount) in parse_payments(&arguments.payments.fees)? {
         builder = builder.fee(wallet, pool, amount);
     }
-    for (source, target, amount) in parse_payments(&arguments.refunds)? {
+    for (source, target, amount) in parse_payments(&arguments.payments.refunds)? {
         builder = builder.refund(source, target, amount);
     }
     print_result(context, builder.detached().await?.assignment.number).await

@@ -2,6 +2,7 @@
 
 mod delegations;
 mod feeds;
+mod keys;
 mod listing;
 mod output;
 mod quotas;
@@ -35,6 +36,10 @@ pub enum ClientCommand {
     Delegate(Invocation<delegations::DelegateArguments>),
     /// Apply one atomic transaction to a delegation, on its executor.
     Apply(Invocation<writer::ApplyArguments>),
+    /// Lock more keys for a delegation, and wait until they are usable on its executor.
+    AddKeys(Invocation<keys::AddKeysArguments>),
+    /// Take keys out of a delegation, and wait until they are writable.
+    ReleaseKeys(Invocation<writer::ReleaseKeysArguments>),
     /// Finish a delegation, and wait until its records are writable.
     Undelegate(Invocation<writer::UndelegateArguments>),
     /// Issue a token, with which a client that has no key writes to a delegation or observes it.
@@ -99,6 +104,8 @@ impl ClientCommand {
             Self::List(invocation) => invocation.run(records::list_records),
             Self::Delegate(invocation) => invocation.run(delegations::delegate_records),
             Self::Apply(invocation) => invocation.run(writer::apply_transaction),
+            Self::AddKeys(invocation) => invocation.run(keys::add_keys),
+            Self::ReleaseKeys(invocation) => invocation.run(writer::release_keys),
             Self::Undelegate(invocation) => invocation.run(writer::finish_delegation),
             Self::Token(invocation) => invocation.run(tokens::issue_token),
             Self::Delegation(invocation) => invocation.run(delegations::show_delegation),

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
-use leasehold_client::{Applied, Delegation, Error};
+use leasehold_client::{Applied, Delegation, Error, Transaction};
 use leasehold_protocol::limits::MAX_SLOTS;
 use leasehold_protocol::{self as protocol, DelegationNumber, SlotIndex};
 use serde_json::json;
@@ -25,13 +25,19 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 struct WriterArguments {
-    /// The delegation's number.
-    number: DelegationNumber,
+    #[command(flatten)]
+    target: SlotArguments,
     /// Set this record. The key ends at the first `=`.
     #[arg(long = "put", value_name = "KEY=VALUE", num_args = 1..)]
     puts: Vec<OsString>,
     #[command(flatten)]
     options: TransactionOptions,
+}
+
+#[derive(Args)]
+struct SlotArguments {
+    /// The delegation's number.
+    number: DelegationNumber,
     /// The writer slot to open. Its present holder is fenced.
     #[arg(long, default_value_t = DEFAULT_SLOT)]
     #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SLOTS as i64))]
@@ -47,6 +53,17 @@ pub struct ApplyArguments {
     writer: WriterArguments,
     #[arg(long, value_enum, default_value_t = Stage::Applied)]
     wait: Stage,
+    /// Take this key out of the delegation after the last operation.
+    #[arg(long = "release", value_name = "KEY")]
+    released_keys: Vec<String>,
+}
+
+#[derive(Args)]
+pub struct ReleaseKeysArguments {
+    #[command(flatten)]
+    target: SlotArguments,
+    #[arg(required = true, value_name = "KEY")]
+    keys: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -67,11 +84,26 @@ pub struct UndelegateArguments {
 }
 
 pub(super) async fn apply_transaction(context: &Context, arguments: ApplyArguments) -> Result {
-    let ApplyArguments { writer, wait } = arguments;
+    let ApplyArguments { writer, wait, released_keys } = arguments;
     let transaction = writer.options.build_transaction(split_assignments(&writer.puts)?)?;
-    if transaction.to_keys_and_operations()?.0.is_empty() {
+    if released_keys.is_empty() && transaction.to_keys_and_operations()?.0.is_empty() {
         return Err(Failure::invalid("the transaction is empty: pass --put KEY=VALUE"));
     }
+    let transaction = released_keys.iter().fold(transaction, Transaction::release);
+    run_transaction(context, &writer.target, transaction, wait).await
+}
+
+pub(super) async fn release_keys(context: &Context, arguments: ReleaseKeysArguments) -> Result {
+    let transaction = arguments.keys.iter().fold(Transaction::new(), Transaction::release);
+    run_transaction(context, &arguments.target, transaction, Stage::Committed).await
+}
+
+async fn run_transaction(
+    context: &Context,
+    target: &SlotArguments,
+    transaction: Transaction,
+    wait: Stage,
+) -> Result {
     let apply = async |handle: &Delegation| {
         let applied = handle.apply(transaction.clone()).await?;
         let Applied { delegation, sequence, .. } = applied;
@@ -83,7 +115,7 @@ pub(super) async fn apply_transaction(context: &Context, arguments: ApplyArgumen
         Ok((delegation, sequence, Some(applied.committed().await?.height)))
     };
     let (number, sequence, height) =
-        context.wait_for("the transaction's outcome", run_in_slot(context, &writer, apply)).await?;
+        context.wait_for("the transaction's outcome", run_in_slot(context, target, apply)).await?;
     let state = if height.is_some() { "committed" } else { "applied" };
     let result =
         json!({ "delegation": number, "sequence": sequence, "state": state, "height": height });
@@ -100,8 +132,9 @@ pub(super) async fn finish_delegation(context: &Context, arguments: UndelegateAr
     let result = result.transpose()?.unwrap_or_default();
     let finish =
         async |handle: &Delegation| handle.finish_with_result(transaction.clone(), &result).await;
-    let committed =
-        context.wait_for("the final checkpoint", run_in_slot(context, &writer, finish)).await?;
+    let committed = context
+        .wait_for("the final checkpoint", run_in_slot(context, &writer.target, finish))
+        .await?;
     print_result(context, committed.delegation).await
 }
 
@@ -109,7 +142,7 @@ pub(super) async fn finish_delegation(context: &Context, arguments: UndelegateAr
 /// nevertheless is refused without any effect, and repeats `action` after a random delay.
 async fn run_in_slot<T>(
     context: &Context,
-    writer: &WriterArguments,
+    writer: &SlotArguments,
     action: impl AsyncFn(&Delegation) -> leasehold_client::Result<T>,
 ) -> Result<T> {
     // Shorter than the command's timeout, so that a failure to open is not `outcome_unknown`.
@@ -140,12 +173,13 @@ async fn run_in_slot<T>(
                 tokio::time::sleep(backoff.mul_f32(rand::random())).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
             }
-            Err(Error::Ended(info)) => {
-                let (number, state) = (info.assignment.number, format_state(&info.as_ref().into()));
-                let message = format!("delegation {number} has ended: {state}");
-                return Err(Failure::new("stale_delegation", message));
-            }
-            Err(error) => return Err(error.into()),
+            Err(error) => return Err(describe_handle_error(error)),
         }
     }
+}
+
+pub(super) fn describe_handle_error(error: Error) -> Failure {
+    let Error::Ended(info) = error else { return error.into() };
+    let (number, state) = (info.assignment.number, format_state(&info.as_ref().into()));
+    Failure::new("stale_delegation", format!("delegation {number} has ended: {state}"))
 }

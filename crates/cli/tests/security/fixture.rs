@@ -92,6 +92,7 @@ impl Fixture {
             weight: 1,
             has_standby: false,
             reassigns: false,
+            prefixes: Default::default(),
         });
         match self.submit_body(&self.load_key(principal), body).await? {
             Effect::Delegated { assignment, .. } => Ok(assignment),

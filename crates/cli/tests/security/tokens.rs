@@ -7,7 +7,7 @@ use leasehold_protocol::wire::{
     encode_value,
 };
 use leasehold_protocol::{
-    Access, Assignment, ChainId, Height, KeyList, Operation, Rule, Sequence, Token, TokenOptions,
+    Access, Assignment, ChainId, Height, Operation, Rule, Sequence, Token, TokenOptions,
 };
 use leasehold_rpc::limit_duration;
 
@@ -77,8 +77,7 @@ async fn refuses_a_token_that_is_forged_expired_or_used_beyond_its_scope() -> Re
     let assignment = fixture.delegate_keys("game", &["game/ann", "game/bob"]).await?;
     let other_assignment = fixture.delegate_keys("game", &["game/eve"]).await?;
     let origin = assignment.origin;
-    let scope = TokenOptions::from_rules([Rule::increase("game/ann")])
-        .to_scope(&KeyList::new(["game/ann"])?)?;
+    let scope = TokenOptions::from_rules([Rule::increase("game/ann")]).to_scope()?;
     let valid = Token {
         chain_id: fixture.chain_id,
         signer: game.get_public_key(),

@@ -94,6 +94,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         checksum: truncate_checksum(records.compute_checksum()),
         ending: Some(Ending::Finished { result: Bytes::new() }),
         delta: delta.into(),
+        key_changes: None,
     };
     let reference_height = fixture.get_height();
     let sign_commit = |lease| {

@@ -12,6 +12,7 @@ mod executor_faults;
 mod history;
 mod http_api;
 mod key_encoding;
+mod keys;
 mod overload;
 mod quotas;
 mod slow_links;

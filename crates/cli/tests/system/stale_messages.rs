@@ -222,6 +222,7 @@ async fn sign_commit(
         checksum: truncate_checksum(records.compute_checksum()),
         ending: None,
         delta: delta.clone().into(),
+        key_changes: None,
     });
     let reference_height = system.client.get_height().await?;
     let commit = Commit {

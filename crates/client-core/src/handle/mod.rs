@@ -28,8 +28,8 @@ use leasehold_protocol::wire::{
     CloseReason, ExecutorResponse, Opened, Snapshot, StandbyAddress, get_update_cost,
 };
 use leasehold_protocol::{
-    self as protocol, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId, KeyTable,
-    Origin, Sequence, SigningKey, Time, check_limit,
+    self as protocol, AdditionId, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId,
+    KeyTable, Origin, Sequence, SigningKey, SlotIndex, Time, check_limit,
 };
 use outcomes::{Outcomes, Recovery};
 use reads::Reads;
@@ -344,8 +344,16 @@ impl Handle {
                 context.ledger.nodes.raise_height(context.environment.now, watermark.height);
                 self.outcomes.report_committed(&mut context.environment, watermark);
             }
-            ExecutorResponse::Update { sequence, origin, writes, .. } => {
-                self.handle_update(context, sequence, origin, writes);
+            ExecutorResponse::Update {
+                sequence,
+                origin: Origin::Slot { slot, .. },
+                writes,
+                ..
+            } => {
+                self.handle_update(context, sequence, (Some(slot), None), writes);
+            }
+            ExecutorResponse::Addition { sequence, id, writes, .. } => {
+                self.handle_update(context, sequence, (None, Some(id)), writes);
             }
             ExecutorResponse::Rejected { number, error, .. } => {
                 self.handle_rejected(context, number, *error);
@@ -390,7 +398,7 @@ impl Handle {
     }
 
     fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
-        let Opened { keys, snapshot, watermark, writer, standby } = opened;
+        let Opened { snapshot, watermark, writer, standby, .. } = opened;
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         let Channel::Opening(address) = *channel else { return };
         let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
@@ -414,8 +422,8 @@ impl Handle {
         }
         context.ledger.nodes.raise_height(environment.now, watermark.height);
         outcomes.report_committed(environment, watermark);
-        let state = self.create_state(&keys, snapshot);
-        self.startup = Startup::Complete(Arc::new(keys));
+        let state = self.create_state(snapshot);
+        self.startup = Startup::Complete(Arc::new(state.key_table.clone()));
         self.outcomes.complete_recovery(environment, &state);
         self.outcomes.emit_event(environment, Event::Opened(Arc::new(state)));
         self.set_standby(context, standby);
@@ -469,7 +477,7 @@ impl Handle {
         &mut self,
         context: &mut Context,
         sequence: Sequence,
-        origin: Origin,
+        (writer, addition): (Option<SlotIndex>, Option<AdditionId>),
         writes: &[u8],
     ) {
         let (Some(channel), Startup::Complete(keys)) =
@@ -479,14 +487,18 @@ impl Handle {
         };
         channel.consume_update(context, get_update_cost(writes));
         self.outcomes.observe_sequence(sequence);
-        let Origin::Slot { slot, .. } = origin;
         let operations = Bytes::copy_from_slice(writes);
-        let update = Update { sequence, writer: Some(slot), keys: keys.clone(), operations };
+        let update = Update {
+            sequence,
+            writer,
+            addition,
+            original_keys: keys.get_original_keys().clone(),
+            operations,
+        };
         self.outcomes.emit_event(&mut context.environment, Event::Update(update));
     }
 
     fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {
-        let Startup::Complete(keys) = &self.startup else { return };
         if self.reads.is_empty() {
             return;
         }
@@ -495,7 +507,7 @@ impl Handle {
             self.intent = Intent::Default;
         }
         self.outcomes.observe_sequence(snapshot.sequence);
-        let state = Arc::new(self.create_state(keys, snapshot));
+        let state = Arc::new(self.create_state(snapshot));
         self.outcomes.emit_event(&mut context.environment, Event::Snapshot(state));
     }
 
@@ -547,8 +559,8 @@ impl Handle {
         self.leave_channel(context, next);
     }
 
-    fn create_state(&self, keys: &KeyTable, snapshot: Snapshot) -> State {
-        let Snapshot { sequence, records: values, versions } = snapshot;
+    fn create_state(&self, snapshot: Snapshot) -> State {
+        let Snapshot { sequence, keys, records: values, versions } = snapshot;
         let (delegation, is_committed) =
             (self.outcomes.delegation, self.outcomes.is_committed(sequence));
         State {
@@ -556,6 +568,7 @@ impl Handle {
             sequence,
             is_committed,
             keys: keys.get_keys().clone(),
+            key_table: keys,
             values,
             versions,
         }

@@ -1,10 +1,13 @@
 //! Gives each transaction of a handle exactly one outcome, and recovers from a revert with a replay
 //! or a rollback.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leasehold_protocol::wire::Watermark;
-use leasehold_protocol::{DelegationNumber, Operation, Sequence, Time, Version, decode_operations};
+use leasehold_protocol::{
+    DelegationNumber, KeyPreamble, Operation, Sequence, Time, Version, decode_operations,
+};
 
 use super::pipeline::Pipeline;
 use crate::environment::Environment;
@@ -214,14 +217,18 @@ impl Outcomes {
         if !self.pipeline.has_version_guards() {
             return;
         }
-        let (mut versions, mut sequence) = (state.versions.clone(), state.sequence);
-        self.pipeline.rewrite_replayed(|operations| {
-            let mut output = Vec::with_capacity(operations.len());
+        let (mut versions, mut sequence) = (BTreeMap::<String, Version>::new(), state.sequence);
+        self.pipeline.rewrite_replayed(|transaction| {
+            let (preamble, operations) = KeyPreamble::split(transaction).unwrap_or_default();
+            let find_key = |id| preamble.find_key(state.key_table.get_original_keys(), id);
+            let mut output = transaction[..transaction.len() - operations.len()].to_vec();
             let mut written = Vec::new();
             for mut operation in decode_operations(operations).flatten() {
                 match &mut operation {
                     Operation::ExpectVersion { record, version } => {
-                        *version = versions[usize::from(*record)];
+                        let find_version =
+                            |key| versions.get(key).copied().or(state.get_version(key));
+                        *version = find_key(*record).and_then(find_version).unwrap_or(*version);
                     }
                     Operation::Transfer { record, target, .. } => {
                         written.extend([*record, *target])
@@ -233,7 +240,8 @@ impl Outcomes {
             }
             sequence += 1;
             let version = Version::Executor { delegation: state.delegation, sequence };
-            written.into_iter().for_each(|record| versions[usize::from(record)] = version);
+            versions
+                .extend(written.into_iter().filter_map(find_key).map(|key| (key.into(), version)));
             output
         });
     }

@@ -151,8 +151,12 @@ fn answers_a_read_only_after_a_paused_replay_is_complete() {
     revert_and_resume(&mut fixture);
     grant_opens(&mut fixture, Sequence(0));
     let send_snapshot = |fixture: &mut Fixture, sequence| {
-        let snapshot =
-            Box::new(Snapshot { sequence, records: Default::default(), versions: Vec::new() });
+        let snapshot = Box::new(Snapshot {
+            sequence,
+            keys: Default::default(),
+            records: Default::default(),
+            versions: Vec::new(),
+        });
         fixture.send_from_executor(ExecutorResponse::Snapshot { channel: 0, snapshot });
     };
     let error = Box::new(Error::Suspended);

@@ -56,8 +56,8 @@ fn opens_a_delegation_whose_snapshot_takes_longer_than_every_timeout() {
     let channel = take_opens(&mut fixture)[0].channel;
     let opened = Box::new(Opened {
         standby: None,
-        keys: KeyTable::new(KeyList::new(["a"]).unwrap()),
         snapshot: Snapshot {
+            keys: KeyTable::new(KeyList::new(["a"]).unwrap()),
             sequence: Sequence(0),
             records: [Some(vec![1; 60_000])].into_iter().collect(),
             versions: Vec::new(),

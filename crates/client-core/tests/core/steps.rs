@@ -40,6 +40,7 @@ pub fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assi
         group: None,
         is_reserved: false,
         standby: None,
+        prefixes: None,
     };
     fixture.delegations.insert(number, info);
     assignment
@@ -59,8 +60,8 @@ pub fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
         let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
         let opened = Opened {
             standby: None,
-            keys: KeyTable::new(KeyList::new(["count"]).unwrap()),
             snapshot: Snapshot {
+                keys: KeyTable::new(KeyList::new(["count"]).unwrap()),
                 sequence,
                 records: [Some([0; 8])].into_iter().collect(),
                 versions,

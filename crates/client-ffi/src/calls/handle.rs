@@ -22,6 +22,13 @@ pub fn create_handle_call(
             let duration = arguments.take("duration_ms")?;
             to_call(async move { handle.extend(duration).await })
         }
+        "add_keys" => {
+            let mut builder = handle.add_keys(arguments.take::<Vec<String>>("keys")?);
+            if let Some(transaction) = arguments.take("transaction")? {
+                builder = builder.transaction(transaction);
+            }
+            to_call(builder.into_future())
+        }
         "close_slots" => {
             let slots: Vec<_> = arguments.take("slots")?;
             to_call(async move { handle.close_slots(slots).await })

@@ -78,8 +78,11 @@ fn describe_delegation(
     let executor: Option<String> = arguments.take("executor")?;
     let mut builder = client
         .delegate(arguments.take::<String>("name")?)
-        .keys(arguments.take::<Vec<String>>("keys")?)
+        .keys(arguments.take_or::<Vec<String>>("keys", Vec::new())?)
         .placement(Placement { is_required: executor.is_some(), executor, ..Placement::default() });
+    for prefix in arguments.take_or::<Vec<String>>("prefixes", Vec::new())? {
+        builder = builder.prefix(prefix);
+    }
     apply_options!(builder, arguments, {
         "transaction" => transaction,
         "duration_ms" => duration,

@@ -68,6 +68,7 @@ impl FromValue for Rule {
             },
             "put" => Action::Put,
             "delete" => Action::Delete,
+            "release" => Action::Release,
             "increase" => Action::Increase { offset: fields.take_or("offset", 0)? },
             "decrease" => Action::Decrease { offset: fields.take_or("offset", 0)? },
             "transfer" => Action::Transfer {
@@ -76,7 +77,7 @@ impl FromValue for Rule {
                 target_offset: fields.take_or("target_offset", 0)?,
             },
             _ => {
-                let expected = "patch, put, delete, increase, decrease or transfer";
+                let expected = "patch, put, delete, release, increase, decrease or transfer";
                 return Err(create_type_error("allow", expected));
             }
         };

@@ -52,6 +52,7 @@ impl ToValue for State {
             delegation: self.delegation,
             sequence: self.sequence,
             keys: self.keys,
+            prefixes: to_items(self.key_table.iterate_prefixes()),
             values: to_items(self.values.iter()),
             versions: to_items(versions.map(|(value, version)| value.and(Some(version)))),
         }

@@ -5,13 +5,13 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
     SlotIndex, Token, check_limit, parse_token,
 };
 
+use super::keys::{EncodedLock, LockTerms};
 use crate::driver::{Driver, StreamId};
 use crate::{Client, Delegation, Error, EventStream, HandleOptions, Result, Transaction};
 use leasehold_client_core::{Credential, Target};
@@ -29,10 +29,8 @@ pub struct HandleBuilder<T> {
 pub struct NewDelegation {
     name: String,
     keys: Result<KeyList>,
-    transaction: Transaction,
-    /// Each is a wallet, a pool and an amount. They run after `transaction`.
-    fees: Vec<(String, String, u64)>,
-    refunds: Transaction,
+    prefixes: Vec<String>,
+    terms: LockTerms,
     placement: Placement,
     duration: Duration,
     checkpoint_interval: Duration,
@@ -56,9 +54,8 @@ impl Client {
         self.create_builder(NewDelegation {
             name: name.into(),
             keys: Ok(KeyList::default()),
-            transaction: Transaction::new(),
-            fees: Vec::new(),
-            refunds: Transaction::new(),
+            prefixes: Vec::new(),
+            terms: LockTerms::default(),
             placement: Placement::default(),
             duration: Duration::from_secs(30 * 60),
             checkpoint_interval: Duration::from_secs(1),
@@ -202,10 +199,17 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Also locks every key under `prefix`, present or not. Transactions on the executor then
+    /// create and delete such records, and only those that exist count toward the limits.
+    pub fn prefix(mut self, prefix: impl Into<String>) -> Self {
+        self.subject.prefixes.push(prefix.into());
+        self
+    }
+
     /// Sets the transaction that runs on the ledger atomically with the lock. It may also name
     /// records outside [`keys`](Self::keys), which stay unlocked.
     pub fn transaction(mut self, transaction: Transaction) -> Self {
-        self.subject.transaction = transaction;
+        self.subject.terms.transaction = transaction;
         self
     }
 
@@ -216,22 +220,23 @@ impl HandleBuilder<NewDelegation> {
         target: impl AsRef<str>,
         amount: u64,
     ) -> Self {
-        self.subject.transaction = self.subject.transaction.transfer(source, target, amount);
+        self.subject.terms.transaction =
+            self.subject.terms.transaction.transfer(source, target, amount);
         self
     }
 
     /// Has the ledger credit `amount` from the locked record `source` to `target`, once, if the
     /// delegation times out or is abandoned. The committed balance of `source` caps it.
     pub fn refund(mut self, source: impl AsRef<str>, target: impl AsRef<str>, amount: u64) -> Self {
-        self.subject.refunds = self.subject.refunds.credit(source, target, amount);
+        self.subject.terms.add_refund(source.as_ref(), target.as_ref(), amount);
         self
     }
 
     /// Moves `amount` from `wallet` to `pool` with the lock, and declares its
     /// [`refund`](Self::refund).
     pub fn fee(mut self, wallet: impl AsRef<str>, pool: impl AsRef<str>, amount: u64) -> Self {
-        self.subject.fees.push((wallet.as_ref().to_owned(), pool.as_ref().to_owned(), amount));
-        self.refund(pool, wallet, amount)
+        self.subject.terms.add_fee(wallet.as_ref(), pool.as_ref(), amount);
+        self
     }
 
     /// Prefers the executor with this name. Another is used if it is unavailable.
@@ -290,12 +295,9 @@ impl HandleBuilder<NewDelegation> {
 
 impl NewDelegation {
     fn to_body(&self) -> Result<Delegate> {
-        let keys = self.keys.clone()?;
-        let mut transaction = self.transaction.clone();
-        for (wallet, pool, amount) in &self.fees {
-            transaction = transaction.transfer(wallet, pool, *amount);
-        }
-        let (unlocked_keys, operations) = transaction.resolve_with_unlocked_keys(&keys)?;
+        let prefixes = KeyList::new(&self.prefixes)?;
+        let EncodedLock { keys, unlocked_keys, operations, refunds } =
+            self.terms.encode(&self.keys.clone()?, &prefixes)?;
         let interval_ms = self.checkpoint_interval.as_millis();
         let checkpoint_interval_ms = u32::try_from(interval_ms).map_err(|_| {
             let limit = u32::MAX;
@@ -306,9 +308,10 @@ impl NewDelegation {
         Ok(Delegate {
             name: self.name.clone(),
             unlocked_keys,
-            operations: Bytes::copy_from_slice(operations.as_bytes()),
-            refunds: Bytes::copy_from_slice(self.refunds.resolve_keys(&keys)?.as_bytes()),
+            operations,
+            refunds,
             keys,
+            prefixes,
             placement: self.placement.clone(),
             duration_blocks: count_blocks(self.duration),
             checkpoint_interval_ms,

@@ -83,11 +83,13 @@ impl Delegation {
         &self.snapshot
     }
 
+    /// Returns the keys with which the name was delegated. A [`State`] has the current ones.
     pub fn get_keys(&self) -> &KeyList {
-        &self.snapshot.keys
+        self.snapshot.key_table.get_original_keys()
     }
 
-    /// Returns the index that a [`TransactionBuffer`] uses for `key`. Successors keep it.
+    /// Returns the index that a [`TransactionBuffer`] uses for `key`, which is one of
+    /// [`get_keys`](Self::get_keys). It never changes.
     pub fn get_record_index(&self, key: &str) -> Result<RecordIndex> {
         find_key(self.get_keys(), key).ok_or_else(|| Error::unknown_key(key))
     }
@@ -236,7 +238,7 @@ impl Delegation {
         if self.get_driver().update_core(|core, _| core.is_replay_enabled(self.get_id())) {
             return Err(Error::invalid("a handle with replay must be the only writer"));
         }
-        let scope = options.to_scope(self.get_keys())?;
+        let scope = options.to_scope()?;
         let origin = self.get_placement().assignment.origin;
         self.sign_token(Access::Writer { origin, slot, scope }, options.validity)
     }
@@ -277,7 +279,7 @@ impl Delegation {
         result: Option<&[u8]>,
     ) -> impl Future<Output = Result<Applied>> + use<> {
         let ticket = transaction
-            .resolve_keys(self.get_keys())
+            .resolve_for_executor(self.get_keys())
             .and_then(|buffer| self.get_driver().track_transaction(self.get_id(), &buffer, result));
         let registration = self.registration.clone();
         async move {
@@ -310,7 +312,7 @@ impl Delegation {
         }
     }
 
-    fn get_client(&self) -> &Client {
+    pub(super) fn get_client(&self) -> &Client {
         &self.registration.client
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leasehold_protocol::wire::SlotClaim;
 use leasehold_protocol::{
-    Access, Assignment, ChainId, Error, Height, KeyList, PublicKey, RecordSet, ResolvedScope,
-    Terms, Time, Token, check_limit,
+    Access, Assignment, ChainId, Error, Height, KeyList, KeyTable, PublicKey, RecordSet,
+    ResolvedScope, Terms, Time, Token, check_limit,
 };
 
 use super::rate_limit::{Holder, RateLimiter};
@@ -59,7 +59,7 @@ pub(super) struct Proposal<'a> {
     pub operations: &'a [u8],
     pub is_finish: bool,
     pub records: &'a RecordSet,
-    pub keys: &'a KeyList,
+    pub keys: &'a KeyTable,
     pub max_value_bytes: usize,
 }
 
@@ -199,7 +199,7 @@ impl Authorization {
         if is_finish && !scope.may_finish {
             return Err(Error::Unauthorized("the token does not allow finish".to_owned()));
         }
-        resolved.check_operations(operations, records, keys, max_value_bytes)
+        resolved.check_transaction(operations, records, keys, max_value_bytes)
     }
 
     /// Charges a snapshot of `byte_count` bytes to the token's rate limit.

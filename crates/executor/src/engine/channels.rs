@@ -7,8 +7,8 @@ use leasehold_protocol::wire::{
     CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, append_value, get_update_cost,
 };
 use leasehold_protocol::{
-    ChainId, Error, GroupEpoch, GroupId, Height, LogEntry, PrincipalId, PublicKey, Time,
-    TransactionEntry,
+    AdditionEntry, ChainId, Error, GroupEpoch, GroupId, Height, LogEntry, PrincipalId, PublicKey,
+    Time, TransactionEntry,
 };
 
 use super::connection::{Channel, ChannelAddress, ConnectionId, MessageKind, Overflow};
@@ -190,6 +190,23 @@ impl Channels {
             );
         }
         delegation.subscribers.len() * get_update_cost(writes) as usize
+    }
+
+    pub fn publish_addition(
+        &mut self,
+        delegations: &mut Delegations,
+        index: DelegationIndex,
+        entry: &AdditionEntry<'_>,
+    ) {
+        let Delegation { subscribers, machine, .. } = &delegations[index];
+        let (sequence, &AdditionEntry { id, writes, .. }) = (machine.get_sequence(), entry);
+        for &address @ ChannelAddress { channel, .. } in subscribers {
+            self.send_message(
+                address,
+                &ExecutorResponse::Addition { channel, sequence, id, writes },
+            );
+        }
+        self.close_slow_consumers(delegations);
     }
 
     pub fn announce_watermark(&mut self, delegations: &mut Delegations, index: DelegationIndex) {

@@ -1,5 +1,6 @@
 //! A delegation's last committed checkpoint, which is the base of the next.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,8 +8,8 @@ use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress};
 use leasehold_model::Change;
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    Budget, Checkpoint, Grant, Height, PromotedMember, RecordSet, Sequence, apply_delta_in_place,
-    truncate_checksum,
+    Budget, Checkpoint, Grant, Height, KeyTable, PromotedMember, RecordIndex, RecordSet, Sequence,
+    apply_delta_in_place, truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -22,9 +23,10 @@ const MAX_PREFETCH_BYTES: usize = 16 * 1024;
 type SlotProgresses = SmallVec<[SlotProgress; 1]>;
 
 pub(super) struct CommittedState {
-    /// Empty from a promotion until the ledger has supplied them.
+    /// Both are empty from a promotion until the ledger has supplied them.
+    keys: KeyTable,
     records: RecordSet,
-    /// The sum of their lengths, or meanwhile an estimate.
+    /// The size of the values and of the named keys, or meanwhile an estimate.
     value_bytes: u32,
     sequence: Sequence,
     height: Height,
@@ -34,6 +36,8 @@ pub(super) struct CommittedState {
 /// What becomes the committed state if a checkpoint commits.
 pub(super) struct PendingState {
     records: PendingRecords,
+    /// The new keys if they differ, and the index that each has in the committed ones.
+    keys: Option<Box<(KeyTable, Vec<RecordIndex>)>>,
     sequence: Sequence,
     slots: SlotProgresses,
 }
@@ -57,7 +61,8 @@ impl CommittedState {
                 .iter()
                 .map(|slot| get_progress(slot).unwrap_or_default())
                 .collect(),
-            value_bytes: grant.records.get_value_bytes() as u32,
+            value_bytes: (grant.records.get_value_bytes() + grant.keys.get_named_bytes()) as u32,
+            keys: grant.keys,
             records: Arc::unwrap_or_clone(grant.records),
             sequence: grant.sequence,
             height: grant.assignment.start_height,
@@ -71,8 +76,9 @@ impl CommittedState {
             SlotProgress { count: count.map_or(0, |count| count.1), epoch_count: 0 }
         };
         Self {
+            keys: KeyTable::default(),
             records: RecordSet::default(),
-            value_bytes: machine.get_records().get_value_bytes() as u32,
+            value_bytes: machine.get_byte_count() as u32,
             sequence: member.committed_sequence,
             height: member.committed_height,
             slots: machine.get_slots().iter().map(get_progress).collect(),
@@ -111,7 +117,10 @@ impl CommittedState {
         prefetch_records(&self.records, MAX_PREFETCH_BYTES);
         prefetch_records(records, MAX_PREFETCH_BYTES);
         let transaction_count = sequence - self.sequence;
-        let change = Change { base: &self.records, current: records, transaction_count };
+        let (key_changes, sources) = machine.compare_keys(&self.keys, self.sequence).unzip();
+        let mut base = Cow::Borrowed(&self.records);
+        sources.iter().for_each(|sources| base.to_mut().select_records(sources));
+        let change = Change { base: &base, current: records, transaction_count };
         let (delta, model) = modeler.encode_delta(change, budget);
         let mut slots: Vec<_> = (machine.get_slots().iter().enumerate())
             .filter_map(|(position, slot)| slot.compute_update(self.get_slot_progress(position)))
@@ -124,6 +133,7 @@ impl CommittedState {
             slots,
             checksum: truncate_checksum(records.compute_checksum()),
             ending: machine.get_ending().cloned(),
+            key_changes,
             model,
             delta,
         };
@@ -132,11 +142,16 @@ impl CommittedState {
             None => PendingRecords::Delta(checkpoint.delta.clone()),
             Some(_) => PendingRecords::Copy(Box::new(records.to_compact())),
         };
-        let state = PendingState { records, sequence, slots };
+        let keys = sources.map(|sources| Box::new((machine.get_keys().clone(), sources)));
+        let state = PendingState { records, keys, sequence, slots };
         (checkpoint, state)
     }
 
     pub fn commit_state(&mut self, state: PendingState, height: Height) {
+        if let Some((keys, sources)) = state.keys.map(|keys| *keys) {
+            self.records.select_records(&sources);
+            self.keys = keys;
+        }
         match state.records {
             PendingRecords::Delta(delta) => {
                 prefetch_records(&self.records, delta.len() * PREFETCH_RATIO);
@@ -145,7 +160,7 @@ impl CommittedState {
             }
             PendingRecords::Copy(records) => self.records = *records,
         }
-        self.value_bytes = self.records.get_value_bytes() as u32;
+        self.value_bytes = (self.records.get_value_bytes() + self.keys.get_named_bytes()) as u32;
         (self.sequence, self.slots, self.height) = (state.sequence, state.slots, height);
     }
 }

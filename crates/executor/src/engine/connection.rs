@@ -66,7 +66,7 @@ impl MessageKind {
     #[inline(always)]
     pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
         match message {
-            ExecutorResponse::Update { writes, .. } => {
+            ExecutorResponse::Update { writes, .. } | ExecutorResponse::Addition { writes, .. } => {
                 Self::Update { cost: get_update_cost(writes) }
             }
             ExecutorResponse::Committed { .. } => Self::Watermark,

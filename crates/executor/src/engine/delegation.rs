@@ -43,7 +43,7 @@ pub(super) struct Delegation {
 impl Delegation {
     pub fn new(state: MemberState, committed: CommittedState, terms: Terms) -> Self {
         let MemberState { machine, assignment, owner } = state;
-        let value_bytes = machine.get_records().get_value_bytes() as u32;
+        let value_bytes = machine.get_byte_count() as u32;
         Self {
             machine,
             committed,
@@ -65,7 +65,7 @@ impl Delegation {
 
     #[inline]
     pub fn get_value_bytes(&self) -> usize {
-        self.machine.get_records().get_value_bytes()
+        self.machine.get_byte_count()
     }
 
     #[inline]
@@ -76,7 +76,10 @@ impl Delegation {
 
     /// Estimates the work of sending a snapshot, in bytes.
     pub fn count_snapshot_bytes(&self) -> usize {
-        SNAPSHOT_BYTES + self.get_value_bytes() + size_of_val(self.machine.get_version_buffer())
+        SNAPSHOT_BYTES
+            + self.machine.get_keys().get_keys().get_text_bytes()
+            + self.get_value_bytes()
+            + size_of_val(self.machine.get_version_buffer())
     }
 
     /// Starts translating the addresses that a checkpoint reads.

@@ -6,8 +6,9 @@ use std::ops::{Index, IndexMut};
 use leasehold_machine::{Applied, DelegationMachine, SlotPosition, Submission, Transition};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
-    Budget, DelegationNumber, Ending, Error, Grant, Height, LeaseId, PrincipalId, PromotedMember,
-    RecordCredit, Terms, Time, check_credits, check_limit, count_grant_bytes, iterate_credits,
+    AdditionEntry, Budget, DelegationNumber, Ending, Error, Grant, Height, KeyAddition,
+    KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, Terms, Time,
+    check_credits, check_limit, count_grant_bytes, iterate_credits,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -124,8 +125,20 @@ impl Delegations {
     }
 
     /// Completes `insert_promoted` with the committed state. Returns `index`.
-    pub fn install_base(&mut self, index: DelegationIndex, grant: Grant) -> DelegationIndex {
+    pub fn install_base(
+        &mut self,
+        index: DelegationIndex,
+        grant: Grant,
+        now: Time,
+    ) -> DelegationIndex {
         let delegation = &mut self.table[index];
+        // The predecessor may have released or declined keys, which are waiting to be unlocked.
+        if let Some((changes, _)) = delegation.machine.compare_keys(&grant.keys, grant.sequence)
+            && (!changes.released.is_empty()
+                || changes.addition_count > grant.keys.get_addition_count())
+        {
+            self.schedule.request_unlock(index, now);
+        }
         let usage = delegation.get_usage();
         delegation.committed.install_base(grant, &delegation.machine);
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
@@ -173,6 +186,25 @@ impl Delegations {
             budget,
             write_prefixes,
         }
+    }
+
+    /// Applies the delegation's next addition. The ledger has its records, so it needs a checkpoint
+    /// only to unlock them if they do not fit.
+    pub fn apply_addition<'a>(
+        &mut self,
+        index: DelegationIndex,
+        addition: &KeyAddition,
+        buffer: &'a mut Vec<u8>,
+        now: Time,
+    ) -> Option<AdditionEntry<'a>> {
+        let delegation = &mut self.table[index];
+        let (usage, max_bytes) = (delegation.get_usage(), self.budget.get_max_delegation_bytes());
+        let entry = delegation.machine.apply_addition(addition, max_bytes, buffer)?;
+        self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
+        if entry.writes.is_empty() {
+            self.schedule.request_unlock(index, now);
+        }
+        Some(entry)
     }
 
     /// Stops applying to a delegation, and schedules its final checkpoint.
@@ -227,17 +259,21 @@ impl Delegations {
         delegations.for_each(|delegation| delegation.committed.prefetch_pages());
     }
 
+    /// Returns the log entry, if the checkpoint unlocked released keys.
     pub fn commit_checkpoint(
         &mut self,
         index: DelegationIndex,
         state: PendingState,
         height: Height,
-    ) {
+    ) -> Option<LogEntry<'static>> {
         let delegation = &mut self.table[index];
         let usage = delegation.get_usage();
         delegation.committed.commit_state(state, height);
+        let entry =
+            delegation.machine.complete_releases(delegation.committed.get_watermark(None).sequence);
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
         self.schedule.finish_checkpoint(index, true);
+        entry
     }
 }
 
@@ -266,7 +302,7 @@ impl DelegationWriter<'_> {
             self.check_final_credits(submission.operations)?;
         }
         let Delegation { machine, committed, changes, owner, granted_bytes, .. } = self.delegation;
-        let old_bytes = machine.get_records().get_value_bytes();
+        let old_bytes = machine.get_byte_count();
         let get_usage =
             |applied_bytes| Usage { applied_bytes, committed_bytes: committed.get_value_bytes() };
         let check_size = |new_bytes| {
@@ -283,7 +319,7 @@ impl DelegationWriter<'_> {
             )
         };
         let applied = machine.apply_transaction(transition, slot, submission, check_size)?;
-        let new_bytes = machine.get_records().get_value_bytes();
+        let new_bytes = machine.get_byte_count();
         if new_bytes != old_bytes {
             self.capacity.update_usage(*owner, get_usage(old_bytes), get_usage(new_bytes));
         }
@@ -294,6 +330,9 @@ impl DelegationWriter<'_> {
                 now,
             );
         }
+        if machine.has_just_released() {
+            self.schedule.request_unlock(self.index, now);
+        }
         if applied.entry.result.is_some() {
             self.schedule.raise_urgency(self.index, Urgency::Final);
         }
@@ -302,7 +341,8 @@ impl DelegationWriter<'_> {
 
     /// A credit must not fail on the ledger, so its permission and its size are checked here.
     #[inline(never)]
-    fn check_final_credits(&self, operations: &[u8]) -> Result<(), Error> {
+    fn check_final_credits(&self, transaction: &[u8]) -> Result<(), Error> {
+        let (_, operations) = KeyPreamble::split(transaction)?;
         let delegation = &*self.delegation;
         let prefixes = self.write_prefixes.get(&delegation.owner).map_or(&[][..], Vec::as_slice);
         let may_write = |key: &str| prefixes.iter().any(|prefix| key.starts_with(prefix));
@@ -311,7 +351,7 @@ impl DelegationWriter<'_> {
             return Ok(());
         }
         // An operation adds at most four times its own size to the values.
-        let value_bytes = (delegation.get_value_bytes() + 4 * operations.len())
+        let value_bytes = (delegation.get_value_bytes() + 4 * transaction.len())
             .min(self.budget.get_max_delegation_bytes());
         let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
         self.budget.check_final_credits(value_bytes, credit_bytes, credit_count)

@@ -2,8 +2,8 @@
 
 use leasehold_protocol::wire::{CloseReason, LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
-    Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
-    TransactionId,
+    Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, LogEntry, NodeIndex, NodeRole,
+    Time, TransactionId,
 };
 
 use super::checkpointer::{Checkpointer, CommitContext};
@@ -178,6 +178,9 @@ impl Engine {
                     self.channels.recheck_tokens(&mut self.delegations, index, height);
                 }
             }
+            LeaseEvent::KeysAdded { number, additions } => {
+                self.voters.loader.add_addition(height, number, additions);
+            }
             LeaseEvent::Revoked(number) => {
                 self.voters.loader.mark_revoked(number);
                 if let Some(index) = self.delegations.find_index(number) {
@@ -269,7 +272,7 @@ impl Engine {
         while work_bytes < SLICE_BYTES
             && let Some(loaded) = self.voters.loader.poll_loaded()
         {
-            work_bytes += EVENT_BYTES + self.add_delegation(loaded, now);
+            work_bytes += EVENT_BYTES + self.apply_loaded(loaded, now);
         }
         self.voters.continue_transfers(now);
         match self.voters.loader.count_loads() {
@@ -279,20 +282,34 @@ impl Engine {
     }
 
     /// Returns the work in bytes.
-    fn add_delegation(&mut self, Loaded { grant, terms, is_revoked }: Loaded, now: Time) -> usize {
-        let value_bytes = grant.records.get_value_bytes();
-        let number = grant.assignment.number;
-        let index = match self.delegations.find_index(number) {
-            Some(promoted) => self.delegations.install_base(promoted, grant),
-            None => self.delegations.insert_grant(grant, terms),
-        };
-        self.join_group(number, index, now);
-        if is_revoked {
-            self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
-        } else if terms.end_height <= self.feed.get_height() {
-            self.delegations.end_delegation(index, Ending::TimedOut, Urgency::Final);
+    fn apply_loaded(&mut self, loaded: Loaded, now: Time) -> usize {
+        let Loaded { number, grant, is_revoked, additions } = loaded;
+        let mut work_bytes = grant.as_ref().map_or(0, |(grant, _)| grant.records.get_value_bytes());
+        if let Some((grant, terms)) = grant {
+            let index = match self.delegations.find_index(number) {
+                Some(promoted) => self.delegations.install_base(promoted, grant, now),
+                None => self.delegations.insert_grant(grant, terms),
+            };
+            self.join_group(number, index, now);
+            if is_revoked {
+                self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
+            } else if terms.end_height <= self.feed.get_height() {
+                self.delegations.end_delegation(index, Ending::TimedOut, Urgency::Final);
+            }
         }
-        value_bytes
+        let Some(index) = self.delegations.find_index(number) else { return work_bytes };
+        let buffer = &mut Vec::new();
+        for (number, addition) in &additions {
+            // A promoted standby may have it from the log.
+            if *number > self.delegations[index].machine.get_keys().get_addition_count()
+                && let Some(entry) = self.delegations.apply_addition(index, addition, buffer, now)
+            {
+                self.channels.replicate_entry(&self.delegations[index], LogEntry::Addition(entry));
+                work_bytes += entry.writes.len();
+                self.channels.publish_addition(&mut self.delegations, index, &entry);
+            }
+        }
+        work_bytes
     }
 
     pub(super) fn remove_delegation(&mut self, index: DelegationIndex, reason: &CloseReason) {
@@ -326,7 +343,11 @@ impl Engine {
                 self.delegations.schedule.finish_checkpoint(sent.index, false);
             } else {
                 self.counters.committed_checkpoints += 1;
-                self.delegations.commit_checkpoint(sent.index, sent.state, height);
+                if let Some(entry) =
+                    self.delegations.commit_checkpoint(sent.index, sent.state, height)
+                {
+                    self.channels.replicate_entry(&self.delegations[sent.index], entry);
+                }
                 self.channels.announce_watermark(&mut self.delegations, sent.index);
             }
         }

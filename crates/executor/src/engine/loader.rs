@@ -1,4 +1,4 @@
-//! Reads the state of new delegations from a voter.
+//! Reads the state of new delegations, and the keys that are added to them, from a voter.
 //!
 //! The feed only announces a grant. Its state follows on the same connection, in ranges that this
 //! side requests within a window, so it delays a block by a bounded time on a link of any speed.
@@ -9,7 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::{INITIAL_INTAKE_BYTES, MAX_GRANT_READ_BYTES};
 use leasehold_protocol::wire::{RequestId, decode_value};
-use leasehold_protocol::{DelegationNumber, Grant, GrantNotice, GrantRange, Height, Terms, Time};
+use leasehold_protocol::{
+    AdditionNotice, DelegationNumber, Error, Grant, GrantNotice, GrantRange, Height, KeyAddition,
+    Terms, Time,
+};
 
 use super::flow_window::FlowWindow;
 
@@ -28,20 +31,56 @@ struct QueueKey {
     number: DelegationNumber,
 }
 
+/// Reads one delegation's grant or additions, one after the other.
 struct Load {
     key: QueueKey,
-    terms: Terms,
-    /// The start of the grant's encoding.
+    /// That of the grant, with the feed's events since. `None` for additions alone.
+    notice: Option<GrantNotice>,
+    announced: AdditionNotice,
+    /// The number of the addition that is being read, or 0 for the grant.
+    addition: u32,
+    /// The start of its encoding.
     received: Vec<u8>,
     /// Where the next range starts, or `GrantRange::END` if the last one has been requested.
     next_offset: u32,
+    grant: Option<Grant>,
+    additions: Vec<(u32, KeyAddition)>,
 }
 
-/// A delegation whose state has arrived, with the feed's events since its grant.
+impl Load {
+    fn new(
+        key: QueueKey,
+        notice: Option<GrantNotice>,
+        announced: AdditionNotice,
+        addition: u32,
+    ) -> Self {
+        let (received, additions) = (Vec::new(), Vec::new());
+        Self { key, notice, announced, addition, received, next_offset: 0, grant: None, additions }
+    }
+
+    /// Decodes what has been received, and moves on to the next addition.
+    fn decode_received(&mut self) -> Result<(), Error> {
+        let encoding = std::mem::take(&mut self.received);
+        if self.addition == 0 {
+            self.addition = self.grant.insert(decode_value(&encoding)?).keys.get_addition_count();
+        } else {
+            self.additions.push((self.addition, decode_value(&encoding)?));
+        }
+        (self.addition, self.next_offset) = (self.addition + 1, 0);
+        self.key.byte_count = self.announced.byte_count;
+        Ok(())
+    }
+}
+
+/// What has arrived for one delegation. A grant comes with all additions that were announced, so
+/// that a replay finds its keys.
 pub(super) struct Loaded {
-    pub grant: Grant,
-    pub terms: Terms,
+    pub number: DelegationNumber,
+    /// The terms, and whether it is revoked, reflect the feed's events since the grant.
+    pub grant: Option<(Grant, Terms)>,
     pub is_revoked: bool,
+    /// With their numbers, which ascend.
+    pub additions: Vec<(u32, KeyAddition)>,
 }
 
 /// Lives as long as one lease.
@@ -51,8 +90,8 @@ pub(super) struct Loader {
     /// The loads that have ranges left to request.
     queue: BTreeSet<QueueKey>,
     requests: VecDeque<(RequestId, Vec<GrantRange>)>,
-    /// The loads that have their whole encoding.
-    completed: VecDeque<DelegationNumber>,
+    /// The loads that have the whole encoding of this `Load::addition`.
+    completed: VecDeque<(DelegationNumber, u32)>,
     /// The loads that a voter had no state for. The next block ends them, or queues them again.
     failed: Vec<DelegationNumber>,
     /// The sums of `GrantNotice::byte_count` over all notices, and over those no longer in `loads`.
@@ -101,15 +140,33 @@ impl Loader {
     }
 
     pub fn add_grant(&mut self, height: Height, notice: GrantNotice) {
-        let GrantNotice { number, terms, byte_count, .. } = notice;
+        let GrantNotice { number, byte_count, additions, .. } = notice;
         let key = QueueKey { is_unrevoked: true, height, byte_count, number };
-        self.loads.insert(number, Load { key, terms, received: Vec::new(), next_offset: 0 });
+        self.loads.insert(number, Load::new(key, Some(notice), additions, 0));
         self.queue.insert(key);
         self.granted_bytes += u64::from(byte_count);
     }
 
+    /// Reads the last announced addition, after whatever is being read already.
+    pub fn add_addition(
+        &mut self,
+        height: Height,
+        number: DelegationNumber,
+        announced: AdditionNotice,
+    ) {
+        if let Some(load) = self.loads.get_mut(&number) {
+            load.announced = announced;
+        } else {
+            let key =
+                QueueKey { is_unrevoked: true, height, byte_count: announced.byte_count, number };
+            self.loads.insert(number, Load::new(key, None, announced, announced.count));
+            self.queue.insert(key);
+        }
+    }
+
     pub fn set_terms(&mut self, number: DelegationNumber, terms: Terms) {
-        self.loads.entry(number).and_modify(|load| load.terms = terms);
+        let notice = self.loads.get_mut(&number).and_then(|load| load.notice.as_mut());
+        notice.into_iter().for_each(|notice| notice.terms = terms);
     }
 
     pub fn mark_revoked(&mut self, number: DelegationNumber) {
@@ -126,7 +183,7 @@ impl Loader {
     fn remove_load(&mut self, number: DelegationNumber) -> Option<Load> {
         let load = self.loads.remove(&number)?;
         self.queue.remove(&load.key);
-        self.loaded_bytes += u64::from(load.key.byte_count);
+        self.loaded_bytes += load.notice.map_or(0, |notice| notice.byte_count.into());
         Some(load)
     }
 
@@ -167,7 +224,12 @@ impl Loader {
                 load.next_offset = GrantRange::END;
                 self.queue.pop_first();
             }
-            ranges.push(GrantRange { number: key.number, start, end: load.next_offset });
+            ranges.push(GrantRange {
+                number: key.number,
+                addition: load.addition,
+                start,
+                end: load.next_offset,
+            });
         }
         ranges.first()?;
         self.window.record_transfer(id, byte_count as usize, now);
@@ -181,8 +243,9 @@ impl Loader {
         };
         self.window.record_answer(id, now);
         let parts = parts.into_iter().chain(std::iter::repeat(None));
-        for (GrantRange { number, start, end }, part) in ranges.into_iter().zip(parts) {
-            let Some(load) = self.loads.get_mut(&number) else { continue };
+        for (GrantRange { number, addition, start, end }, part) in ranges.into_iter().zip(parts) {
+            let load = self.loads.get_mut(&number).filter(|load| load.addition == addition);
+            let Some(load) = load else { continue };
             match part {
                 None => self.failed.push(number),
                 // An earlier range failed, or a retry has already supplied this one.
@@ -191,23 +254,31 @@ impl Loader {
                     load.received.extend_from_slice(&bytes);
                     if bytes.len() < (end - start) as usize {
                         self.queue.remove(&load.key);
-                        self.completed.push_back(number);
+                        self.completed.push_back((number, addition));
                     }
                 }
             }
         }
     }
 
-    /// Decodes the next complete grant.
+    /// Returns the next load that is complete.
     pub fn poll_loaded(&mut self) -> Option<Loaded> {
         loop {
-            let number = self.completed.pop_front()?;
-            let Some(load) = self.loads.get_mut(&number) else { continue };
-            match decode_value(&std::mem::take(&mut load.received)) {
-                Ok(grant) => {
-                    let load = self.remove_load(number)?;
-                    let is_revoked = !load.key.is_unrevoked;
-                    return Some(Loaded { grant, terms: load.terms, is_revoked });
+            let (number, addition) = self.completed.pop_front()?;
+            let load = self.loads.get_mut(&number).filter(|load| load.addition == addition);
+            let Some(load) = load else { continue };
+            self.queue.remove(&load.key);
+            match load.decode_received() {
+                Ok(()) if load.addition <= load.announced.count => _ = self.queue.insert(load.key),
+                Ok(()) => {
+                    let Load { key, notice, grant, additions, .. } = self.remove_load(number)?;
+                    let grant = grant.zip(notice.map(|notice| notice.terms));
+                    return Some(Loaded {
+                        number,
+                        grant,
+                        is_revoked: !key.is_unrevoked,
+                        additions,
+                    });
                 }
                 Err(error) => {
                     tracing::error!(%number, %error, "cannot decode a grant");

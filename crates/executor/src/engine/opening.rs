@@ -104,7 +104,8 @@ impl Opening<'_> {
         let connection = &mut connections[self.connection];
         let verified = tokens.verify_token(connection, &self.open.token, work_bytes)?;
         let delegation = &self.delegations[index];
-        let (keys, claim) = (delegation.machine.get_keys().get_keys(), self.open.writer.as_ref());
+        let (keys, claim) =
+            (delegation.machine.get_keys().get_original_keys(), self.open.writer.as_ref());
         let rule_count = verified.token.access.get_scope().map_or(0, |scope| scope.rules.len());
         let snapshot_bytes = delegation.count_snapshot_bytes();
         *work_bytes += snapshot_bytes + rule_count * keys.len() * RULE_KEY_BYTES;
@@ -139,7 +140,6 @@ impl Opening<'_> {
             Channel { delegation: index, slot, authorization, window: Window::default(), gate };
         self.channels.bind_channel(delegation, address, channel, is_subscribed);
         let opened = Box::new(Opened {
-            keys: delegation.machine.get_keys().clone(),
             snapshot: delegation.machine.take_snapshot(),
             watermark: delegation.committed.get_watermark(slot),
             writer,

@@ -168,6 +168,14 @@ impl Schedule {
         self.is_demand_stale = true;
     }
 
+    /// Requests an explicit checkpoint that unlocks keys. Locking them cost a ledger transaction, so
+    /// it needs no rate limit.
+    pub fn request_unlock(&mut self, index: DelegationIndex, now: Time) {
+        self.mark_changed(index, 0, now);
+        self.entries[index].explicit_refill_at = now;
+        self.request_explicit(index, now);
+    }
+
     pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
         self.entries[index].milliwrites = milliwrites;
     }

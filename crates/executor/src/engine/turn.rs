@@ -294,7 +294,7 @@ fn admit_submission(
         operations: submission.operations,
         is_finish: submission.result.is_some(),
         records: machine.get_records(),
-        keys: machine.get_keys().get_keys(),
+        keys: machine.get_keys(),
         max_value_bytes: writer.budget.get_max_delegation_bytes(),
     };
     channel.authorization.admit_transaction(&mut tokens.limiter, &proposal, now)

@@ -368,6 +368,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        prefixes: Default::default(),
     }
 }
 

@@ -12,9 +12,7 @@ use crate::fixture::*;
 /// Allows `Put` on the record `m/{index}`, with the default limits.
 fn create_scope(index: usize) -> Scope {
     let key = format!("m/{index}");
-    TokenOptions::from_rules([Rule::put(key.clone())])
-        .to_scope(&KeyList::new([key]).unwrap())
-        .unwrap()
+    TokenOptions::from_rules([Rule::put(key.clone())]).to_scope().unwrap()
 }
 
 fn create_player_open(assignment: Assignment, slot: SlotIndex, scope: Scope) -> Open {

@@ -14,8 +14,8 @@ const MIN_ENCODING_FRACTION: usize = 4;
 pub struct Transfers {
     /// The first parts of one commit.
     commit: Option<(RequestId, Vec<u8>)>,
-    /// The encoding of a grant whose last range has not been read.
-    grant: Option<(DelegationNumber, Bytes)>,
+    /// The encoding of a grant or an addition whose last range has not been read.
+    grant: Option<((DelegationNumber, u32), Bytes)>,
 }
 
 impl Transfers {
@@ -44,18 +44,19 @@ impl Transfers {
         ranges: &[GrantRange],
     ) -> Vec<Option<Bytes>> {
         let mut work_bytes = 0;
-        let read_range = |&GrantRange { number, start, end }| {
+        let read_range = |&GrantRange { number, addition, start, end }| {
             if work_bytes >= MAX_GRANT_READ_BYTES {
                 return None;
             }
             let encoding = match self.grant.take() {
-                Some((cached, encoding)) if cached == number => encoding,
-                _ => encode_value(&state.find_grant(lease, number)?).into(),
+                Some((cached, encoding)) if cached == (number, addition) => encoding,
+                _ if addition == 0 => encode_value(&state.find_grant(lease, number)?).into(),
+                _ => encode_value(state.find_addition(lease, number, addition)?).into(),
             };
             let [start, end] = [start, end].map(|offset| encoding.len().min(offset as usize));
             let part = encoding.slice(start.min(end)..end);
             work_bytes += part.len().max(encoding.len() / MIN_ENCODING_FRACTION);
-            self.grant = (end < encoding.len()).then_some((number, encoding));
+            self.grant = (end < encoding.len()).then_some(((number, addition), encoding));
             Some(part)
         };
         ranges.iter().map(read_range).collect()

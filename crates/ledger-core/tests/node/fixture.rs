@@ -44,6 +44,7 @@ pub fn create_delegate(name: &str) -> Body {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        prefixes: Default::default(),
     })
 }
 

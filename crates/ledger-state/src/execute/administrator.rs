@@ -94,7 +94,7 @@ impl PendingBlock {
     fn revoke_if_forbidden(&mut self, number: DelegationNumber) -> usize {
         let row = self.get_row(number);
         let principal = self.state.get_principal(row.lineage.owner);
-        let comparison_count = row.lineage.keys.len() * principal.permissions.len();
+        let comparison_count = row.lineage.count_keys() * principal.permissions.len();
         if row.is_active()
             && (principal.keys.is_empty() || row.lineage.find_forbidden_key(principal).is_some())
         {

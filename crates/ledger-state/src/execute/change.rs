@@ -10,13 +10,14 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::State;
+use crate::delegation::Delegation;
 use crate::records::{RecordView, RecordWrite, collect_values, unpack_version};
 
 /// An outcome is retained for a day, so it names no more changed keys than one write pays for.
 const MAX_CONFLICT_KEYS: usize = leasehold_protocol::limits::ITEMS_PER_WRITE as usize;
 
 /// The keys that a transaction takes from each resumable delegation.
-type Conflicts = BTreeMap<DelegationNumber, Vec<String>>;
+pub(super) type Conflicts = BTreeMap<DelegationNumber, Vec<String>>;
 
 /// Operations that the signer is permitted to run.
 pub(super) struct Change<'a> {
@@ -62,17 +63,11 @@ impl<'a> Change<'a> {
         (0..self.locked_count).chain(self.list_unlocked_writes().iter().copied())
     }
 
-    fn find_conflicts(&self, views: &[RecordView<'_>]) -> Result<Conflicts, Error> {
+    pub fn find_conflicts(&self, views: &[RecordView<'_>]) -> Result<Conflicts, Error> {
         let mut conflicts = Conflicts::new();
         for index in self.iterate_taken() {
-            let Some(holder) = views[usize::from(index)].holder else { continue };
-            let (key, delegation) = (self.keys.get_key(index), holder.get_number());
-            if holder.is_locking() {
-                return Err(Error::Delegated { key: key.to_owned(), delegation });
-            }
-            if holder.is_resumable() {
-                let keys = conflicts.entry(delegation).or_default();
-                keys.extend((keys.len() < MAX_CONFLICT_KEYS).then(|| key.to_owned()));
+            if let Some(holder) = views[usize::from(index)].holder {
+                add_conflict(&mut conflicts, holder, self.keys.get_key(index))?;
             }
         }
         Ok(conflicts)
@@ -90,6 +85,7 @@ impl<'a> Change<'a> {
         };
         let constraints = Constraints {
             keys: &KeyTable::new(self.keys.clone()),
+            binding: None,
             allows_overlapping_transfers: state.is_replaying_version_2(),
             allows_credits: true,
             has_version,
@@ -155,11 +151,37 @@ impl PendingBlock {
         }
     }
 
-    fn abandon_conflicts(&mut self, conflicts: Conflicts) {
+    pub(super) fn abandon_conflicts(&mut self, conflicts: Conflicts) {
         for (number, keys) in conflicts {
             self.abandon_delegation(number, AbandonCause::KeysChanged(keys));
         }
     }
+}
+
+/// Records that a transaction takes `key`, which may be a prefix, from `holder`.
+pub(super) fn add_conflict(
+    conflicts: &mut Conflicts,
+    holder: &Delegation,
+    key: &str,
+) -> Result<(), Error> {
+    let delegation = holder.get_number();
+    if holder.is_locking() {
+        return Err(Error::Delegated { key: key.to_owned(), delegation });
+    }
+    if holder.is_resumable() {
+        let keys = conflicts.entry(delegation).or_default();
+        keys.extend((keys.len() < MAX_CONFLICT_KEYS).then(|| key.to_owned()));
+    }
+    Ok(())
+}
+
+/// Returns the keys that the operations of a `Delegate` or an `AddKeys` index.
+pub(super) fn join_keys(locked: &KeyList, unlocked: &KeyList) -> Result<KeyList, Error> {
+    if unlocked.is_empty() {
+        return Ok(locked.clone());
+    }
+    let keys = KeyList::new(locked.iter().chain(unlocked.iter()))?;
+    keys.check_distinct().map(|()| keys)
 }
 
 pub(super) fn check_permission(

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::{
-    Body, Checkpoint, CheckpointResult, Ending, Error, Height, LeaseId, PrincipalId,
-    SignedTransaction, SlotState, SlotUpdate, check_credits, check_limit, iterate_credits,
+    Body, Checkpoint, CheckpointResult, Ending, Error, Height, LeaseId, PrincipalId, RecordIndex,
+    RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits, check_limit,
+    iterate_credits,
 };
 
 use super::PendingBlock;
+use super::key_changes::{KeyedResult, LockChanges, apply_keyed_checkpoint};
 use crate::State;
 use crate::contents::Contents;
 use crate::delegation::Delegation;
@@ -27,6 +29,7 @@ pub(super) struct PreparedCheckpoint {
     /// These are derived here so that storing the checkpoint reads neither row.
     pub previous_committed_height: Height,
     pub change: DelegationChange,
+    pub locks: Option<Box<LockChanges>>,
     /// The change of the values' total size in bytes.
     pub value_growth: i64,
     /// The owner, and the charges of the old and of the new row.
@@ -101,25 +104,32 @@ fn prepare_checkpoint(
         .ok_or(Error::StaleDelegation(checkpoint.delegation))?;
     check_progress(state, base, checkpoint)?;
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
-    let CheckpointResult { records, changed, checksum } =
-        state.decode_checkpoint(lease, checkpoint, &base.contents.to_record_set())?;
+    let decode = |records: &RecordSet| state.decode_checkpoint(lease, checkpoint, records);
+    let (lineage, contents, changed, locks) = match &checkpoint.key_changes {
+        Some(changes) => {
+            let KeyedResult { lineage, contents, changed, locks } =
+                apply_keyed_checkpoint(base, changes, version, decode)?;
+            (lineage, contents, changed, Some(Box::new(locks)))
+        }
+        None => {
+            let (contents, changed) = apply_delta(&base.contents, version, decode)?;
+            (base.lineage.clone(), contents, changed, None)
+        }
+    };
     check_limit(
         "the total size of the records in bytes",
-        records.get_value_bytes(),
+        contents.get_value_bytes() as usize,
         state.get_parameters().budget.get_max_delegation_bytes(),
     )?;
-    let contents = if changed.is_empty() {
-        base.contents.clone()
-    } else {
-        let mut versions: Arc<[PackedVersion]> = base.contents.get_versions()[..].into();
-        let new_versions = Arc::get_mut(&mut versions).expect("the copy is not shared");
-        changed.iter().for_each(|&index| new_versions[usize::from(index)] = version);
-        Contents::new(records, checksum, versions, |index| {
-            base.contents.find_shared(index).filter(|_| changed.binary_search(&index).is_err())
-        })
-    };
+    let key_count = contents.get_versions().len();
+    if iterate_credits(checkpoint.get_credits()).any(|it| usize::from(it.source) >= key_count) {
+        let number = checkpoint.delegation;
+        return Err(Error::Invalid(format!(
+            "the checkpoint of delegation {number} has a credit whose source is not one of its records"
+        )));
+    }
     let row = Delegation {
-        lineage: base.lineage.clone(),
+        lineage,
         executor: base.executor.clone(),
         sequence: checkpoint.get_sequence(),
         committed_height: state.get_height(),
@@ -137,21 +147,39 @@ fn prepare_checkpoint(
         row: row.into_shared(),
         previous_committed_height: base.committed_height,
         change,
+        locks,
     })
+}
+
+/// Also returns the indexes of the changed records.
+fn apply_delta(
+    base: &Contents,
+    version: PackedVersion,
+    decode: impl Fn(&RecordSet) -> Result<CheckpointResult, Error>,
+) -> Result<(Contents, Vec<RecordIndex>), Error> {
+    let CheckpointResult { records, changed, checksum } = decode(&base.to_record_set())?;
+    if changed.is_empty() {
+        return Ok((base.clone(), changed));
+    }
+    let mut versions: Arc<[PackedVersion]> = base.get_versions()[..].into();
+    let new_versions = Arc::get_mut(&mut versions).expect("the copy is not shared");
+    changed.iter().for_each(|&index| new_versions[usize::from(index)] = version);
+    let find_unchanged =
+        |index| base.find_shared(index).filter(|_| changed.binary_search(&index).is_err());
+    Ok((Contents::new(records, checksum, versions, find_unchanged), changed))
 }
 
 fn check_progress(state: &State, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {
     let Checkpoint { delegation, base_sequence, transaction_count, ending, .. } = checkpoint;
     let credits = checkpoint.get_credits();
+    let covers_addition = (checkpoint.key_changes.as_ref())
+        .is_some_and(|changes| changes.addition_count > row.lineage.table.get_addition_count());
     let problem = match ending {
         _ if *base_sequence != row.sequence => {
             format!("has base sequence {base_sequence}, but the ledger has {}", row.sequence)
         }
-        None if *transaction_count == 0 => "is not final and has no transaction".to_owned(),
-        _ if iterate_credits(credits)
-            .any(|it| usize::from(it.source) >= row.lineage.keys.len()) =>
-        {
-            "has a credit whose source is not one of its records".to_owned()
+        None if *transaction_count == 0 && !covers_addition => {
+            "is not final and has no transaction".to_owned()
         }
         Some(Ending::Finished { result } | Ending::FinishedWithCredits { result, .. }) => {
             check_credits(credits, |_| true)?;

@@ -57,7 +57,11 @@ pub(super) fn count_transaction_work(signed: &SignedTransaction) -> usize {
 
 /// Returns the work of copying the delegation's values back, rounded up.
 pub(super) fn count_release_work(row: &Delegation) -> usize {
-    row.lineage.keys.len() + (row.get_value_bytes() as usize).div_ceil(UNIT_BYTES)
+    count_record_work(row.lineage.count_keys(), row.get_value_bytes())
+}
+
+pub(super) fn count_record_work(key_count: usize, value_bytes: u64) -> usize {
+    key_count + (value_bytes as usize).div_ceil(UNIT_BYTES)
 }
 
 impl State {
@@ -127,18 +131,11 @@ impl PendingBlock {
             return 0;
         }
         let mut cursor = self.state.maps.records.create_cursor();
-        let values = row.contents.iterate_values().zip(row.contents.get_versions().iter());
         let payer = Some(row.lineage.owner);
-        let still_held =
-            row.lineage.keys.iter().zip(values).filter_map(|(key, (value, &version))| {
-                let (origin, _) = cursor.get_value(key.as_bytes()).and_then(decode_lock)?;
-                (origin == row.assignment.origin).then_some(RecordWrite {
-                    key,
-                    value,
-                    version,
-                    payer,
-                })
-            });
+        let still_held = row.iterate_records().filter_map(|(key, value, version)| {
+            let (origin, _) = cursor.get_value(key.as_bytes()).and_then(decode_lock)?;
+            (origin == row.assignment.origin).then_some(RecordWrite { key, value, version, payer })
+        });
         let still_held: Vec<_> = still_held.collect();
         self.state.store_records(&still_held);
         count_release_work(&row)

@@ -72,6 +72,9 @@ impl PendingBlock {
         self.state.delegations.insert_row(prepared.row);
         let (owner, old_charge, new_charge) = prepared.charges;
         self.state.charge_row(owner, old_charge, new_charge);
+        if let Some(locks) = prepared.locks {
+            self.store_lock_changes(&self.get_row(checkpoint.delegation), *locks);
+        }
         let Some(ending) = &checkpoint.ending else { return };
         let number = checkpoint.delegation;
         let is_revoked = self.state.is_revoked(number);

@@ -28,16 +28,18 @@ fn decode_balance(value: Option<&[u8]>) -> Option<u64> {
 }
 
 impl State {
-    /// Decodes refunds whose sources are among `keys`.
+    /// Decodes refunds whose sources are among `keys`, and that follow those of `origin`.
     pub(super) fn check_refunds(
         &self,
         owner: PrincipalId,
+        origin: Option<DelegationNumber>,
         keys: &KeyList,
         encoding: &[u8],
     ) -> Result<Vec<Refund>, Error> {
         let principal = self.get_principal(owner);
         let refund_count = check_credits(encoding, |key| principal.may_write(key))?;
-        check_limit("the number of refunds", refund_count, MAX_REFUNDS)?;
+        let earlier_count = origin.map_or(0, |origin| self.list_refunds(owner, origin).len());
+        check_limit("the number of refunds", earlier_count + refund_count, MAX_REFUNDS)?;
         let to_refund = |operation| match operation? {
             Operation::Credit { record, target, amount } if usize::from(record) < keys.len() => {
                 Ok(Refund { source: keys.get_key(record).into(), target: target.into(), amount })
@@ -87,7 +89,8 @@ impl PendingBlock {
         let owner = row.lineage.owner;
         for RecordCredit { source, target, amount } in iterate_credits(credits) {
             let is_allowed = self.state.get_principal(owner).may_write(target);
-            let key = if is_allowed { target } else { row.lineage.keys.get_key(source) };
+            let key =
+                if is_allowed { target } else { row.lineage.table.get_keys().get_key(source) };
             self.pay_credit(owner, key, amount);
         }
     }
@@ -118,6 +121,24 @@ impl PendingBlock {
         }
         for Refund { target, amount, .. } in refunds {
             self.pay_credit(owner, &target, amount);
+        }
+    }
+
+    /// Follows the unlocking of `key` by a checkpoint of `row`. Only a declined addition takes a
+    /// refund's source along, which then keeps its balance.
+    pub(super) fn settle_released_key(&mut self, row: &Delegation, key: &str) {
+        let (owner, origin) = (row.lineage.owner, row.assignment.origin);
+        let mut refunds = self.state.list_refunds(owner, origin);
+        if refunds.extract_if(.., |refund| refund.source == key).count() > 0 {
+            self.state.remove_charged(&ChargedMap::REFUNDS, &encode_refund_key(owner, origin));
+            self.declare_refunds(owner, origin, refunds);
+        }
+        if self.state.maps.held_credits.get_value(key.as_bytes()).is_some() {
+            self.state
+                .maps
+                .waiting_credits
+                .remove(&[&origin.0.to_be_bytes(), key.as_bytes()].concat());
+            self.retry_credits([key]);
         }
     }
 

@@ -212,6 +212,7 @@ impl PendingBlock {
         self.state.maps.owner_outcomes.insert_tuple(&[entry.owner.0.into(), cursor]);
         let due_height = height + OUTCOME_RETENTION_BLOCKS;
         self.schedule_task(Task::ForgetOutcome, due_height, &cursor.to_be_bytes());
+        self.state.remove_prefixes(&row.lineage.table);
         self.settle_delegation(row, outcome);
     }
 }

@@ -4,6 +4,7 @@
 //! undo and leaves no trace. The exception is in `take_records`: a transaction that fails after
 //! it has abandoned a delegation is in the block, with the error in its receipt.
 
+mod additions;
 mod administrator;
 mod change;
 mod checkpoint;
@@ -12,12 +13,14 @@ mod commit;
 mod credits;
 mod executor_names;
 mod group;
+mod key_changes;
 mod lease;
 mod life_cycle;
 mod models;
 mod names;
 mod owner;
 mod placement;
+mod prefixes;
 mod principal;
 mod quota;
 mod reassignment;
@@ -258,6 +261,7 @@ impl PendingBlock {
         match &transaction.body {
             Body::Write { keys, operations } => self.apply_write(signer, keys, operations),
             Body::Delegate(request) => self.apply_delegate(signer, request),
+            Body::AddKeys(request) => self.apply_add_keys(signer, request),
             Body::Extend(extensions) => Ok(self.apply_extend(signer, extensions)),
             Body::Revoke(numbers) => Ok(self.apply_revoke(signer, numbers)),
             Body::RevokeLease(lease) => self.apply_revoke_lease(signer, *lease),

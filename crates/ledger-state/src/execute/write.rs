@@ -4,19 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    Delegate, DelegationNumber, Effect, Error, KeyList, PrincipalId, RecordSet, Sequence, Terms,
-    check_limit,
+    Delegate, DelegationNumber, Effect, Error, KeyList, KeyTable, PrincipalId, RecordSet, Sequence,
+    Terms, check_limit,
 };
 
 use super::PendingBlock;
-use super::change::{Change, Evaluation, check_permission};
+use super::change::{Change, Evaluation, check_permission, join_keys};
 use super::cleanup::count_release_work;
 use super::placement::{PlacementRequest, Size};
 use crate::State;
 use crate::contents::Contents;
-use crate::delegation::{Delegation, Lineage};
+use crate::delegation::Delegation;
+use crate::lineage::{Lineage, compute_request_digest};
 use crate::records::{PackedVersion, RecordView, get_version_height};
 use crate::state::{NameEntry, encode_name};
+use crate::store::Digest;
 use crate::usage::ChargedMap;
 
 /// The records of a `Delegate` after its operations.
@@ -33,19 +35,31 @@ impl InitialRecords {
     fn new(
         state: &State,
         (change, views): (&Change<'_>, &[RecordView<'_>]),
-        locked_keys: &KeyList,
+        table: &KeyTable,
         version: PackedVersion,
     ) -> Result<Self, Error> {
         let evaluation = change.run_operations(state, views)?;
-        let views = &views[..locked_keys.len()];
-        let values = RecordSet::copy_values(evaluation.values.iter().take(views.len()));
+        let (keys, original_count) = (table.get_keys(), table.get_original_keys().len());
+        let mut views = views[..original_count].to_vec();
+        views.extend(state.read_views(keys.iter().skip(original_count)));
+        let mut values: Vec<_> = evaluation.values.iter().take(original_count).collect();
+        values.extend(views[original_count..].iter().map(|view| view.value));
+        let byte_count = values.iter().flatten().map(|value| value.len()).sum::<usize>()
+            + table.get_named_bytes();
         let max_bytes = state.get_parameters().budget.get_max_delegation_bytes();
-        check_limit("the total size of the records in bytes", values.get_value_bytes(), max_bytes)?;
-        let mut versions: Vec<_> = views.iter().map(|view| view.version).collect();
-        for &index in &change.written {
-            versions.get_mut(usize::from(index)).into_iter().for_each(|entry| *entry = version);
+        if byte_count > max_bytes {
+            let prefixes =
+                table.iterate_prefixes().map(|prefix| format!(", with the prefix {prefix:?},"));
+            let subject =
+                format!("the total size of the records in bytes{}", prefixes.collect::<String>());
+            check_limit(&subject, byte_count, max_bytes)?;
         }
-        let size = Size::new(locked_keys, values.get_value_bytes());
+        let values = RecordSet::copy_values(values.into_iter());
+        let mut versions: Vec<_> = views.iter().map(|view| view.version).collect();
+        for &index in change.written.iter().take_while(|&&it| usize::from(it) < original_count) {
+            versions[usize::from(index)] = version;
+        }
+        let size = Size::new(keys, values.get_value_bytes());
         let checksum = values.compute_checksum();
         let contents = Contents::new(values, checksum, versions.as_slice().into(), |index| {
             let view = &views[usize::from(index)];
@@ -53,7 +67,7 @@ impl InitialRecords {
             view.holder.filter(|_| is_unchanged)?.contents.find_shared(view.index)
         });
         Ok(Self {
-            transfers: count_transferred_bytes(views, &contents),
+            transfers: count_transferred_bytes(&views, &contents),
             evaluation,
             contents,
             size,
@@ -83,25 +97,36 @@ impl PendingBlock {
         owner: PrincipalId,
         request: &Delegate,
     ) -> Result<Effect, Error> {
-        let keys = &request.keys;
-        let lineage = Lineage::from((owner, request.name.clone(), keys.clone()));
+        let Delegate { name, keys, prefixes, .. } = request;
         let principal = self.state.get_principal(owner);
-        check_permission(principal, lineage.find_forbidden_key(principal))?;
-        if let Some(entry) = self.state.find_name(owner, &request.name) {
-            return self.repeat_delegate(&lineage, &entry);
+        check_permission(
+            principal,
+            keys.iter().chain(prefixes.iter()).find(|key| !principal.may_write(key)),
+        )?;
+        let request_digest = compute_request_digest(owner, name, keys, prefixes);
+        if let Some(entry) = self.state.find_name(owner, name) {
+            return self.repeat_delegate(name, request_digest, &entry);
         }
-        self.state.check_unused_name(owner, &request.name)?;
-        let all_keys = match request.unlocked_keys.is_empty() {
-            true => keys.clone(),
-            false => KeyList::new(keys.iter().chain(request.unlocked_keys.iter()))
-                .and_then(|all_keys| all_keys.check_distinct().map(|()| all_keys))?,
-        };
+        self.state.check_unused_name(owner, name)?;
+        let all_keys = join_keys(keys, &request.unlocked_keys)?;
         let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
-        let refunds = self.state.check_refunds(owner, keys, &request.refunds)?;
+        let refunds = self.state.check_refunds(owner, None, keys, &request.refunds)?;
+        let (table, mut conflicts) = self.state.claim_prefixes(request)?;
+        if !prefixes.is_empty() {
+            conflicts.append(&mut change.find_conflicts(&self.state.read_views(all_keys.iter()))?);
+        }
+        // An abandonment can create records under a prefix, so those are listed again after it.
+        if !conflicts.is_empty() {
+            let mut trial = Self::new(self.state.clone(), 0);
+            trial.abandon_conflicts(conflicts.clone());
+            trial.apply_delegate(owner, request)?;
+            self.abandon_conflicts(conflicts);
+            return self.apply_delegate(owner, request);
+        }
         let (placement, version) = (PlacementRequest::new(&request.placement), self.get_version());
         let (lease, InitialRecords { evaluation, contents, transfers, .. }) = self.take_records(
             &change,
-            |state, views| InitialRecords::new(state, (&change, views), keys, version),
+            |state, views| InitialRecords::new(state, (&change, views), &table, version),
             |block, records| Ok((block.choose_lease(&placement, None, records.size)?, records)),
         )?;
 
@@ -112,13 +137,14 @@ impl PendingBlock {
             }
         }
         let (assignment, executor) = self.assign_lease(lease, None);
-        self.state.store_locks(keys, assignment.origin);
+        self.state.store_locks(&table, assignment.origin);
+        self.state.insert_prefixes(&table, assignment.origin);
         let has_writes = !change.written.is_empty() || self.state.is_replaying_version_2();
         let entry =
-            NameEntry { origin: assignment.origin, lineage_digest: lineage.digest, has_writes };
+            NameEntry { origin: assignment.origin, lineage_digest: request_digest, has_writes };
         self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, &request.name), &entry);
         let row = Delegation {
-            lineage: Arc::new(lineage),
+            lineage: Arc::new(Lineage::new(owner, name.clone(), table.clone())),
             assignment,
             executor,
             terms: Terms {
@@ -142,14 +168,20 @@ impl PendingBlock {
         self.created_work += count_release_work(&row) + 1;
         self.start_delegation(row);
         self.declare_refunds(owner, assignment.origin, refunds);
+        self.retry_credits(table.get_keys().iter().skip(keys.len()));
         self.store_change(&change, &evaluation);
         Ok(Effect::Delegated { assignment, is_new: true })
     }
 
-    fn repeat_delegate(&self, lineage: &Lineage, entry: &NameEntry) -> Result<Effect, Error> {
+    fn repeat_delegate(
+        &self,
+        name: &str,
+        request_digest: Digest,
+        entry: &NameEntry,
+    ) -> Result<Effect, Error> {
         let delegation = self.state.find_latest_number(entry.origin);
-        if entry.lineage_digest != lineage.digest {
-            return Err(Error::NameConflict { name: lineage.name.clone(), delegation });
+        if entry.lineage_digest != request_digest {
+            return Err(Error::NameConflict { name: name.to_owned(), delegation });
         }
         let info = self.state.find_info(delegation, false).expect("a name goes with its last row");
         Ok(Effect::Delegated { assignment: info.assignment, is_new: false })
@@ -166,7 +198,7 @@ fn count_transferred_bytes(
     for (view, version) in views.iter().zip(contents.get_versions().iter()) {
         if let Some((holder, value)) = view.holder.zip(view.value)
             && contents.is_split()
-            && holder.contents.is_split()
+            && holder.contents.find_shared(view.index).is_some()
             && get_version_height(version) < holder.assignment.start_height
         {
             *byte_counts.entry(holder.get_number()).or_default() += value.len() as u32;

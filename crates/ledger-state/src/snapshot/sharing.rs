@@ -9,7 +9,8 @@ use leasehold_protocol::{Error, RecordSet};
 use serde::{Deserialize, Serialize};
 
 use crate::contents::{Contents, SharedValue, Values};
-use crate::delegation::{Delegation, Lineage};
+use crate::delegation::Delegation;
+use crate::lineage::Lineage;
 use crate::records::PackedVersion;
 
 #[derive(Serialize, Deserialize)]

@@ -70,6 +70,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        prefixes: Default::default(),
     }
 }
 
@@ -104,6 +105,7 @@ pub fn create_checkpoint(
         checksum: truncate_checksum(records.compute_checksum()),
         ending,
         delta: delta.into(),
+        key_changes: None,
     }
 }
 

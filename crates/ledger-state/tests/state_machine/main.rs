@@ -6,6 +6,7 @@ mod credits;
 mod fixture;
 mod groups;
 mod history;
+mod keys;
 mod life_cycle;
 mod migration;
 mod model;

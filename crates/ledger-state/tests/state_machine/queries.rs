@@ -64,7 +64,11 @@ fn delegations_and_outcomes_are_listed_by_owner() {
     let successor = ledger.resume_delegation(first.number).unwrap();
     let by_name = Query::DelegationByName { owner: OWNER_ID, name: "match".to_owned() };
     let keys = KeyList::new(["a", "b"]).ok();
-    let expected = DelegationInfo { keys, ..ledger.find_info(successor.number).unwrap() };
+    let expected = DelegationInfo {
+        prefixes: Some(KeyList::default()),
+        keys,
+        ..ledger.find_info(successor.number).unwrap()
+    };
     assert_eq!(ledger.answer_query(by_name), Answer::Delegations(vec![Some(expected)]));
 }
 

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Ending, ModelSlot, SlotUpdate};
+use super::{Checkpoint, Ending, KeyChanges, ModelSlot, SlotUpdate};
 use crate::{DelegationNumber, Sequence, SlotIndex};
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +43,12 @@ enum Progress {
         ending: Option<Ending>,
         model: ModelSlot,
     },
+    WithKeyChanges {
+        slots: Vec<SlotUpdate>,
+        ending: Option<Ending>,
+        model: Option<ModelSlot>,
+        key_changes: Box<KeyChanges>,
+    },
 }
 
 impl Progress {
@@ -67,6 +73,7 @@ impl Progress {
             Self::OneSlotWithModel { model, .. } | Self::GeneralWithModel { model, .. } => {
                 Some(model)
             }
+            Self::WithKeyChanges { model, .. } => model,
             Self::SoleWriter | Self::OneSlot { .. } | Self::General { .. } => None,
         }
     }
@@ -78,6 +85,12 @@ impl From<Checkpoint> for EncodedCheckpoint {
         let Checkpoint { delegation, base_sequence, transaction_count, checksum, delta, .. } =
             checkpoint;
         let progress = match (&checkpoint.slots[..], &checkpoint.ending) {
+            _ if let Some(key_changes) = checkpoint.key_changes => Progress::WithKeyChanges {
+                slots: checkpoint.slots,
+                ending: checkpoint.ending,
+                model: checkpoint.model,
+                key_changes,
+            },
             (&[SlotUpdate { slot: 0, count, new_epochs: None }], None) if sequence == count => {
                 Progress::SoleWriter
             }
@@ -98,6 +111,7 @@ impl From<EncodedCheckpoint> for Checkpoint {
         } = encoded;
         let update_slot = |slot, count| (vec![SlotUpdate { slot, count, new_epochs: None }], None);
         let model = encoded.progress.get_model();
+        let mut key_changes = None;
         let (slots, ending) = match encoded.progress {
             Progress::SoleWriter
             | Progress::SoleWriterWithFirstModel
@@ -109,8 +123,22 @@ impl From<EncodedCheckpoint> for Checkpoint {
             }
             Progress::General { slots, ending }
             | Progress::GeneralWithModel { slots, ending, .. } => (slots, ending),
+            Progress::WithKeyChanges { slots, ending, key_changes: changes, .. } => {
+                key_changes = Some(changes);
+                (slots, ending)
+            }
         };
-        Self { delegation, base_sequence, transaction_count, slots, checksum, ending, model, delta }
+        Self {
+            delegation,
+            base_sequence,
+            transaction_count,
+            slots,
+            checksum,
+            ending,
+            key_changes,
+            model,
+            delta,
+        }
     }
 }
 
@@ -131,6 +159,7 @@ mod tests {
                 slots: vec![SlotUpdate { slot, count, new_epochs: None }],
                 checksum: [1; 4],
                 ending,
+                key_changes: None,
                 model: None,
                 delta: Bytes::new(),
             };

@@ -2,11 +2,13 @@
 
 mod delta;
 mod encoding;
+mod key_changes;
 mod selection;
 mod table;
 
 use bytes::Bytes;
 pub use delta::{DeltaEncoder, apply_delta, apply_delta_in_place};
+pub use key_changes::{EncodedKey, KeyChanges};
 use serde::{Deserialize, Serialize};
 
 use crate::{DelegationNumber, Error, HolderRank, RecordIndex, RecordSet, Sequence, SlotIndex};
@@ -17,13 +19,15 @@ pub struct Checkpoint {
     pub delegation: DelegationNumber,
     /// Must equal the ledger's committed sequence.
     pub base_sequence: Sequence,
-    /// The new sequence less the base, which is shorter. Only a final checkpoint may have 0.
+    /// The new sequence less the base, which is shorter. Only a final checkpoint, and one that
+    /// covers an addition, may have 0.
     pub transaction_count: u64,
     /// The slots that changed since the base, in ascending order.
     pub slots: Vec<SlotUpdate>,
     /// `truncate_checksum` of the resulting records' checksum.
     pub checksum: [u8; 4],
     pub ending: Option<Ending>,
+    pub key_changes: Option<Box<KeyChanges>>,
     /// The model of the lease that `delta` is encoded with.
     pub model: Option<ModelSlot>,
     /// Without a model, the output of [`DeltaEncoder`].

@@ -69,6 +69,8 @@ pub enum Action {
         targets: KeySet,
         target_offset: u32,
     },
+    /// Takes the record out of the delegation.
+    Release,
 }
 
 /// The listed keys, and every key that starts with a listed prefix.
@@ -124,6 +126,10 @@ impl Rule {
 
     pub fn delete(keys: impl Into<KeySet>) -> Self {
         Self { keys: keys.into(), action: Action::Delete }
+    }
+
+    pub fn release(keys: impl Into<KeySet>) -> Self {
+        Self { keys: keys.into(), action: Action::Release }
     }
 
     pub fn increase(keys: impl Into<KeySet>) -> Self {

@@ -1,12 +1,11 @@
 //! How an application describes a writer's token. Every SDK and the command line use this.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Rule, Scope};
-use crate::{Error, KeyList, OperationKind};
+use crate::{Error, KeyList, OperationKind, check_key};
 
 /// What the holder of a writer's token may do. The default allows nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +45,8 @@ impl TokenOptions {
         Self { rules: rules.into_iter().collect(), ..Self::default() }
     }
 
-    /// Checks the options against the `keys` of a delegation.
-    pub fn to_scope(&self, keys: &KeyList) -> Result<Scope, Error> {
+    /// The keys need not be in the delegation yet.
+    pub fn to_scope(&self) -> Result<Scope, Error> {
         let rules = merge_rules(self.expand_operations()?.into_iter().chain(self.rules.clone()));
         if rules.is_empty() && !self.may_finish {
             return Err(Error::Invalid(
@@ -56,8 +55,7 @@ impl TokenOptions {
                     .to_owned(),
             ));
         }
-        let known_keys = keys.iter().collect();
-        rules.iter().try_for_each(|rule| check_rule(rule, &known_keys))?;
+        rules.iter().try_for_each(check_rule)?;
         let Self { may_finish, max_bytes, transactions_per_s, bytes_per_s, .. } = *self;
         if transactions_per_s == 0 || bytes_per_s == 0 {
             return Err(Error::Invalid(format!(
@@ -67,7 +65,7 @@ impl TokenOptions {
         }
         let scope = Scope { rules, may_finish, max_bytes, transactions_per_s, bytes_per_s };
         scope.check_limits()?;
-        scope.resolve_keys(keys).check_integer_fields(keys)?;
+        scope.resolve_keys(&KeyList::default()).check_integer_fields()?;
         Ok(scope)
     }
 
@@ -118,14 +116,12 @@ fn merge_rules(rules: impl Iterator<Item = Rule>) -> Vec<Rule> {
     merged
 }
 
-fn check_rule(rule: &Rule, known_keys: &HashSet<&str>) -> Result<(), Error> {
+fn check_rule(rule: &Rule) -> Result<(), Error> {
     for set in rule.iterate_key_sets() {
         if set.keys.is_empty() && set.prefixes.is_empty() {
             return Err(Error::Invalid("a token's rule lists no key and no prefix".to_owned()));
         }
-        if let Some(key) = set.keys.iter().find(|key| !known_keys.contains(key.as_str())) {
-            return Err(Error::Invalid(format!("key {key:?} is not in the delegation")));
-        }
+        set.keys.iter().try_for_each(|key| check_key(key))?;
     }
     match rule.action {
         Action::Patch { start, end } if start >= end => {

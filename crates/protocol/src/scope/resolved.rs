@@ -5,19 +5,24 @@ use std::collections::BTreeMap;
 use smallvec::{SmallVec, smallvec};
 
 use super::{Action, KeySet, Scope};
+use crate::limits::MAX_RECORDS;
 use crate::{
-    Error, KeyList, Operation, RecordIndex, RecordSet, check_limit, decode_operations,
-    integers_overlap,
+    Error, FIRST_NAMED_ID, KeyBinding, KeyIdentity, KeyList, KeyTable, Operation, RecordId,
+    RecordIndex, RecordSet, check_limit, decode_operations, integers_overlap,
 };
 
-/// Tokens cannot grow a delegation into this last fraction of its limit. With the default limit,
+/// Tokens cannot grow a delegation into this last fraction of its limits. With the default limit,
 /// it is one record of the maximum size.
 const OWNER_RESERVE_DIVISOR: usize = 8;
 
-/// A [`Scope`] whose keys are positions in one key list. Another list needs another resolution.
+/// What a record under an owned prefix counts toward `Scope::max_bytes`, besides its key and value.
+/// It keeps one token from taking most of the delegation's records.
+const CREATED_RECORD_BYTES: usize = 64;
+
+/// A [`Scope`] that is prepared for the original keys of one name.
 #[derive(Clone, Debug)]
 pub struct ResolvedScope {
-    rules: SmallVec<[(Bitmap, ResolvedAction); 1]>,
+    rules: SmallVec<[(Members, ResolvedAction); 1]>,
     max_bytes: usize,
 }
 
@@ -26,30 +31,47 @@ enum ResolvedAction {
     Patch { start: usize, end: usize },
     Put,
     Delete,
+    Release,
     Add { offset: u32, sign: i64 },
-    Transfer { offset: u32, targets: Bitmap, target_offset: u32 },
+    Transfer { offset: u32, targets: Members, target_offset: u32 },
 }
 
-/// One bit per record.
+/// A [`KeySet`] that answers for an original key without comparing text.
 #[derive(Clone, Debug)]
-struct Bitmap(SmallVec<[u64; 2]>);
+struct Members {
+    /// One bit per ID.
+    original: SmallVec<[u64; 2]>,
+    /// Its keys ascend.
+    set: Box<KeySet>,
+}
 
-impl Bitmap {
-    fn from_key_set(set: &KeySet, keys: &KeyList) -> Self {
-        let mut listed: Vec<&str> = set.keys.iter().map(String::as_str).collect();
-        listed.sort_unstable();
-        let mut words = smallvec![0; keys.len().div_ceil(64)];
-        for (index, key) in keys.iter().enumerate() {
-            let is_member = listed.binary_search(&key).is_ok()
-                || set.prefixes.iter().any(|prefix| key.starts_with(prefix));
-            words[index / 64] |= u64::from(is_member) << (index % 64);
+impl Members {
+    fn new(set: &KeySet, original_keys: &KeyList) -> Self {
+        let mut members = Self {
+            original: smallvec![0; original_keys.len().div_ceil(64)],
+            set: set.clone().into(),
+        };
+        members.set.keys.sort_unstable();
+        for (id, key) in original_keys.iter().enumerate() {
+            members.original[id / 64] |= u64::from(members.contains_text(key)) << (id % 64);
         }
-        Self(words)
+        members
     }
 
     #[inline]
-    fn contains(&self, record: RecordIndex) -> bool {
-        self.0.get(usize::from(record) / 64).is_some_and(|word| word >> (record % 64) & 1 == 1)
+    fn contains(&self, key: KeyIdentity<'_>) -> bool {
+        match key {
+            KeyIdentity::Original(id) => self
+                .original
+                .get(usize::from(id) / 64)
+                .is_some_and(|word| word >> (id % 64) & 1 == 1),
+            KeyIdentity::Named(key) => self.contains_text(key),
+        }
+    }
+
+    fn contains_text(&self, key: &str) -> bool {
+        self.set.keys.binary_search_by(|listed| listed.as_str().cmp(key)).is_ok()
+            || self.set.prefixes.iter().any(|prefix| key.starts_with(prefix))
     }
 }
 
@@ -62,60 +84,102 @@ impl Scope {
                 }
                 Action::Put => ResolvedAction::Put,
                 Action::Delete => ResolvedAction::Delete,
+                Action::Release => ResolvedAction::Release,
                 Action::Increase { offset } => ResolvedAction::Add { offset, sign: 1 },
                 Action::Decrease { offset } => ResolvedAction::Add { offset, sign: -1 },
                 Action::Transfer { offset, ref targets, target_offset } => {
-                    let targets = Bitmap::from_key_set(targets, keys);
+                    let targets = Members::new(targets, keys);
                     ResolvedAction::Transfer { offset, targets, target_offset }
                 }
             };
-            (Bitmap::from_key_set(&rule.keys, keys), action)
+            (Members::new(&rule.keys, keys), action)
         });
         ResolvedScope { rules: rules.collect(), max_bytes: self.max_bytes as usize }
     }
 }
 
 impl ResolvedScope {
-    /// Checks that the scope allows each of `operations`, and the size that they would give to
-    /// `records`. `max_value_bytes` is the delegation's limit.
-    pub fn check_operations(
+    /// Checks that the scope allows all of `transaction`, and the size that it would give to
+    /// `records`. `max_bytes` is the delegation's limit.
+    pub fn check_transaction(
         &self,
-        operations: &[u8],
+        transaction: &[u8],
         records: &RecordSet,
-        keys: &KeyList,
-        max_value_bytes: usize,
+        table: &KeyTable,
+        max_bytes: usize,
     ) -> Result<(), Error> {
-        let mut lengths = PendingLengths { records, changed: BTreeMap::new() };
-        for operation in decode_operations(operations) {
+        let binding = &KeyBinding::new(transaction, table, false)?;
+        let mut pending = PendingRecords { records, table, binding, lengths: BTreeMap::new() };
+        for operation in decode_operations(binding.operations) {
             let operation = operation?;
-            if !operation.is_guard() && !self.allows_operation(&operation) {
-                return Err(create_scope_error(&operation, keys));
+            if !operation.is_guard() && !self.allows_operation(&operation, &pending) {
+                return Err(create_scope_error(&operation, &pending));
             }
-            lengths.record_operation(&operation);
+            pending.record_operation(&operation)?;
         }
-        let Some(growth) = lengths.compute_growth() else { return Ok(()) };
-        let may_put = |&record: &RecordIndex| {
-            (self.rules.iter())
-                .any(|(set, action)| matches!(action, ResolvedAction::Put) && set.contains(record))
+        for &index in binding.get_released() {
+            let key = pending.identify_index(index);
+            if !self.iterate_actions(key).any(|action| matches!(action, ResolvedAction::Release)) {
+                let key = table.get_text(key);
+                return Err(Error::Unauthorized(format!(
+                    "the token does not allow releasing key {key:?}"
+                )));
+            }
+        }
+        pending
+            .compute_growth()
+            .map_or(Ok(()), |growth| self.check_growth(&pending, growth, max_bytes))
+    }
+
+    fn check_growth(
+        &self,
+        pending: &PendingRecords<'_, '_>,
+        growth: usize,
+        max_bytes: usize,
+    ) -> Result<(), Error> {
+        let PendingRecords { records, table, binding, .. } = pending;
+        let record_count = records.len() + binding.get_new_key_count();
+        let is_own = |&index: &RecordIndex| {
+            let (key, is_created) = (pending.identify_index(index), pending.is_created(index));
+            self.rules.iter().any(|(set, action)| match action {
+                ResolvedAction::Put => set.contains(key),
+                ResolvedAction::Add { .. } => is_created && set.contains(key),
+                ResolvedAction::Transfer { targets, .. } => {
+                    is_created && (set.contains(key) || targets.contains(key))
+                }
+                _ => false,
+            })
         };
-        let own_lengths = (0..records.len() as RecordIndex).filter(may_put);
+        let own_records = (0..record_count as RecordIndex).filter(is_own);
         check_limit(
             "the size in bytes of the records that the token may put, which its max_bytes limits,",
-            own_lengths.filter_map(|record| lengths.get_length(record)).sum(),
+            own_records.map(|index| pending.count_bytes(index, pending.get_length(index))).sum(),
             self.max_bytes,
         )?;
+        if binding.get_new_key_count() > 0 {
+            let subject = "the number of records to which a token may grow the delegation";
+            check_limit(subject, record_count, MAX_RECORDS - MAX_RECORDS / OWNER_RESERVE_DIVISOR)?;
+        }
         check_limit(
             "the total size in bytes to which a token may grow the records",
-            records.get_value_bytes() + growth,
-            max_value_bytes - max_value_bytes / OWNER_RESERVE_DIVISOR,
+            records.get_value_bytes() + table.get_named_bytes() + growth,
+            max_bytes - max_bytes / OWNER_RESERVE_DIVISOR,
         )
     }
 
     #[inline]
-    fn allows_operation(&self, operation: &Operation<'_>) -> bool {
-        let record = operation.get_header().1;
-        let mut rules = self.rules.iter().filter(|(set, _)| set.contains(record));
-        rules.any(|(_, action)| match (action, *operation) {
+    fn iterate_actions(&self, key: KeyIdentity<'_>) -> impl Iterator<Item = &ResolvedAction> {
+        self.rules.iter().filter(move |(set, _)| set.contains(key)).map(|(_, action)| action)
+    }
+
+    #[inline]
+    fn allows_operation(
+        &self,
+        operation: &Operation<'_>,
+        pending: &PendingRecords<'_, '_>,
+    ) -> bool {
+        let mut actions = self.iterate_actions(pending.identify_id(operation.get_header().1));
+        actions.any(|action| match (action, *operation) {
             (&ResolvedAction::Patch { start, end }, Operation::Patch { offset, bytes, .. }) => {
                 start <= offset as usize && bytes.len() as u64 + u64::from(offset) <= end as u64
             }
@@ -128,14 +192,17 @@ impl ResolvedScope {
             (
                 ResolvedAction::Transfer { offset: from, targets, target_offset: to },
                 Operation::Transfer { offset, target, target_offset, .. },
-            ) => (offset, target_offset) == (*from, *to) && targets.contains(target),
+            ) => {
+                (offset, target_offset) == (*from, *to)
+                    && targets.contains(pending.identify_id(target))
+            }
             _ => false,
         })
     }
 
     /// Refuses rules whose integers share only some bytes of a record. Moving an amount into one
     /// of them and out of the other would multiply it.
-    pub(super) fn check_integer_fields(&self, keys: &KeyList) -> Result<(), Error> {
+    pub(super) fn check_integer_fields(&self) -> Result<(), Error> {
         let mut fields = Vec::new();
         for (set, action) in &self.rules {
             match action {
@@ -147,8 +214,10 @@ impl ResolvedScope {
             }
         }
         fields.sort_by_key(|&(_, offset)| offset);
-        for (record, key) in (0..).zip(keys.iter()) {
-            let offsets = fields.iter().filter(|(set, _)| set.contains(record));
+        // Two sets that share any key share one that is listed, or the longer of two prefixes.
+        let sets = fields.iter().map(|(members, _)| &members.set);
+        for key in sets.flat_map(|set| set.keys.iter().chain(&set.prefixes)) {
+            let offsets = fields.iter().filter(|(set, _)| set.contains_text(key));
             let offsets: Vec<u32> = offsets.map(|&(_, offset)| offset).collect();
             if let Some(pair) = offsets.windows(2).find(|pair| integers_overlap(pair[0], pair[1])) {
                 return Err(Error::Invalid(format!(
@@ -163,56 +232,99 @@ impl ResolvedScope {
 }
 
 /// The lengths that records would have after some operations. `None` is an absent record.
-struct PendingLengths<'a> {
+struct PendingRecords<'a, 'b> {
     records: &'a RecordSet,
-    changed: BTreeMap<RecordIndex, Option<usize>>,
+    table: &'a KeyTable,
+    binding: &'a KeyBinding<'b>,
+    lengths: BTreeMap<RecordIndex, Option<usize>>,
 }
 
-impl PendingLengths<'_> {
-    fn get_length(&self, record: RecordIndex) -> Option<usize> {
-        let get_current = || self.records.get_value(record).map(<[u8]>::len);
-        self.changed.get(&record).copied().unwrap_or_else(get_current)
-    }
-
-    fn set_length(&mut self, record: RecordIndex, length: Option<usize>) {
-        if self.get_length(record) != length {
-            self.changed.insert(record, length);
-        }
-    }
-
-    fn create_integer(&mut self, record: RecordIndex) {
-        self.set_length(record, self.get_length(record).or(Some(size_of::<u64>())));
-    }
-
-    /// The records of `operation` must be in range, unless it is a guard.
+impl<'a> PendingRecords<'a, '_> {
+    /// An unknown ID is an original key that no rule has.
     #[inline]
-    fn record_operation(&mut self, operation: &Operation<'_>) {
-        match *operation {
-            Operation::Put { record, value } => self.set_length(record, Some(value.len())),
-            Operation::Delete { record } => self.set_length(record, None),
-            Operation::Add { record, .. } => self.create_integer(record),
-            Operation::Transfer { record, target, .. } => {
-                self.create_integer(record);
-                self.create_integer(target);
-            }
-            _ => {}
+    fn identify_id(&self, id: RecordId) -> KeyIdentity<'a> {
+        let index = (id >= FIRST_NAMED_ID).then(|| self.binding.resolve_id(self.table, id).ok());
+        index.flatten().map_or(KeyIdentity::Original(id), |index| self.identify_index(index))
+    }
+
+    fn identify_index(&self, index: RecordIndex) -> KeyIdentity<'a> {
+        match usize::from(index) < self.records.len() {
+            true => self.table.get_identity(index),
+            false => KeyIdentity::Named(self.binding.get_key(self.table, index)),
         }
     }
 
-    /// Returns `None` unless the total size grows.
+    /// Whether the record is held only while it has a value.
+    fn is_created(&self, index: RecordIndex) -> bool {
+        matches!(self.identify_index(index), KeyIdentity::Named(key) if self.table.find_prefix(key).is_some())
+    }
+
+    fn count_bytes(&self, index: RecordIndex, length: Option<usize>) -> usize {
+        let key = self.binding.get_key(self.table, index);
+        let overhead = if self.is_created(index) { CREATED_RECORD_BYTES + key.len() } else { 0 };
+        length.map_or(0, |length| length + overhead)
+    }
+
+    fn get_old_length(&self, index: RecordIndex) -> Option<usize> {
+        (usize::from(index) < self.records.len())
+            .then(|| self.records.get_value(index))?
+            .map(<[u8]>::len)
+    }
+
+    fn get_length(&self, index: RecordIndex) -> Option<usize> {
+        self.lengths.get(&index).copied().unwrap_or_else(|| self.get_old_length(index))
+    }
+
+    fn update_length(
+        &mut self,
+        id: RecordId,
+        update: impl FnOnce(Option<usize>) -> Option<usize>,
+    ) -> Result<(), Error> {
+        let index = self.binding.resolve_id(self.table, id)?;
+        let old = self.get_length(index);
+        self.lengths.extend(Some((index, update(old))).filter(|&(_, new)| new != old));
+        Ok(())
+    }
+
+    #[inline]
+    fn record_operation(&mut self, operation: &Operation<'_>) -> Result<(), Error> {
+        let create_integer = |old: Option<usize>| old.or(Some(size_of::<u64>()));
+        match *operation {
+            Operation::Put { record, value } => self.update_length(record, |_| Some(value.len())),
+            Operation::Delete { record } => self.update_length(record, |_| None),
+            Operation::Add { record, .. } => self.update_length(record, create_integer),
+            Operation::Transfer { record, target, .. } => {
+                self.update_length(record, create_integer)?;
+                self.update_length(target, create_integer)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns `None` unless the total size, or the number of created records, grows.
     #[inline]
     fn compute_growth(&self) -> Option<usize> {
-        let new_bytes: usize = self.changed.values().flatten().sum();
-        let old_values = self.changed.keys().filter_map(|&record| self.records.get_value(record));
-        new_bytes.checked_sub(old_values.map(<[u8]>::len).sum()).filter(|&growth| growth > 0)
+        let (mut byte_growth, mut record_growth) = (0, 0);
+        for (&index, &length) in &self.lengths {
+            let old = self.get_old_length(index);
+            byte_growth +=
+                self.count_bytes(index, length) as isize - self.count_bytes(index, old) as isize;
+            if self.is_created(index) {
+                record_growth += isize::from(length.is_some()) - isize::from(old.is_some());
+            }
+        }
+        (byte_growth > 0 || record_growth > 0).then(|| byte_growth.max(0) as usize)
     }
 }
 
 #[cold]
-fn create_scope_error(operation: &Operation<'_>, keys: &KeyList) -> Error {
-    let format_key = |record: RecordIndex| match usize::from(record) < keys.len() {
-        true => format!("key {:?}", keys.get_key(record)),
-        false => format!("record index {record}"),
+fn create_scope_error(operation: &Operation<'_>, pending: &PendingRecords<'_, '_>) -> Error {
+    let original_count = pending.table.get_original_keys().len();
+    let format_key = |record: RecordId| match pending.identify_id(record) {
+        KeyIdentity::Original(id) if usize::from(id) >= original_count => {
+            format!("record index {id}")
+        }
+        key => format!("key {:?}", pending.table.get_text(key)),
     };
     let (kind, record) = operation.get_header();
     let key = format_key(record);

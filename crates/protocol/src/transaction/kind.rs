@@ -4,6 +4,7 @@
 pub enum TransactionKind {
     Write,
     Delegate,
+    AddKeys,
     Extend,
     Revoke,
     Resume,
@@ -28,6 +29,7 @@ impl TransactionKind {
         match self {
             Self::Write => "write",
             Self::Delegate => "delegate",
+            Self::AddKeys => "add_keys",
             Self::Extend => "extend",
             Self::Revoke => "revoke",
             Self::Resume => "resume",

@@ -41,6 +41,7 @@ pub enum Body {
         operations: Bytes,
     },
     Delegate(Delegate),
+    AddKeys(AddKeys),
     /// Sets each `end_height`.
     Extend(Vec<(DelegationNumber, Height)>),
     /// An administrator's revoke of another principal's delegation also abandons it.
@@ -104,6 +105,8 @@ pub enum Body {
 pub struct Delegate {
     pub name: String,
     pub keys: KeyList,
+    /// Each locks the records under it, and all absent keys under it.
+    pub prefixes: KeyList,
     /// The other keys that `operations` name, such as the wallets that pay a fee.
     pub unlocked_keys: KeyList,
     /// Index `keys` followed by `unlocked_keys`, and run before the lock.
@@ -117,6 +120,17 @@ pub struct Delegate {
     pub weight: u8,
     pub has_standby: bool,
     pub reassigns: bool,
+}
+
+/// Locks more keys for the latest delegation with this one's name. The other fields are as in
+/// [`Delegate`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddKeys {
+    pub delegation: DelegationNumber,
+    pub keys: KeyList,
+    pub unlocked_keys: KeyList,
+    pub operations: Bytes,
+    pub refunds: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +172,7 @@ impl Body {
         match self {
             Self::Write { .. } => TransactionKind::Write,
             Self::Delegate(_) => TransactionKind::Delegate,
+            Self::AddKeys(_) => TransactionKind::AddKeys,
             Self::Extend(_) => TransactionKind::Extend,
             Self::Revoke(_) | Self::RevokeLease(_) | Self::RevokeUnreachable(_) => {
                 TransactionKind::Revoke
@@ -184,9 +199,15 @@ impl Body {
         let count_credits = |operations| crate::iterate_credits(operations).count();
         let delegation_count = match self {
             Self::Write { keys, operations } => return (keys.len() + count_credits(operations), 0),
-            Self::Delegate(Delegate { keys, unlocked_keys, operations, refunds, .. }) => {
+            Self::Delegate(Delegate {
+                keys, prefixes, unlocked_keys, operations, refunds, ..
+            }) => {
                 let credit_count = count_credits(operations) + count_credits(refunds);
-                return (keys.len() + unlocked_keys.len() + credit_count, 0);
+                return (keys.len() + prefixes.len() + unlocked_keys.len() + credit_count, 0);
+            }
+            Self::AddKeys(AddKeys { keys, unlocked_keys, operations, refunds, .. }) => {
+                let credit_count = count_credits(operations) + count_credits(refunds);
+                return (1 + keys.len() + unlocked_keys.len() + credit_count, 1);
             }
             Self::Reconfigure { changes, .. } => return (changes.len(), 0),
             Self::Extend(extensions) => extensions.len(),
@@ -316,5 +337,10 @@ pub enum Effect {
     Registered {
         lease: LeaseId,
         expiry_height: Height,
+    },
+    /// The keys are usable on an executor once its key table has `addition_count`.
+    KeysAdded {
+        delegation: DelegationNumber,
+        addition_count: u32,
     },
 }

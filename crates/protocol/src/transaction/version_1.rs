@@ -70,6 +70,7 @@ impl From<Body> for super::Body {
             Body::Delegate(old) => Self::Delegate(super::Delegate {
                 name: old.name,
                 keys: old.keys,
+                prefixes: KeyList::default(),
                 unlocked_keys: KeyList::default(),
                 operations: old.operations,
                 refunds: Bytes::new(),

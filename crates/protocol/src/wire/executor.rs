@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{OpenStream, StreamStatus};
 use crate::varint::Reader;
 use crate::{
-    Assignment, End, Error, GroupEpoch, GroupId, Height, HolderRank, KeyTable, LeaseId, Origin,
-    RecordSet, Sequence, SlotIndex, Version,
+    AdditionId, Assignment, End, Error, GroupEpoch, GroupId, Height, HolderRank, KeyTable, LeaseId,
+    Origin, RecordSet, Sequence, SlotIndex, Version,
 };
 
 /// Chosen by the client, and unique among the connection's open channels. The executor indexes a
@@ -145,6 +145,15 @@ pub enum ExecutorResponse<'a> {
         #[serde(with = "serde_bytes")]
         writes: &'a [u8],
     },
+    /// Keys that were added after the transaction at `sequence`, for a subscribed channel.
+    Addition {
+        channel: ChannelId,
+        sequence: Sequence,
+        id: AdditionId,
+        /// As in `Update`.
+        #[serde(with = "serde_bytes")]
+        writes: &'a [u8],
+    },
     Opened {
         channel: ChannelId,
         opened: Box<Opened>,
@@ -193,7 +202,6 @@ pub struct Watermark {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opened {
-    pub keys: KeyTable,
     pub snapshot: Snapshot,
     pub watermark: Watermark,
     pub writer: Option<SlotGrant>,
@@ -224,6 +232,7 @@ pub struct SlotGrant {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub sequence: Sequence,
+    pub keys: KeyTable,
     pub records: RecordSet,
     /// One per record. That of an absent record has no meaning.
     pub versions: Vec<Version>,

@@ -96,7 +96,7 @@ fn check_held_credits(state: &State, accounts: &Records, counters: &mut Counters
             delegations.iter().any(|info| {
                 let answer = state.answer_query(&Query::Checkpoint(info.assignment.number));
                 matches!(answer, Ok(Answer::Checkpoint(Some(committed)))
-                    if committed.keys.iter().any(|key| key == get_balance_key(account)))
+                    if committed.keys.find_key(&get_balance_key(account)).is_some())
             })
         };
         assert!(

@@ -27,6 +27,7 @@ impl Workload {
                 refunds: Default::default(),
                 has_standby: false,
                 reassigns: context.rng.random(),
+                prefixes: Default::default(),
             };
             self.submit_body(context, now, Body::Delegate(delegate), Request::Control);
         }

@@ -171,6 +171,7 @@ impl Workload {
             weight: context.rng.random_range(1..=8),
             has_standby: false,
             reassigns: false,
+            prefixes: Default::default(),
         };
         let delegate = add_entry_fee(context, delegate, opening);
         let has_padding = context.rng.random_ratio(1, 6);
@@ -191,7 +192,7 @@ impl Workload {
         } else {
             let slot = Some(context.rng.random_range(0..3)).filter(|slot| *slot > 0);
             let access = match slot {
-                Some(slot) => Access::Writer { origin, slot, scope: create_player_scope(&target) },
+                Some(slot) => Access::Writer { origin, slot, scope: create_player_scope() },
                 None => Access::Observer { origin },
             };
             let key = get_key(target.owner);
@@ -404,11 +405,11 @@ impl Workload {
 }
 
 /// Allows what `submit_transfer` sends.
-fn create_player_scope(target: &Match) -> Scope {
+fn create_player_scope() -> Scope {
     let all = || KeySet::from_prefix("");
     let marks = (0..MARKS_BYTES as u32).step_by(8).map(|offset| Rule::increase_at(all(), offset));
     let rules = marks.chain([Rule::put(all()), Rule::delete(all()), Rule::transfer(all(), all())]);
     let options =
         TokenOptions { may_finish: true, max_bytes: u32::MAX, ..TokenOptions::from_rules(rules) };
-    options.to_scope(&target.keys).expect("the rules are valid")
+    options.to_scope().expect("the rules are valid")
 }

@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use leasehold_protocol as protocol;
 use leasehold_protocol::{
-    Assignment, Budget, ChainId, DelegationNumber, End, Height, KeyList, LeaseId, Outcome,
-    Permission, PrincipalId, PublicKey, Receipt, RecordSet, Sequence, SlotState,
+    Assignment, Budget, ChainId, DelegationNumber, End, Height, KeyList, KeyTable, LeaseId,
+    Outcome, Permission, PrincipalId, PublicKey, Receipt, RecordSet, Sequence, SlotState,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::contents::Contents;
+use crate::lineage::Lineage;
 use crate::records::PackedVersion;
 use crate::store::{Digest, compute_digest};
 use crate::{delegation, state};
@@ -174,8 +175,9 @@ impl Delegation {
 
 impl From<Delegation> for delegation::Delegation {
     fn from(old: Delegation) -> Self {
+        let (owner, name, keys) = old.lineage;
         Self {
-            lineage: Arc::new(old.lineage.into()),
+            lineage: Arc::new(Lineage::new(owner, name, KeyTable::new(keys))),
             assignment: old.assignment,
             executor: old.executor,
             terms: old.terms.into(),
@@ -221,6 +223,7 @@ impl From<DelegationInfo> for protocol::DelegationInfo {
             slots: old.slots,
             end: old.end,
             keys: old.keys,
+            prefixes: None,
             group: None,
             standby: None,
             is_reserved: false,

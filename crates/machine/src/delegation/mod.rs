@@ -1,13 +1,16 @@
 //! One delegation's applied state.
 
+mod keys;
+
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::wire::{SlotClaim, SlotGrant, Snapshot};
 use leasehold_protocol::{
-    DelegationNumber, Ending, Error, Grant, KeyTable, LogEntry, Origin, RecordIndex, RecordSet,
-    Sequence, SlotIndex, TransactionEntry, apply_write_set, check_limit,
+    DelegationNumber, Ending, Error, Grant, KeyPreamble, KeyTable, LogEntry, Origin, RecordIndex,
+    RecordSet, Sequence, SlotIndex, TransactionEntry, check_limit,
 };
 use serde::{Deserialize, Serialize};
 
+use self::keys::KeyState;
 use crate::slots::Slots;
 use crate::version::CompactVersion;
 use crate::{Constraints, Slot, SlotPosition, Transition};
@@ -28,6 +31,9 @@ pub struct DelegationMachine {
     slots: Slots,
     /// Once set, no transaction applies, and the next checkpoint is the last.
     ending: Option<Box<Ending>>,
+    /// What the named keys and the pending releases add to the size of the values.
+    key_bytes: u32,
+    key_state: Option<Box<KeyState>>,
 }
 
 /// A writer's transaction.
@@ -49,15 +55,20 @@ pub struct Applied<'a> {
 impl DelegationMachine {
     pub fn new(grant: &Grant) -> Self {
         let versions = grant.versions.iter().copied().map(CompactVersion::from_grant);
-        Self {
+        let mut machine = Self {
             number: grant.assignment.number,
             sequence: grant.sequence,
-            keys: KeyTable::new(grant.keys.clone()),
+            keys: grant.keys.clone(),
             records: grant.records.to_compact(),
             versions: versions.collect(),
             slots: Slots::new(&grant.slots, grant.sequence),
             ending: None,
-        }
+            key_bytes: 0,
+            key_state: None,
+        };
+        machine.add_refund_sources(grant.refund_sources.clone());
+        machine.count_key_bytes();
+        machine
     }
 
     #[inline]
@@ -78,6 +89,12 @@ impl DelegationMachine {
     #[inline]
     pub fn get_records(&self) -> &RecordSet {
         &self.records
+    }
+
+    /// Returns the size that the delegation's limit applies to: what a checkpoint may have to carry.
+    #[inline]
+    pub fn get_byte_count(&self) -> usize {
+        self.records.get_value_bytes() + self.key_bytes as usize
     }
 
     /// Returns the memory that a transaction writes besides the values, for prefetching.
@@ -102,8 +119,8 @@ impl DelegationMachine {
 
     pub fn take_snapshot(&self) -> Snapshot {
         let versions = self.versions.iter().map(|version| version.to_version(self.number));
-        let records = self.records.clone();
-        Snapshot { sequence: self.sequence, records, versions: versions.collect() }
+        let (keys, records) = (self.keys.clone(), self.records.clone());
+        Snapshot { sequence: self.sequence, keys, records, versions: versions.collect() }
     }
 
     /// Checks that the slot's transaction `number` may be the next, whatever it contains.
@@ -119,27 +136,31 @@ impl DelegationMachine {
         }
     }
 
-    /// Applies a transaction, or changes nothing. `check_size` receives the resulting sum of the
-    /// value lengths.
+    /// Applies a transaction, or changes nothing. `check_size` receives the resulting
+    /// [`get_byte_count`](Self::get_byte_count).
     #[inline(always)]
     pub fn apply_transaction<'a>(
         &mut self,
         transition: &'a mut Transition,
         slot: SlotPosition,
-        &Submission { number, operations, result }: &Submission<'a>,
+        submission @ &Submission { number, operations, result }: &Submission<'a>,
         check_size: impl Fn(usize) -> Result<(), Error>,
     ) -> Result<Applied<'a>, Error> {
         self.check_order(slot, number)?;
         if let Some(result) = result {
             check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES)?;
         }
+        if KeyPreamble::is_present(operations) {
+            return self.apply_with_preamble(transition, slot, submission, &check_size);
+        }
         let has_version = |index: RecordIndex, version| {
             self.versions[usize::from(index)].to_version(self.number) == version
         };
         let constraints = Constraints {
             keys: &self.keys,
+            binding: None,
             has_version,
-            check_size,
+            check_size: |value_bytes| check_size(value_bytes + self.key_bytes as usize),
             allows_overlapping_transfers: false,
             allows_credits: result.is_some(),
         };
@@ -227,11 +248,11 @@ impl DelegationMachine {
                 let slot = self.find_slot(slot).filter(|_| sequence == self.sequence + 1);
                 let slot = slot.ok_or_else(|| create_error(self))?;
                 self.check_order(slot, number)?;
-                apply_write_set(&mut self.records, &self.keys, writes, |index| {
-                    self.versions[usize::from(index)] = CompactVersion::from_sequence(sequence);
-                })?;
+                self.replay_writes(writes, CompactVersion::from_sequence(sequence))?;
                 self.complete_transaction(slot, result, credits);
             }
+            LogEntry::Addition(entry) => self.replay_addition(&entry)?,
+            LogEntry::KeysUnlocked(sequence) => _ = self.complete_releases(sequence),
             LogEntry::SlotClaimed(claim) => _ = self.claim_slot(&claim)?,
             LogEntry::SlotReleased(slot) => {
                 self.release_slot(self.find_slot(slot).ok_or_else(|| create_error(self))?);

@@ -1,0 +1,156 @@
+//! Keys that enter and leave a live delegation.
+
+use anyhow::Result;
+use leasehold_client::{Delegation, Event, EventStream, Rule, State, TokenOptions, Transaction};
+use leasehold_protocol::KeySet;
+use leasehold_protocol::limits::MAX_RECORD_BYTES;
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::command_line::Cli;
+use crate::support::*;
+
+#[test]
+fn adds_and_releases_keys_and_owns_a_prefix_on_the_command_line() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        cli.run_json("put --integer wallet 100 m/old 1");
+        let number = cli.run_json("delegate player --prefix m/")["number"].clone();
+        cli.assert_fails("put m/absent 1", "delegated", "m/absent");
+        cli.assert_fails("delegate --prefix m/unit/", "delegated", "m/unit/");
+        cli.assert_fails(&format!("apply {number} --put item=early"), "invalid", "item");
+
+        let added =
+            cli.run_json(&format!("add-keys {number} item purse --transfer wallet purse 30"));
+        assert_eq!(added["keys"], json!(["player", "m/old", "item", "purse"]));
+        assert_eq!(added["prefixes"], json!(["m/"]));
+        cli.assert_fails(
+            &format!("add-keys {number} purse --transfer wallet purse 30"),
+            "delegated",
+            "purse",
+        );
+        cli.run_json(&format!("apply {number} --put item=sword m/unit=archer --delete m/old"));
+        cli.assert_fails(&format!("release-keys {number} m/unit"), "invalid", "prefix");
+        cli.run_json(&format!("release-keys {number} item purse"));
+        cli.run_json("put --transfer purse wallet 5 --expect item=sword");
+        assert_eq!(system.client.read(["wallet"]).await?.get_integer("wallet"), Some(75));
+        assert_eq!(
+            cli.run_json(&format!("delegation {number}"))["keys"],
+            json!(["player", "m/unit"])
+        );
+
+        cli.run_json(&format!("undelegate {number}"));
+        cli.assert_fails(&format!("add-keys {number} late"), "stale_delegation", "finished");
+        cli.run_json("put m/absent 1 --expect m/unit=archer");
+        Ok(())
+    });
+}
+
+/// Applies a subscriber's updates until its state equals the executor's.
+async fn follow_updates(
+    events: &mut EventStream,
+    state: &mut State,
+    game: &Delegation,
+) -> Result<()> {
+    let expected = game.read().await?;
+    while (state.sequence, &state.keys) != (expected.sequence, &expected.keys) {
+        if let (_, Event::Update(update)) = timeout(TIMEOUT, events.next_event()).await? {
+            state.apply_update(&update)?;
+        }
+    }
+    assert_eq!(state.values, expected.values);
+    assert!(state.keys.iter().all(|key| state.get_version(key) == expected.get_version(key)));
+    Ok(())
+}
+
+#[test]
+fn token_holder_follows_and_writes_the_keys_that_come_and_go() {
+    run_system(keep_defaults, async |system| {
+        let game = system.client.delegate("match").keys(["ann", "pot"]).prefix("unit/").await?;
+        let units = KeySet::from_prefix("unit/cy/");
+        let rules =
+            [Rule::put("cy"), Rule::put(units.clone()), Rule::delete(units), Rule::release("cy")];
+        let token = game.issue_token(1, &TokenOptions::from_rules(rules))?;
+        let mut events = system.client.create_event_stream();
+        let player = system.client.join(&token).subscribe().events(&events, 0).await?;
+        let mut state = player.get_snapshot().clone();
+        let put = |key: &str| player.apply(Transaction::new().put(key, "value"));
+        assert_eq!(get_error_code(put("cy").await), "invalid");
+
+        let large = Transaction::new().put("large", [7; MAX_RECORD_BYTES]);
+        game.add_keys(["large", "cy"]).transaction(large).await?;
+        follow_updates(&mut events, &mut state, &game).await?;
+        // The release of an original key shifts the indexes of all others.
+        game.release_keys(["ann"]).await?;
+        for key in ["cy", "unit/cy/1", "unit/cy/2"] {
+            put(key).await?;
+        }
+        for key in ["pot", "large", "unit/ann/1"] {
+            assert_eq!(get_error_code(put(key).await), "unauthorized", "{key}");
+        }
+        assert_eq!(get_error_code(player.release_keys(["pot"]).await), "unauthorized");
+        let flood =
+            (0..500).fold(Transaction::new(), |all, i| all.put(format!("unit/cy/x{i}"), ""));
+        assert_eq!(get_error_code(player.apply(flood).await), "too_large");
+        player
+            .apply(Transaction::new().delete("unit/cy/1").release("cy"))
+            .await?
+            .committed()
+            .await?;
+        follow_updates(&mut events, &mut state, &game).await?;
+        assert!(state.keys.iter().eq(["pot", "large", "unit/cy/2"]));
+
+        let last =
+            Transaction::new().add("pot", 5).credit("pot", "treasury", 5).delete("unit/cy/2");
+        game.finish(last.add("unit/a", 2).credit("unit/a", "treasury", 1)).await?;
+        let records = system.client.read(["treasury", "cy", "unit/cy/2"]).await?;
+        assert_eq!(records.get_integer("treasury"), Some(6));
+        assert_eq!(
+            ["cy", "unit/cy/2"].map(|key| records.get_value(key)),
+            [Some(&b"value"[..]), None]
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn replays_onto_added_keys_after_a_crash_and_keeps_them_in_a_drain() {
+    run_system(keep_defaults, async |system| {
+        let builder = system.client.delegate("match").keys(["ann"]).prefix("unit/").replay(true);
+        let interval = std::time::Duration::from_secs(600);
+        let game = builder.executor(EXECUTORS[0].to_string()).checkpoint_interval(interval).await?;
+        game.apply(Transaction::new().add("unit/1", 1)).await?;
+        let state = game.add_keys(["cy"]).transaction(Transaction::new().add("cy", 10)).await?;
+        let guarded = Transaction::new().expect_version("cy", state.get_version("cy").unwrap());
+        game.apply(guarded.transfer("cy", "unit/1", 3)).await?;
+        let guarded = Transaction::new()
+            .expect_version("unit/1", game.read().await?.get_version("unit/1").unwrap());
+        let applied = game.apply(guarded.transfer("unit/1", "ann", 2)).await?;
+        system.kill_node(EXECUTORS[0])?;
+        game.request_checkpoint();
+        wait_until("the successor", async || {
+            Ok((game.get_number() != applied.delegation).then_some(()))
+        })
+        .await?;
+        game.request_checkpoint();
+        timeout(TIMEOUT, applied.committed()).await??;
+
+        let old_lease = system.find_lease(EXECUTORS[1]).await?;
+        system.restart_node(EXECUTORS[0])?;
+        wait_until("a second lease", async || system.find_lease(EXECUTORS[0]).await.map(Some))
+            .await?;
+        game.add_keys(["dee"]).await?;
+        system.drain_node(EXECUTORS[1])?;
+        system.wait_for_exit(EXECUTORS[1], TIMEOUT)?;
+        game.apply(Transaction::new().transfer("cy", "dee", 1).release("cy"))
+            .await?
+            .committed()
+            .await?;
+        assert_ne!(game.get_placement().assignment.lease, old_lease.id);
+        let keys = ["ann", "cy", "dee", "unit/1"];
+        let records = system.client.read(keys).await?;
+        assert_eq!(keys.map(|key| records.get_integer(key).unwrap()), [2, 6, 1, 2]);
+        assert!(records.iter().all(|record| record.delegation.is_none() == (record.key == "cy")));
+        Ok(())
+    });
+}

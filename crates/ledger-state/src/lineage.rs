@@ -1,0 +1,109 @@
+//! A delegation's owner, name and keys, which it shares with its successors until its keys change.
+
+use std::sync::Arc;
+
+use leasehold_protocol::{KeyAddition, KeyList, KeyTable, Principal, PrincipalId};
+use serde::{Deserialize, Serialize};
+
+use crate::store::{Digest, compute_digest};
+
+type Fields = (PrincipalId, String, KeyTable, Vec<Arc<KeyAddition>>);
+
+#[derive(Deserialize)]
+#[serde(from = "Fields")]
+pub struct Lineage {
+    pub owner: PrincipalId,
+    pub name: String,
+    /// The keys of the last committed checkpoint.
+    pub table: KeyTable,
+    /// The locked records that no checkpoint covers yet, in the order of their addition. The
+    /// executor encodes its deltas without them, and a revert leaves them as they are.
+    pub additions: Vec<Arc<KeyAddition>>,
+    /// A prefix of all keys and prefixes, which often answers a question about each of them.
+    pub key_prefix: Box<str>,
+    /// Covers all other fields.
+    pub digest: Digest,
+}
+
+impl From<Fields> for Lineage {
+    fn from(fields: Fields) -> Self {
+        let digest = compute_digest(&fields);
+        let (owner, name, table, additions) = fields;
+        let lineage = Self { owner, name, table, additions, key_prefix: Box::default(), digest };
+        Self { key_prefix: find_common_prefix(lineage.iterate_claims()).into(), ..lineage }
+    }
+}
+
+impl Default for Lineage {
+    fn default() -> Self {
+        Self::new(PrincipalId(0), String::new(), KeyTable::default())
+    }
+}
+
+impl Serialize for Lineage {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.owner, &self.name, &self.table, &self.additions).serialize(serializer)
+    }
+}
+
+/// Recognizes a repeated `Delegate`. Without prefixes, it is the digest of format version 1.
+pub fn compute_request_digest(
+    owner: PrincipalId,
+    name: &str,
+    keys: &KeyList,
+    prefixes: &KeyList,
+) -> Digest {
+    match prefixes.is_empty() {
+        true => compute_digest(&(owner, name, keys)),
+        false => compute_digest(&(owner, name, keys, prefixes)),
+    }
+}
+
+impl Lineage {
+    pub fn new(owner: PrincipalId, name: String, table: KeyTable) -> Self {
+        (owner, name, table, Vec::new()).into()
+    }
+
+    pub fn with_keys(&self, table: KeyTable, additions: Vec<Arc<KeyAddition>>) -> Arc<Self> {
+        Arc::new((self.owner, self.name.clone(), table, additions).into())
+    }
+
+    /// Yields the keys of the table, and then the added ones.
+    pub fn iterate_keys(&self) -> impl Iterator<Item = &str> {
+        let added = self.additions.iter().flat_map(|addition| addition.keys.iter());
+        self.table.get_keys().iter().chain(added)
+    }
+
+    pub fn count_keys(&self) -> usize {
+        self.table.get_keys().len() + self.additions.iter().map(|it| it.keys.len()).sum::<usize>()
+    }
+
+    /// Counts the additions of the whole name, covered or not.
+    pub fn count_additions(&self) -> u32 {
+        self.table.get_addition_count() + self.additions.len() as u32
+    }
+
+    pub fn count_added_value_bytes(&self) -> u64 {
+        self.additions.iter().map(|addition| addition.records.get_value_bytes() as u64).sum()
+    }
+
+    /// Returns a key or a prefix that `principal` may not write, if there is one.
+    pub fn find_forbidden_key(&self, principal: &Principal) -> Option<&str> {
+        if principal.may_write(&self.key_prefix) {
+            return None;
+        }
+        self.iterate_claims().find(|key| !principal.may_write(key))
+    }
+
+    fn iterate_claims(&self) -> impl Iterator<Item = &str> {
+        self.table.iterate_prefixes().chain(self.iterate_keys())
+    }
+}
+
+fn find_common_prefix<'a>(keys: impl Iterator<Item = &'a str>) -> &'a str {
+    let prefix = keys.reduce(|prefix, key| {
+        let length = prefix.bytes().zip(key.bytes()).take_while(|(a, b)| a == b).count();
+        &prefix[..prefix.floor_char_boundary(length)]
+    });
+    prefix.unwrap_or_default()
+}

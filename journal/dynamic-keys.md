@@ -1,0 +1,40 @@
+# Keys that change during a delegation
+
+## Problem
+
+A delegation's key list was fixed, and everything named a record by its position in it: operations, deltas, locks, tokens and replays.
+
+## How a transaction names a record
+
+| Option | Result |
+|---|---|
+| The executor assigns IDs from a versioned table | A client must wait for an acknowledgement before it can name a unit that it spawned, or predict IDs. A revert takes back uncommitted IDs, so a replay would have to be renumbered, and every writer needs every table change. |
+| The ledger assigns IDs to added keys, the executor to spawned ones | Stable across reverts for added keys only, and a key that leaves and returns gets another ID, which races with transactions in flight. |
+| Only the original keys have IDs; all others are named by text | Chosen. A transaction means the same on every successor, no client tracks a table, and transactions without such keys run the old code after one byte comparison. It costs the key's text and a binary search per transaction and record. |
+
+The table's order is a function of its set of keys, so the ledger, the executor, a standby and a subscriber agree on it although they learn of changes in different
+orders. A checkpoint lists removals and insertions, and its delta then applies to two record sets of equal length, so the delta codecs did not change.
+
+## An addition takes no sequence number
+
+The first design made it a transaction of the log. That broke replay, which is allowed only if the lost sequences are exactly the handle's own transactions, and it
+forced a checkpoint on an idle match. An addition now has its own counter in the key table.
+
+## Where an added record waits
+
+An addition and a checkpoint cross on the wire, so the ledger cannot merge the record into the base of the next delta. It stays beside the table until a checkpoint
+covers it, across successors too, which keeps a revert O(1). The covering checkpoint encodes it against an absent record. That sends the value once more, but the
+executor needs no second copy, and a promoted standby needs nothing beyond the committed checkpoint.
+
+The ledger checks the limits against the committed state, and the applied state may have grown meanwhile. Accepting the addition anyway could make a checkpoint
+too large for a block. So the executor declines it, and the checkpoint that covers it without its keys unlocks them.
+
+The values are not in the feed. A burst of large additions would delay heights and renewals, as large grants did, so the executor reads them as it reads a grant.
+
+## Prefixes
+
+Owned prefixes never nest. Stored with the byte 0xff appended, each sorts directly after its keys, so the first entry at or after a key is its only possible owner: one
+tree search, with no predecessor search and no probe per prefix length. A record under a prefix still gets a lock in the record map, so listings need no merge.
+
+Taking a prefix from a resumable delegation abandons it, which can land a held credit under that prefix, and so create a record after the prefix was scanned. The
+executor would then overwrite it. The scan is therefore repeated after the abandonment.
