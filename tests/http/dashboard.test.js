@@ -1,124 +1,133 @@
+// The dashboard as someone on call uses it. The tests run in order, and each leaves the cluster worse.
+
 import assert from "node:assert/strict";
-import { execFile, execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { promisify } from "node:util";
-import { chromium } from "playwright-core";
+import { setMaxListeners } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
+import { connect, createServer } from "node:net";
+import { pipeline } from "node:stream/promises";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Transaction } from "@leasehold/client";
+import { startFixture } from "./fixture.js";
 
-const BINARY =
-  process.env.LEASEHOLD_BINARY ??
-  fileURLToPath(new URL("../../target/debug/leasehold", import.meta.url));
-const BROWSER_FLAGS = [
-  "--disable-background-networking",
-  "--disable-component-update",
-  "--disable-sync",
-  "--disable-quic",
-];
-const KEY = `<img src=x onerror="document.title='key'">&amp;#`;
-const VALUE = `</code><script>document.title='value'</script>`;
-const NAME = `<b>match</b>`;
+const { cluster, client, page, openPage, runCommand, checkNoErrors } = await startFixture();
+const increment = (key) => new Transaction().add(key, 1);
 
-let directory, dev, nodes, browser, page;
-const pageErrors = [];
-const requestedOrigins = new Set();
-
-async function runCommand(...commandArguments) {
-  const options = ["--json", "--profile", join(directory, "client.toml")];
-  return JSON.parse((await promisify(execFile)(BINARY, [...commandArguments, ...options])).stdout);
+/** Moves the voter's peer traffic to 127.0.0.2, with proxies between. Returns what closes them. */
+async function restartBehindProxies(name) {
+  const path = cluster.getNode(name).command.at(-1);
+  const configuration = await readFile(path, "utf8");
+  const PEER_KEYS = /^(peer_listen = .*|peers = \[[^\]]*\])/gm;
+  const [ownPort, ...ports] = configuration
+    .match(PEER_KEYS)
+    .join()
+    .match(/(?<=:)\d+/g);
+  await writeFile(
+    path,
+    configuration.replace(PEER_KEYS, (text) => text.replaceAll(".1:", ".2:")),
+  );
+  const controller = new AbortController();
+  const { signal } = controller;
+  setMaxListeners(0, signal);
+  for (const port of ports) {
+    const [host, target] =
+      port === ownPort ? ["127.0.0.1", "127.0.0.2"] : ["127.0.0.2", "127.0.0.1"];
+    const forward = (socket) =>
+      pipeline(socket, connect(port, target), socket, { signal }).catch(() => {});
+    createServer(forward).listen({ host, port, signal });
+  }
+  await cluster.restartNode(name);
+  return () => controller.abort();
 }
 
-const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-const killNode = (name) => process.kill(nodes.find((node) => node.name === name).pid, "SIGKILL");
-
-async function lookUp(kind, text) {
-  await page.selectOption("#lookup-kind", kind);
-  await page.fill("#lookup-text", text);
-  await page.click("#lookup button");
-}
-
-before(async () => {
-  directory = await mkdtemp(join(tmpdir(), "leasehold-dashboard-"));
-  dev = spawn(BINARY, ["dev", "--dir", directory], { stdio: ["ignore", "pipe", "ignore"] });
-  await once(createInterface(dev.stdout), "line");
-  nodes = JSON.parse(await readFile(join(directory, "nodes.json"), "utf8"));
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: BROWSER_FLAGS });
-  page = await browser.newPage();
-  page.setDefaultTimeout(45_000);
-  page.on("pageerror", (error) => pageErrors.push(error));
-  page.on("request", (request) => requestedOrigins.add(new URL(request.url()).origin));
-  await page.goto(nodes[0].http);
-});
-
-after(async () => {
-  await browser?.close();
-  if (dev.kill()) await once(dev, "exit");
-  await rm(directory, { recursive: true });
-});
-
-test("shows blocks, the budget by class, commit lag and executors", async () => {
-  await runCommand("put", KEY, "old");
-  await runCommand("delegate", KEY, "--name", NAME, "--executor", "executor-1");
-  await runCommand("put", "binary", "AP8=", "--base64");
-  await runCommand("apply", "1", "--delete", KEY, "--wait", "committed");
-
-  await waitForText("#node", "ledger-1");
-  await waitForText("#delegation-count", /^1$/);
-  await waitForText("#executors tr", /executor-1.*1 of 100,000\d\.\d sserving/);
-  await waitForText("#lag-legend", /p99 \d+\.\d s/);
-  await waitForText("#blocks tr", /\d of 800/);
+test("names the leader, and shows voters, executors, blocks and the budget by class", async () => {
+  await client.write(increment("direct"));
+  await page.waitForText("#health", /^The cluster is healthy.$/);
+  const { voters } = await (await fetch(`${cluster.nodes[0].http}/v1/voters`)).json();
+  const { name } = voters.find(({ status }) => status.role === "leader").status;
+  await page.waitForText("#leader", name);
+  await page.waitForText("#voters tr", new RegExp(`^${name}leader`));
+  await page.waitForText("#voter-count", "5 of 5");
+  await page.waitForText("#executors tr", /^executor-1serving0 of 100,000/);
+  await page.waitForText("#blocks tr", /\d of 800/);
   const series = await page
     .locator("#budget-legend li", { hasText: "direct" })
     .getAttribute("class");
-  assert.equal(await page.locator(`#budget-chart rect.${series}`).count(), 2);
-  assert.ok(await page.locator("#alert").isHidden());
+  await page.locator(`#budget-chart rect.${series}`).waitFor({ state: "attached" });
 });
 
-test("shows markup in keys, values and names as text", async () => {
-  await runCommand("undelegate", "1");
-  await runCommand("put", KEY, VALUE);
-  await runCommand("delegate", KEY, "--name", `${NAME} 2`, "--executor", "executor-1");
-  await lookUp("record", KEY);
-  await waitForText("#lookup-result", "At height");
-  const cells = await page.locator("#lookup-result td").allTextContents();
-  assert.deepEqual([cells[0], cells[1], cells[3]], [KEY, VALUE, "2"]);
-
-  await page.click("#lookup-result td:nth-child(4) a");
-  await waitForText("#lookup-result td", `${NAME} 2`);
-  await page.getByRole("link", { name: KEY }).click();
-  await waitForText("#lookup-result code", VALUE);
-  await lookUp("prefix", "bin");
-  await waitForText("#lookup-result code", "0x00ff");
-  await lookUp("delegation", "99");
-  await waitForText("#lookup-result .error", "delegation 99 does not exist");
-  await lookUp("prefix", "<");
-  await waitForText("#lookup-result code", VALUE);
-  assert.equal(await page.locator("main img, main script, main b").count(), 0);
-  assert.equal(await page.title(), "Leasehold");
+test("warns of a quota that is nearly full", async () => {
+  await client.write(new Transaction().put("large", new Uint8Array(60_000)));
+  const { principals } = await (await fetch(`${cluster.nodes[0].http}/v1/quotas`)).json();
+  const [name, quota] = Object.entries(principals).find(([, it]) => it.used_bytes > 60_000);
+  await runCommand("admin.toml", "quota", name, String(quota.used_bytes));
+  await page.waitForText("#health", `Over 80% of the quota: ${name}.`);
+  await page.waitForText("#quotas tr", new RegExp(`^${name}.*records$`));
+  await runCommand("admin.toml", "quota", name, "default");
 });
 
-test("shows the revert of a killed executor", async () => {
-  killNode("executor-1");
-  await waitForText("#reverts tr", /executor-1lease expired1$/);
-  await waitForText("#executor-count", /^1$/);
-  await lookUp("delegation", "2");
-  await waitForText("#lookup-result", "reverted, lease expired, resumable");
+test("warns of a saturated ledger", async () => {
+  // Each transaction costs 16 writes, and these fill more than a block at all times.
+  const keys = Array.from({ length: 1024 }, (_, index) => `g/${index}`);
+  const guards = keys.reduce((partial, key) => partial.expectAbsent(key), new Transaction());
+  let isRunning = true;
+  const writers = Array.from({ length: 200 }, async () => {
+    while (isRunning) await client.write(guards);
+  });
+  await page
+    .waitForText("#health", "The write budget is saturated")
+    .finally(() => (isRunning = false));
+  assert.ok(parseFloat(await page.textContent("#budget-use")) > 90);
+  await Promise.all(writers);
 });
 
-test("warns when its node has no leader, and when its node is down", async () => {
-  ["ledger-2", "ledger-3", "ledger-4"].forEach(killNode);
-  await waitForText("#alert", "knows no leader");
-  killNode("ledger-1");
-  await waitForText("#alert", "Failed to fetch");
+test("lists reverts and failovers, and updates an open look-up", async () => {
+  const options = { keys: ["protected"], executor: "executor-1", standby: true };
+  const { number } = await client.delegate("protected", options);
+  await page.waitForText("#protected-count", /^1$/);
+  const game = await client.delegate("reverted", { keys: ["reverted"], executor: "executor-1" });
+  await page.lookUp("name", "reverted");
+  await page.waitForText('#lookup-result [data-key="State"]', "active");
+  cluster.signalNode("executor-1", "SIGKILL");
+  await page.waitForText('#lookup-result [data-key="State"]', "reverted, lease expired, resumable");
+  await page.waitForText("#incidents tr", `reverted on executor-1: lease expired${game.number}`);
+  await page.waitForText("#health", "1 delegation reverted in the last 5 minutes.");
+  await page.waitForText("#incidents tr", `failed over to executor-2${number}`);
+  await page.waitForText("#health", "No standby is attached to 1 delegation that asked for one.");
+  await page.click("#incidents a");
+  await page.waitForText('#lookup-result [data-key="Ended"]', /\d+ s ago/);
 });
 
-test("loads nothing from another origin, and throws no error", () => {
-  assert.deepEqual([...requestedOrigins], [nodes[0].http]);
-  assert.deepEqual(pageErrors, []);
+test("warns when it has lost every executor", async () => {
+  cluster.signalNode("executor-2", "SIGKILL");
+  await page.waitForText("#health.critical", "No executor is serving");
 });
+
+test("says that a partitioned follower's figures are old, wherever the page is scrolled", async () => {
+  cluster.signalNode("ledger-5", "SIGKILL");
+  await page.waitForText("#health", "4 of 5 voters are current: voter 5 is unreachable.");
+  const partition = await restartBehindProxies("ledger-5");
+  const { http } = cluster.getNode("ledger-5");
+  const isolated = await openPage(http, { viewport: { width: 800, height: 400 } });
+  await isolated.waitForText("#voter-count", "5 of 5").finally(partition);
+  await page.waitForText("#health", /ledger-5 is \d+ blocks behind/);
+  await isolated.waitForText("#health.critical", /These figures are \d+ s old: this node/);
+  await isolated.waitForText("#leader", /^ledger-[1-4]$/);
+  await isolated.locator("#blocks-state").evaluate((element) => element.scrollIntoView());
+  assert.equal((await isolated.locator("#health").boundingBox()).y, 0);
+});
+
+test("warns of two missing voters, of no leader, and of its own node's death", async () => {
+  cluster.signalNode("ledger-4", "SIGKILL");
+  await page.waitForText("#health.critical", /3 of 5 voters .* One more failure stops the ledger/);
+  cluster.signalNode("ledger-3", "SIGKILL");
+  await page.waitForText("#health", /are \d+ s old: this node knows no leader/);
+  await page.waitForText("#leader", "none");
+  cluster.signalNode("ledger-1", "SIGKILL");
+  await page.waitForText("#health", /are \d+ s old: this node does not answer/);
+  const readAge = async () => Number(/(\d+) s old/.exec(await page.textContent("#health"))[1]);
+  const age = await readAge();
+  while ((await readAge()) === age) await sleep(100);
+});
+
+test("loads nothing from another origin, and throws no error", checkNoErrors);

@@ -4,11 +4,12 @@ use leasehold_protocol::EndReason;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// What one node has seen since it started. Both lists are in ascending order of height.
+/// What one node has seen since it started. The lists are in ascending order of height.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecentActivity {
     pub blocks: Vec<BlockSummary>,
     pub reverts: Vec<Revert>,
+    pub failovers: Vec<Failover>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -47,4 +48,18 @@ pub struct Revert {
     pub executor: String,
     pub reason: EndReason,
     pub delegation_count: u32,
+    /// The numbers of the first 100.
+    pub delegations: Vec<u64>,
+}
+
+/// The delegations that one block moved to one standby, with nothing rolled back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Failover {
+    pub height: u64,
+    pub sealed_unix_ms: u64,
+    /// The former standby. Null if its lease ended in the same block.
+    pub executor: Option<String>,
+    pub delegation_count: u32,
+    /// The numbers of the first 100.
+    pub delegations: Vec<u64>,
 }

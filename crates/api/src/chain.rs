@@ -24,6 +24,23 @@ pub struct Status {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VotersResponse {
+    /// By index.
+    pub voters: Vec<Voter>,
+}
+
+/// What one voter told the node that was asked, at most a second ago.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Voter {
+    /// Its address for clients.
+    pub address: String,
+    /// Null if it did not answer.
+    pub status: Option<Status>,
+    /// Why it did not answer.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Block {
     pub height: u64,
     /// The leader's wall clock when it sealed the block.

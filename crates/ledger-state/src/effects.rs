@@ -135,6 +135,33 @@ impl BlockEffects {
         &self.log.reverts
     }
 
+    /// Returns the numbers of the delegations that `revert` counts.
+    pub fn iterate_reverted(&self, revert: &Revert) -> impl Iterator<Item = DelegationNumber> {
+        let ended = self.log.delegation_changes.iter().filter(|change| {
+            change.assignment.lease == revert.lease
+                && matches!(change.records, ChangedRecords::Locks)
+        });
+        // A delegation that started in the same block has two such changes.
+        let mut seen = BTreeSet::new();
+        ended.map(|change| change.assignment.number).filter(move |&number| {
+            let end = self.state.find_info(number, false).and_then(|info| info.end);
+            end.is_some_and(|end| end.is_reverted && end.reason == revert.reason)
+                && seen.insert(number)
+        })
+    }
+
+    /// Returns each lease that was promoted, with the delegations that it took over.
+    pub fn list_promotions(&self) -> Vec<(LeaseId, Vec<DelegationNumber>)> {
+        let promotions = self.log.lease_events.iter().map(|(&lease, events)| {
+            let members = events.iter().flat_map(|event| match event {
+                LeaseEvent::Promoted { members, .. } => &members[..],
+                _ => &[],
+            });
+            (lease, members.map(|member| member.notice.number).collect::<Vec<_>>())
+        });
+        promotions.filter(|(_, numbers)| !numbers.is_empty()).collect()
+    }
+
     /// Counts the delegations whose standby became their primary.
     pub fn get_promoted_count(&self) -> u64 {
         self.log.promoted_count

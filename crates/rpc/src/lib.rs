@@ -18,7 +18,10 @@ pub struct NodeConnection {
 
 impl NodeConnection {
     pub async fn open(connector: &Connector, address: &str, chain_id: ChainId) -> Result<Self> {
-        let stream = connector.connect(address).await?;
+        Self::from_stream(connector.connect(address).await?, chain_id).await
+    }
+
+    pub async fn from_stream(stream: Stream, chain_id: ChainId) -> Result<Self> {
         let ClientConnection { reader, writer, nonce } =
             ClientConnection::open(stream, chain_id).await?;
         Ok(Self { reader, writer, nonce, received: Default::default() })

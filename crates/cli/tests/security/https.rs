@@ -106,6 +106,11 @@ fn serves_writes_reads_events_and_sockets_over_tls() -> Result<()> {
     let request = json!({ "raw": Base64::from(&encoding[..]) }).to_string();
     fixture.send_request(follower, "POST /v1/transactions", &request)?.for_each(drop);
 
+    // A node reaches the other voters' client ports with its own certificate authority.
+    let voters: String = fixture.send_request(follower, "GET /v1/voters", "")?.collect();
+    let voters: leasehold_api::VotersResponse = serde_json::from_str(&voters)?;
+    assert!(voters.voters.iter().all(|voter| voter.status.is_some()), "{voters:?}");
+
     let expected = json!(Base64::from(&1u64.to_le_bytes()[..]));
     let mut body = fixture.send_request(follower, "GET /v1/records?key=game/a", "")?;
     let read: Value = serde_json::from_str(&body.next().unwrap())?;

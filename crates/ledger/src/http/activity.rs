@@ -3,21 +3,24 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use leasehold_api::{BlockSummary, CheckpointGap, ClassWrites, RecentActivity, Revert};
+use leasehold_api::{BlockSummary, CheckpointGap, ClassWrites, Failover, RecentActivity, Revert};
 use leasehold_ledger_core::{BlockRecord, Class};
-use leasehold_protocol::Height;
 use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{DelegationNumber, Height};
 
 use super::server::Server;
 
 /// One minute.
 const MAX_BLOCKS: usize = 150;
-const MAX_REVERTS: usize = 100;
+/// Reverts, and separately failovers.
+const MAX_INCIDENTS: usize = 100;
+const MAX_LISTED_DELEGATIONS: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Activity {
     blocks: VecDeque<BlockSummary>,
     reverts: VecDeque<Revert>,
+    failovers: VecDeque<Failover>,
 }
 
 pub(super) async fn record_activity(server: Arc<Server>) {
@@ -49,7 +52,11 @@ fn list_checkpoint_gaps_ms(block: &BlockRecord) -> Vec<u64> {
 
 impl Activity {
     pub fn summarize_blocks(&self) -> RecentActivity {
-        RecentActivity { blocks: self.blocks.clone().into(), reverts: self.reverts.clone().into() }
+        RecentActivity {
+            blocks: self.blocks.clone().into(),
+            reverts: self.reverts.clone().into(),
+            failovers: self.failovers.clone().into(),
+        }
     }
 
     fn append_block(&mut self, block: &BlockRecord, gaps_ms: &[u64]) {
@@ -76,9 +83,25 @@ impl Activity {
                 executor: revert.executor.clone(),
                 reason: revert.reason,
                 delegation_count: revert.delegation_count as u32,
+                delegations: list_first_numbers(block.effects.iterate_reverted(revert)),
             }
         }));
+        for (lease, numbers) in block.effects.list_promotions() {
+            let lease = block.effects.get_state().find_lease(lease);
+            self.failovers.push_back(Failover {
+                height: height.0,
+                sealed_unix_ms,
+                executor: lease.map(|lease| lease.info.executor.clone()),
+                delegation_count: numbers.len() as u32,
+                delegations: list_first_numbers(numbers.into_iter()),
+            });
+        }
         self.blocks.drain(..self.blocks.len().saturating_sub(MAX_BLOCKS));
-        self.reverts.drain(..self.reverts.len().saturating_sub(MAX_REVERTS));
+        self.reverts.drain(..self.reverts.len().saturating_sub(MAX_INCIDENTS));
+        self.failovers.drain(..self.failovers.len().saturating_sub(MAX_INCIDENTS));
     }
+}
+
+fn list_first_numbers(numbers: impl Iterator<Item = DelegationNumber>) -> Vec<u64> {
+    numbers.take(MAX_LISTED_DELEGATIONS).map(|number| number.0).collect()
 }

@@ -49,7 +49,7 @@ pub(super) async fn get_block(State(server): Shared, Path(height): Path<Height>)
     })
 }
 
-/// Summarizes the last minute of blocks, and the latest reverts
+/// Summarizes the last minute of blocks, and the latest reverts and failovers
 #[utoipa::path(get, path = "/v1/blocks", tag = "chain",
     responses((status = OK, description = "What this node has seen", body = RecentActivity)))]
 pub(super) async fn list_blocks(State(server): Shared) -> ApiResult {

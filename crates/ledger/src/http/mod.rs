@@ -15,18 +15,19 @@ mod socket;
 mod specification;
 mod streams;
 mod transactions;
+mod voters;
 mod watch_events;
 
 use std::io;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::OriginalUri;
 use axum::http::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{Method, StatusCode};
 use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use bytes::Bytes;
 use leasehold_protocol::Error;
 use tokio::runtime::Runtime;
@@ -55,9 +56,10 @@ pub(crate) fn start_http_server(node: NodeHandle) -> io::Result<Runtime> {
         .build()?;
     let _context = runtime.enter();
     let mut listener = node.get_config().bind_http_listener()?;
+    let voters = voters::VoterCache::new(node.get_config().create_peer_connector()?);
     let server = Server::new(node)?;
     runtime.spawn(activity::record_activity(server.clone()));
-    let router = create_router(server);
+    let router = create_router(server).layer(Extension(voters));
     let large_inputs = Arc::new(Semaphore::new(connection::MAX_LARGE_INPUTS));
     runtime.spawn(async move {
         loop {
@@ -97,6 +99,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(quotas::get_quotas))
         .routes(routes!(chain::get_parameters))
         .routes(routes!(chain::get_status))
+        .routes(routes!(voters::list_voters))
         .routes(routes!(chain::check_health))
         .routes(routes!(chain::check_readiness))
         .routes(routes!(metrics::get_metrics))

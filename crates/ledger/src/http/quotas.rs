@@ -4,19 +4,22 @@ use std::fmt;
 
 use axum::extract::State;
 use leasehold_api::QuotasResponse;
-use leasehold_protocol::{Answer, Query, Quota, QuotaReport, UsageKind};
+use leasehold_protocol::{Answer, Height, Query, Quota, QuotaReport, UsageKind};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 
-use super::error::ApiResult;
-use super::server::{Shared, read_answer};
+use super::error::{self, ApiResult};
+use super::server::{ReadParameters, Shared, read_answer};
 
 /// Gets the size of the chain's and of each principal's state, and their limits
-#[utoipa::path(get, path = "/v1/quotas", tag = "chain",
+#[utoipa::path(get, path = "/v1/quotas", tag = "chain", params(ReadParameters),
     responses((status = OK, description = "The quotas", body = QuotasResponse)))]
-pub(super) async fn get_quotas(State(server): Shared) -> ApiResult {
-    read_answer!(let (height, Answer::Quotas(report)) = server, None, Query::Quotas);
+pub(super) async fn get_quotas(
+    State(server): Shared,
+    error::Query(ReadParameters { min_height }): error::Query<ReadParameters>,
+) -> ApiResult {
+    read_answer!(let (height, Answer::Quotas(report)) = server, min_height.map(Height), Query::Quotas);
     server.respond_with(&QuotasResponse::new(height, report))
 }
 

@@ -9,14 +9,23 @@ const SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 
     connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-const FILES: [(&str, &str, &str); 3] = [
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("dashboard.css")),
-    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("dashboard.js")),
+    ("/dashboard.js", SCRIPT, include_str!("dashboard.js")),
+    ("/charts.js", SCRIPT, include_str!("charts.js")),
+    ("/cluster.js", SCRIPT, include_str!("cluster.js")),
+    ("/dom.js", SCRIPT, include_str!("dom.js")),
+    ("/format.js", SCRIPT, include_str!("format.js")),
+    ("/health.js", SCRIPT, include_str!("health.js")),
+    ("/lookup.js", SCRIPT, include_str!("lookup.js")),
+    ("/panels.js", SCRIPT, include_str!("panels.js")),
 ];
 
 pub(super) fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
+    FILES.iter().fold(Router::new(), |router, &(path, content_type, content)| {
         let headers = [
             (CONTENT_TYPE, content_type),
             (CONTENT_SECURITY_POLICY, SECURITY_POLICY),

@@ -1,0 +1,103 @@
+// Judges the cluster, for the banner that stays at the top of the page.
+
+import { formatCount, formatDuration, formatPercent, formatQuantity, sumBy } from "./format.js";
+
+const QUORUM = 3;
+/** The statuses of one refresh may be a second apart. */
+const MAX_HEIGHT_DIFFERENCE = 8;
+const MAX_BLOCK_AGE_MS = 4000;
+const INCIDENT_WINDOW_MS = 5 * 60_000;
+// These two are the thresholds of the generated Prometheus alerts.
+const MAX_COMMIT_LAG_MS = 30_000;
+const MAX_QUOTA_USE = 0.8;
+const MAX_BUDGET_USE = 0.9;
+const MAX_CAPACITY_USE = 0.9;
+const MAX_LISTED_NAMES = 3;
+
+export const getQuotaUse = (quota) => quota.used_bytes / Math.max(quota.limit_bytes, 1);
+export const isNearlyFull = (quota) => getQuotaUse(quota) > MAX_QUOTA_USE;
+
+function listNames(names) {
+  const restCount = names.length - MAX_LISTED_NAMES;
+  const suffix = restCount > 0 ? ` and ${formatCount(restCount)} more` : "";
+  return names.slice(0, MAX_LISTED_NAMES).join(", ") + suffix;
+}
+
+const findGreatestHeight = (voters) => Math.max(...voters.map(({ status }) => status?.height ?? 0));
+
+/** Returns the voter that leads the latest term. An isolated former leader may still claim its own. */
+export function findLeader(voters) {
+  const term = Math.max(...voters.map(({ status }) => status?.term ?? 0));
+  return voters.find(({ status }) => status?.role === "leader" && status.term === term)?.status;
+}
+
+/** Returns what keeps `voter` from voting on the next block, or null. */
+export function findVoterProblem({ status }, voters) {
+  if (!status) return "unreachable";
+  if (status.role === "recovering") return "recovering";
+  const blockCount = findGreatestHeight(voters) - status.height;
+  if (blockCount > MAX_HEIGHT_DIFFERENCE) return `${formatCount(blockCount)} blocks behind`;
+  return status.leader === null && findLeader(voters) ? "cut off from the leader" : null;
+}
+
+/** Returns why the figures are not current, or null. `ageMs` is the time since the last new block. */
+export function findStaleCause({ status, voters }, ageMs) {
+  if (status.role === "recovering") return "this node is recovering";
+  if (status.leader === null) return "this node knows no leader";
+  const blockCount = findGreatestHeight(voters) - status.height;
+  if (blockCount > MAX_HEIGHT_DIFFERENCE)
+    return `this node is ${formatCount(blockCount)} blocks behind`;
+  return ageMs > MAX_BLOCK_AGE_MS ? "no block has committed since" : null;
+}
+
+/** A problem is a level and a sentence. */
+export function* iterateVoterProblems({ voters }) {
+  const descriptions = voters.flatMap((voter, index) => {
+    const problem = findVoterProblem(voter, voters);
+    return problem ? [`${voter.status?.name ?? `voter ${index + 1}`} is ${problem}`] : [];
+  });
+  const currentCount = voters.length - descriptions.length;
+  const summary = `${currentCount} of ${voters.length} voters are current: ${descriptions.join(", ")}.`;
+  if (currentCount < QUORUM) yield ["critical", `${summary} The ledger needs ${QUORUM}.`];
+  else if (currentCount === QUORUM)
+    yield ["critical", `${summary} One more failure stops the ledger.`];
+  else if (descriptions.length > 0) yield ["warning", summary];
+  if (currentCount >= QUORUM && !findLeader(voters)) yield ["critical", "No voter is the leader."];
+}
+
+export function* iterateChainProblems(chain) {
+  const { leases, quotas, parameters } = chain;
+  const serving = leases.filter((lease) => lease.isServing);
+  const capacityUse =
+    sumBy(serving, (lease) => lease.delegation_count) / sumBy(serving, (lease) => lease.capacity);
+  if (serving.length === 0)
+    yield ["critical", "No executor is serving, so no match can start or resume."];
+  else if (capacityUse > MAX_CAPACITY_USE)
+    yield ["warning", `The executors hold ${formatPercent(capacityUse)} of their capacity.`];
+  const late = leases.filter((lease) => lease.isLate).map((lease) => lease.executor);
+  if (late.length > 0) yield ["warning", `Late renewals: ${listNames(late)}.`];
+  const isRecent = ({ height }) =>
+    (chain.height - height) * parameters.block_time_ms < INCIDENT_WINDOW_MS;
+  const revertCount = sumBy(chain.reverts.filter(isRecent), (revert) => revert.delegation_count);
+  if (revertCount > 0)
+    yield [
+      "warning",
+      `${formatQuantity(revertCount, "delegation")} reverted in the last 5 minutes.`,
+    ];
+  if (chain.unprotectedCount > 0)
+    yield [
+      "warning",
+      `No standby is attached to ${formatQuantity(chain.unprotectedCount, "delegation")} that asked for one.`,
+    ];
+  if (chain.budgetUse > MAX_BUDGET_USE)
+    yield [
+      "warning",
+      "The write budget is saturated, so checkpoints are less frequent than requested.",
+    ];
+  if (chain.commitLagMs > MAX_COMMIT_LAG_MS)
+    yield ["warning", `A transaction waited ${formatDuration(chain.commitLagMs)} to commit.`];
+  const full = [["the chain", quotas.chain], ...Object.entries(quotas.principals)]
+    .filter(([, quota]) => isNearlyFull(quota))
+    .map(([name]) => name);
+  if (full.length > 0) yield ["warning", `Over 80% of the quota: ${listNames(full)}.`];
+}

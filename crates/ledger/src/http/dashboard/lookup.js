@@ -1,0 +1,287 @@
+// The look-up that the URL's fragment names, so that it has a link and a history. It stays current.
+
+import { fetchJson, fetchLocally } from "./cluster.js";
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createNote,
+  createProperties,
+  createTable,
+  findElement,
+  updateElement,
+} from "./dom.js";
+import {
+  createDelegationLink,
+  createKey,
+  createKeyLink,
+  createValue,
+  formatCount,
+  formatDuration,
+  formatName,
+  formatQuantity,
+} from "./format.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+const PAGE_LENGTH = 100;
+const MAX_CONCURRENT_REQUESTS = 4;
+
+/** Returns what the descriptions need besides their subject. It is read once per look-up. */
+async function fetchContext() {
+  const [{ block_time_ms: blockTimeMs }, { principals }] = await Promise.all([
+    fetchJson("parameters"),
+    fetchLocally("principals"),
+  ]);
+  return { blockTimeMs, principals };
+}
+
+function createOwnerLink({ principals }, id) {
+  const name = principals.find((principal) => principal.id === id)?.name;
+  return name === undefined ? `principal ${id}` : createLink({ owner: name }, name);
+}
+
+/** Describes block `target` as a time, seen from block `height`. */
+function formatRelativeTime({ blockTimeMs }, target, height) {
+  const duration = formatDuration(Math.abs(target - height) * blockTimeMs);
+  return target > height ? `in ${duration}` : `${duration} ago`;
+}
+
+function describeState({ state, reason, resumable, reserved }) {
+  const details = [
+    reason && formatName(reason),
+    reserved ? "being reassigned" : resumable && "resumable",
+  ];
+  const level = { active: "good", returned: "good", reverted: "critical" }[state];
+  return [
+    createBadge(level, state),
+    details
+      .filter(Boolean)
+      .map((detail) => `, ${detail}`)
+      .join(""),
+  ];
+}
+
+function describeStandby({ standby, standby_requested: isRequested, state }) {
+  if (standby !== null) return standby;
+  return isRequested && state === "active"
+    ? createBadge("warning", "requested, but none is attached")
+    : "none";
+}
+
+function describeDelegation(context, delegation) {
+  const {
+    height,
+    successor,
+    origin,
+    number,
+    outcome,
+    keys,
+    ended_height: endedHeight,
+  } = delegation;
+  const formatHeight = (target) =>
+    `${formatRelativeTime(context, target, height)} (height ${formatCount(target)})`;
+  const keyLinks = keys?.map((key) => createElement("li", {}, createKeyLink(key)));
+  const keyList = createElement("ul", { class: "keys" }, keyLinks ?? []);
+  return createProperties([
+    ["Delegation", createDelegationLink(number)],
+    ["Name", createKey(delegation.name)],
+    ["Owner", createOwnerLink(context, delegation.owner)],
+    ["State", describeState(delegation)],
+    ["Executor", delegation.executor],
+    ["Standby", describeStandby(delegation)],
+    delegation.reassign && ["After a failure", "the ledger reassigns it"],
+    ["Started", formatHeight(delegation.start_height)],
+    endedHeight === null
+      ? ["Ends", formatHeight(delegation.end_height)]
+      : ["Ended", formatHeight(endedHeight)],
+    delegation.revoke_height !== null && ["Revoked", formatHeight(delegation.revoke_height)],
+    [
+      "Checkpoint",
+      `sequence ${formatCount(delegation.committed_sequence)}, ${formatHeight(delegation.committed_height)}`,
+    ],
+    origin !== number && ["First with this name", createDelegationLink(origin)],
+    successor !== null && ["Successor", createDelegationLink(successor)],
+    outcome !== null && [
+      "Outcome",
+      [outcome.kind, outcome.cause].filter(Boolean).map(formatName).join(": "),
+    ],
+    keys !== null && [
+      "Keys",
+      keys.length <= 10
+        ? keyList
+        : createElement(
+            "details",
+            {},
+            createElement("summary", {}, formatQuantity(keys.length, "key")),
+            keyList,
+          ),
+    ],
+  ]);
+}
+
+function createRecordTable(records, emptyText) {
+  const createRow = (record) => [
+    record.key,
+    createKeyLink(record.key),
+    record.delegation === null ? "free" : createDelegationLink(record.delegation),
+    createValue(record.value),
+    record.held_credit ? BigInt(record.held_credit).toLocaleString("en-US") : "–",
+    record.version ?? "–",
+  ];
+  return createTable(
+    ["Key", "Locked by", "Value", "Held credit", "Version"],
+    records.map(createRow),
+    emptyText,
+  );
+}
+
+/** `nextAfter` is where the next page starts, or false after the last. */
+function createPageLinks(query, nextAfter) {
+  const { after, ...firstPage } = query;
+  return createNote(
+    after !== undefined && [createLink(firstPage, "First page"), " "],
+    nextAfter !== false && createLink({ ...firstPage, after: nextAfter }, "Next page"),
+  );
+}
+
+async function lookUpRecord(context, { record: key }) {
+  const { records } = await fetchLocally("records", { key });
+  const [{ delegation: number, held_credit: heldCredit }] = records;
+  const creditNote =
+    heldCredit !== undefined && " The held credit is added once the record is free.";
+  if (number === null)
+    return [
+      createRecordTable(records),
+      createElement("p", {}, "No delegation locks this record.", creditNote),
+    ];
+  const delegation = await fetchLocally(`delegations/${number}`);
+  const end = formatRelativeTime(context, delegation.end_height, delegation.height);
+  const explanation = [
+    "The match ",
+    createKey(delegation.name),
+    " of ",
+    createOwnerLink(context, delegation.owner),
+    ` locks this record until it ends. Unless its owner finishes, revokes or extends it, that is ${end}.`,
+  ];
+  return [
+    createRecordTable(records),
+    createElement("p", {}, explanation, creditNote),
+    describeDelegation(context, delegation),
+  ];
+}
+
+async function lookUpPrefix(_, query) {
+  const { records, has_more: hasMore } = await fetchLocally("records/list", {
+    ...query,
+    limit: PAGE_LENGTH,
+  });
+  return [
+    createRecordTable(records, "No record has this prefix."),
+    createPageLinks(query, hasMore && records.at(-1).key),
+  ];
+}
+
+async function lookUpNumber(context, { delegation: number }) {
+  if (!/^\d+$/.test(number)) throw new Error("a delegation number has only digits");
+  return describeDelegation(context, await fetchLocally(`delegations/${number}`));
+}
+
+/** Each principal has its own names, so the first search asks about all of them. */
+async function lookUpName(context, { name }) {
+  const owners = context.nameOwners ?? context.principals.map(({ id }) => id);
+  const fetchDelegation = (owner) =>
+    fetchLocally("named-delegation", { owner, name }).catch((error) => {
+      if (error.code !== "not_found") throw error;
+      return [];
+    });
+  const found = [];
+  for (let start = 0; start < owners.length; start += MAX_CONCURRENT_REQUESTS) {
+    const batch = owners.slice(start, start + MAX_CONCURRENT_REQUESTS);
+    found.push(...(await Promise.all(batch.map(fetchDelegation))).flat());
+  }
+  context.nameOwners = found.map(({ owner }) => owner);
+  if (found.length === 0)
+    return createNote(
+      "No match has the name ",
+      createKey(name),
+      ". A name is retained for 24 hours after its end.",
+    );
+  return found.map((delegation) => describeDelegation(context, delegation));
+}
+
+async function lookUpOwner(context, query) {
+  const owner = context.principals.find(({ name }) => name === query.owner)?.id;
+  if (owner === undefined)
+    throw new Error(`no principal has the name ${JSON.stringify(query.owner)}`);
+  const {
+    height,
+    delegations,
+    has_more: hasMore,
+  } = await fetchLocally("delegations", { ...query, owner, limit: PAGE_LENGTH });
+  const createRow = (delegation) => [
+    delegation.number,
+    createDelegationLink(delegation.number),
+    createKey(delegation.name),
+    describeState(delegation),
+    delegation.executor,
+    describeStandby(delegation),
+    formatRelativeTime(context, delegation.committed_height, height),
+  ];
+  const headings = ["Delegation", "Name", "State", "Executor", "Standby", "Checkpoint"];
+  return [
+    createTable(
+      headings,
+      delegations.map(createRow),
+      "This owner has no active or resumable delegation.",
+    ),
+    createPageLinks(query, hasMore && delegations.at(-1).number),
+  ];
+}
+
+const LOOKUPS = new Map([
+  ["record", lookUpRecord],
+  ["prefix", lookUpPrefix],
+  ["name", lookUpName],
+  ["delegation", lookUpNumber],
+  ["owner", lookUpOwner],
+]);
+
+/** Identifies the latest look-up. An earlier one stops when it notices. */
+let lookupCount = 0;
+
+async function runLookup() {
+  const lookupNumber = ++lookupCount;
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const [kind, text] = [...parameters][0] ?? [];
+  if (!LOOKUPS.has(kind)) return updateElement("lookup-result");
+  const query = {
+    [kind]: text,
+    ...(parameters.has("after") && { after: parameters.get("after") }),
+  };
+  findElement("lookup-kind").value = kind;
+  findElement("lookup-text").value = text;
+  updateElement("lookup-result", createNote("Looking up…"));
+  findElement("lookup").scrollIntoView({ block: "nearest" });
+  for (let context; lookupNumber === lookupCount;) {
+    let result;
+    try {
+      if (!document.hidden)
+        result = await LOOKUPS.get(kind)((context ??= await fetchContext()), query);
+    } catch (error) {
+      result = createElement("p", { class: "error" }, error.message);
+    }
+    if (result && lookupNumber === lookupCount) updateElement("lookup-result", result);
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  }
+}
+
+export function startLookups() {
+  findElement("lookup").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const query = { [findElement("lookup-kind").value]: findElement("lookup-text").value };
+    history.pushState(null, "", createLink(query).href);
+    runLookup();
+  });
+  addEventListener("hashchange", runLookup);
+  runLookup();
+}

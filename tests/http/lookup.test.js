@@ -1,0 +1,128 @@
+// The dashboard as someone in support uses it.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Transaction } from "@leasehold/client";
+import { startFixture } from "./fixture.js";
+
+const KEY = `<img src=x onerror="document.title='key'">&amp;#`;
+const VALUE = `</code><script>document.title='value'</script>`;
+const NAME = `<b>match</b>`;
+
+const { cluster, client, page, openPage, checkNoErrors } = await startFixture();
+const getProperty = (label) =>
+  page.locator(`#lookup-result [data-key="${label}"] dd`).textContent();
+
+test("says why a record is locked, and shows markup as text", async () => {
+  await client.write(new Transaction().put(KEY, VALUE));
+  const game = await client.delegate(NAME, { keys: [KEY], executor: "executor-1" });
+  await page.lookUp("record", KEY);
+  await page.waitForText("#lookup-result p", /The match <b>match<\/b> of \w+ locks .* in 30 min/);
+  const cells = await page.locator("#lookup-result td").allTextContents();
+  assert.deepEqual(cells.slice(0, 3), [KEY, String(game.number), VALUE]);
+  assert.match(await getProperty("Ends"), /^in 30 min \(height/);
+  assert.match(await getProperty("Checkpoint"), /^sequence 0, \d+ s ago/);
+  await page.click('#lookup-result [data-key="Owner"] a');
+  await page.waitForText("#lookup-result th", "Standby");
+  await page.waitForText("#lookup-result td", NAME);
+  assert.equal(await page.locator("main img, main script, main b").count(), 0);
+  assert.equal(await page.title(), "Leasehold");
+});
+
+test("finds a match by name, and says what does not exist", async () => {
+  await page.lookUp("name", NAME);
+  assert.equal(await getProperty("Executor"), "executor-1");
+  await page.click('#lookup-result [data-key="Keys"] a');
+  await page.waitForText("#lookup-result code", VALUE);
+  await page.lookUp("name", "unknown");
+  await page.waitForText("#lookup-result", "No match has the name unknown");
+  await page.lookUp("delegation", "99");
+  await page.waitForText("#lookup-result .error", "delegation 99 does not exist");
+});
+
+test("shows a held credit and an integer", async () => {
+  await client.write(new Transaction().add("wallet", 1234).add("pool", 50));
+  const game = await client.delegate("wallet", { keys: ["wallet"] });
+  await client.write(new Transaction().credit("pool", "wallet", 50));
+  await page.lookUp("record", "wallet");
+  await page.waitForText('td[data-label="Held credit"]', /^50$/);
+  await page.waitForText('td[data-label="Value"]', "1,234 0xd204");
+  await game.finish();
+  await page.waitForText("#lookup-result", "No delegation locks this record.");
+  await page.waitForText('td[data-label="Value"]', "1,284");
+});
+
+test("pages through a prefix", async () => {
+  const keys = Array.from({ length: 250 }, (_, index) => `page/${1000 + index}`);
+  await client.write(keys.reduce((partial, key) => partial.put(key, ""), new Transaction()));
+  await page.lookUp("prefix", "page/");
+  const listed = [];
+  while (listed.length < keys.length) {
+    if (listed.length > 0) await page.getByRole("link", { name: "Next page" }).click();
+    await page.waitForText("#lookup-result td", keys[listed.length]);
+    listed.push(...(await page.locator('td[data-label="Key"]').allTextContents()));
+  }
+  assert.deepEqual(listed, keys);
+  assert.equal(await page.getByRole("link", { name: "Next page" }).count(), 0);
+});
+
+test("removes the previous answer while a look-up is pending", async () => {
+  const held = new Promise((resolve) => page.route("**/v1/records?*", resolve, { times: 1 }));
+  await page.lookUp("record", "wallet");
+  const route = await held;
+  assert.equal(await page.textContent("#lookup-result"), "Looking up…");
+  await route.continue();
+  await page.waitForText("#lookup-result", "1,284");
+});
+
+test("keeps the focus and the selection across refreshes", async () => {
+  await page.lookUp("record", KEY);
+  await page.focus('#lookup-result [data-key="Owner"] a');
+  const focused = await page.evaluateHandle("document.activeElement");
+  await page.locator("#executors td", { hasText: "executor-2" }).locator("div").selectText();
+  const height = (await client.getHeight()) + 8;
+  await page.waitForFunction(
+    (element) => Number(element[0].textContent.replaceAll(",", "")) > element[1],
+    [await page.$("#height"), height],
+  );
+  assert.equal(await page.evaluate("String(getSelection())"), "executor-2");
+  assert.ok(await focused.evaluate((link) => link === link.ownerDocument.activeElement));
+});
+
+test("shows the lock and the spaces of a key on a phone", async () => {
+  const key = ` a  b\u200b${"long".repeat(50)} `;
+  await client.delegate("phone", { keys: [key] });
+  const viewport = { width: 360, height: 700 };
+  const url = `${cluster.nodes[0].http}/#${new URLSearchParams({ record: key })}`;
+  const phone = await openPage(url, { viewport, isMobile: true, hasTouch: true });
+  const { x, width } = await phone.locator('td[data-label="Locked by"] a').boundingBox();
+  assert.ok(x >= 0 && x + width <= viewport.width, `the lock is at ${x}`);
+  assert.equal(await phone.evaluate("document.documentElement.scrollWidth"), viewport.width);
+  const symbols = await phone
+    .locator('td[data-label="Key"] .invisible')
+    .evaluateAll((spans) => spans.map((span) => span.offsetWidth > 0 && span.dataset.symbol));
+  assert.deepEqual(symbols, ["␣", "␣", "␣", "U+200B", "␣"]);
+});
+
+test("stays short with 1,000 executors, and finds any of them", async () => {
+  await page.route("**/v1/leases?*", async (route) => {
+    const { height, leases } = await (await route.fetch()).json();
+    const createLease = (_, index) => ({
+      ...leases[0],
+      id: index + 1,
+      executor: `host-${index + 1}`,
+      delegation_count: 40,
+      expiry_height: height + (index === 776 ? 1 : 14),
+    });
+    await route.fulfill({ json: { height, leases: Array.from({ length: 1000 }, createLease) } });
+  });
+  await page.waitForText("#delegation-count", "40,000");
+  await page.waitForText("#health", "Late renewals: host-777.");
+  assert.match(await page.textContent("#executors tr:nth-child(2)"), /^host-777late/);
+  await page.waitForText("#executors", "And 950 more.");
+  await page.fill("#executor-filter", "host-999");
+  assert.deepEqual(await page.locator("#executors td:first-child").allTextContents(), ["host-999"]);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("loads nothing from another origin, and throws no error", checkNoErrors);
