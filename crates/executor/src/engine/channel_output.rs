@@ -6,6 +6,7 @@
 use leasehold_protocol::wire::{ChannelId, UPDATE_WINDOW};
 use rustc_hash::FxHashMap;
 
+use super::connection::MessageKind;
 use super::message_queue::MessageQueue;
 
 /// The cost of the updates that were sent on a channel and not reported as consumed.
@@ -22,10 +23,10 @@ impl Window {
     }
 }
 
-/// The queues of one connection's blocked channels. A header is the message's cost.
+/// The queues of one connection's blocked channels.
 #[derive(Default)]
 pub(super) struct BlockedChannels {
-    queues: FxHashMap<ChannelId, MessageQueue<u32>>,
+    queues: FxHashMap<ChannelId, MessageQueue<MessageKind>>,
     byte_count: usize,
 }
 
@@ -40,27 +41,32 @@ impl BlockedChannels {
         Some(sizes.max()?.1)
     }
 
-    /// Appends a message to `output`, or to the channel's queue. `cost` is 0 except for an update.
+    /// Appends a message to `output`, or to the channel's queue.
     #[inline(always)]
     pub fn send_message(
         &mut self,
         (channel, window): (ChannelId, &mut Window),
-        cost: u32,
+        kind: MessageKind,
         append_encoding: impl FnOnce(&mut Vec<u8>),
         output: &mut Vec<u8>,
     ) {
         let is_blocked = self.byte_count > 0 && self.queues.contains_key(&channel);
-        if !is_blocked && window.admit_message(cost) {
+        if !is_blocked && window.admit_message(kind.get_cost()) {
             return append_encoding(output);
         }
-        self.queue_message(channel, cost, append_encoding);
+        self.queue_message(channel, kind, append_encoding);
     }
 
     #[cold]
-    fn queue_message(&mut self, channel: ChannelId, cost: u32, append: impl FnOnce(&mut Vec<u8>)) {
+    fn queue_message(
+        &mut self,
+        channel: ChannelId,
+        kind: MessageKind,
+        append: impl FnOnce(&mut Vec<u8>),
+    ) {
         let queue = self.queues.entry(channel).or_default();
         self.byte_count -= queue.count_bytes();
-        queue.push_message(cost, append);
+        queue.push_message(kind, append);
         self.byte_count += queue.count_bytes();
     }
 
@@ -74,7 +80,7 @@ impl BlockedChannels {
         window.0 = window.0.saturating_sub(cost);
         let Some(queue) = self.queues.get_mut(&channel) else { return };
         self.byte_count -= queue.count_bytes();
-        while let Some((_, encoding)) = queue.pop_if(|&cost| window.admit_message(cost)) {
+        while let Some((_, encoding)) = queue.pop_if(|kind| window.admit_message(kind.get_cost())) {
             output.extend_from_slice(encoding);
         }
         self.byte_count += queue.count_bytes();
@@ -87,8 +93,8 @@ impl BlockedChannels {
     pub fn flush_channel(&mut self, channel: ChannelId, keeps_updates: bool, output: &mut Vec<u8>) {
         let Some(mut queue) = self.queues.remove(&channel) else { return };
         self.byte_count -= queue.count_bytes();
-        while let Some((cost, encoding)) = queue.pop_if(|_| true) {
-            if cost == 0 || keeps_updates {
+        while let Some((kind, encoding)) = queue.pop_if(|_| true) {
+            if keeps_updates || !kind.reveals_state() {
                 output.extend_from_slice(encoding);
             }
         }

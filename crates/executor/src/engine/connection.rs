@@ -51,6 +51,7 @@ pub(super) struct Channel {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum MessageKind {
     Answer,
+    Snapshot,
     Update {
         cost: u32,
     },
@@ -63,12 +64,24 @@ pub(super) enum MessageKind {
 }
 
 impl MessageKind {
+    /// Returns the message's share of its channel's window.
+    #[inline(always)]
+    pub fn get_cost(self) -> u32 {
+        if let Self::Update { cost } = self { cost } else { 0 }
+    }
+
+    /// Whether a subscriber would see a gap if this message followed a dropped update.
+    pub fn reveals_state(self) -> bool {
+        matches!(self, Self::Update { .. } | Self::Snapshot)
+    }
+
     #[inline(always)]
     pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
         match message {
             ExecutorResponse::Update { writes, .. } | ExecutorResponse::Addition { writes, .. } => {
                 Self::Update { cost: get_update_cost(writes) }
             }
+            ExecutorResponse::Snapshot { .. } => Self::Snapshot,
             ExecutorResponse::Committed { .. } => Self::Watermark,
             ExecutorResponse::Standby { .. } => Self::Notice,
             ExecutorResponse::Closed { reason, .. } => Self::Closed {
@@ -185,7 +198,7 @@ impl Connection {
     }
 
     /// Sends a message under the channel's flow control. A gate may release messages after their
-    /// channel has closed. Updates are then dropped, since an earlier one may have been.
+    /// channel has closed. Updates and snapshots are then dropped.
     #[inline(always)]
     pub fn append_on_channel(
         &mut self,
@@ -193,10 +206,9 @@ impl Connection {
         kind: MessageKind,
         append_encoding: impl FnOnce(&mut Vec<u8>),
     ) {
-        let cost = if let MessageKind::Update { cost } = kind { cost } else { 0 };
         if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
-            self.blocked.send_message((id, window), cost, append_encoding, &mut self.output);
-        } else if cost == 0 && !self.is_disconnecting {
+            self.blocked.send_message((id, window), kind, append_encoding, &mut self.output);
+        } else if !kind.reveals_state() && !self.is_disconnecting {
             append_encoding(&mut self.output);
         }
     }

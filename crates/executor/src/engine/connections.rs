@@ -40,7 +40,9 @@ impl From<MessageKind> for Priority {
     #[inline(always)]
     fn from(kind: MessageKind) -> Self {
         match kind {
-            MessageKind::Answer | MessageKind::Update { .. } => Self::Response,
+            MessageKind::Answer | MessageKind::Snapshot | MessageKind::Update { .. } => {
+                Self::Response
+            }
             MessageKind::Notice | MessageKind::Closed { .. } => Self::Notice,
             MessageKind::Watermark => Self::Watermark,
         }

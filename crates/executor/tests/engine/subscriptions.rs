@@ -99,6 +99,22 @@ fn sends_the_waiting_updates_before_the_end_of_the_delegation() {
 }
 
 #[test]
+fn drops_a_waiting_snapshot_with_the_updates_before_it() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    let subscriber = fixture.open_channel(create_subscription(assignment)).unwrap().0.connection;
+    (0..9).for_each(|_| _ = fixture.apply(&mut writer, &encode_put(0, &[1; 60_000])).unwrap());
+    let requests = [ExecutorRequest::Read { channel: 0 }, ExecutorRequest::Close { channel: 0 }];
+    fixture.send_requests(subscriber, &requests);
+    let mut responses = fixture.receive_responses(subscriber);
+    assert!(matches!(responses.pop(), Some(Response::Closed { .. })));
+    assert!(
+        responses.len() < 9 && responses.iter().all(|it| matches!(it, Response::Update { .. }))
+    );
+}
+
+#[test]
 fn closes_only_the_channel_of_a_slow_subscriber_with_a_reason_and_no_gap() {
     let mut fixture = Fixture::new();
     let (assignment, other) = (fixture.delegate("m", 1), fixture.delegate("other", 1));
