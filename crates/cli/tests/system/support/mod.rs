@@ -57,6 +57,15 @@ pub fn run_system(
     configure: impl FnOnce(&mut ClusterOptions),
     test: impl AsyncFnOnce(&System) -> Result<()>,
 ) {
+    run_system_for(Duration::ZERO, configure, test);
+}
+
+/// As `run_system`, for a test that spends `duration` on purpose.
+pub fn run_system_for(
+    duration: Duration,
+    configure: impl FnOnce(&mut ClusterOptions),
+    test: impl AsyncFnOnce(&System) -> Result<()>,
+) {
     let directory = tempfile::tempdir().unwrap();
     let mut options = ClusterOptions::new(BINARY, directory.path());
     configure(&mut options);
@@ -66,7 +75,7 @@ pub fn run_system(
     let cluster = Cluster::start(options).unwrap();
     let system = System { client: Client::new(&cluster.get_profile()).unwrap(), cluster };
     let run = async {
-        timeout(TEST_TIMEOUT, test(&system)).await.context("the test hangs")??;
+        timeout(duration + TEST_TIMEOUT, test(&system)).await.context("the test hangs")??;
         assert_eq!(system.list_unexpected_exits(), []);
         system.compare_state_hashes().await
     };
