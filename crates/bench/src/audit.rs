@@ -254,7 +254,10 @@ fn count_named_items(body: &Body) -> (u64, u64) {
     }
     match body {
         Body::Write { keys, .. } => (count_distinct(keys.iter()), 0),
-        Body::Delegate(delegate) => (count_distinct(delegate.keys.iter()), 0),
+        Body::Delegate(delegate) => {
+            (count_distinct(delegate.keys.iter()) + count_distinct(delegate.prefixes.iter()), 0)
+        }
+        Body::AddKeys(addition) => (count_distinct(addition.keys.iter()), 1),
         Body::Extend(extensions) => {
             (0, count_distinct(extensions.iter().map(|(number, _)| number)))
         }

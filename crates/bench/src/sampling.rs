@@ -17,6 +17,7 @@ pub enum Purpose {
     Arrivals,
     Traffic,
     Choices,
+    Visitors,
 }
 
 pub fn create_generator(seed: u64, purpose: Purpose, index: u64) -> SmallRng {

@@ -144,6 +144,34 @@ fn traces_and_guarded_transfers_are_checked_through_a_fault() {
 }
 
 #[test]
+fn visitors_and_units_keep_the_checked_records_exact_through_a_revert() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    let text = r#"
+        name = "visitors"
+        seed = 1
+        warmup_s = 3
+        duration_s = 6
+        drain_s = 40
+        match_group = [
+            { count = 30, lifetime_s = [2, 60], live_unit_count = 5 },
+            { count = 30, lifetime_s = [2, 60], live_unit_count = 5, replay = true },
+            { count = 10, live_unit_count = 1, client = "per_player" },
+        ]
+        visitors = { joins_per_s = 50, stay_s = 0.5 }
+        readers = { reads_per_s = 300, whole_match_fraction = 0.8 }
+        event = [{ at_s = 3, action = "kill", target = "executor_busiest", duration_s = 1 }]
+        expect = { max_violations = 0, max_healthy_reverts = 0, min_reverts = 1 }
+    "#;
+    fs::write(&scenario, text).unwrap();
+    assert!(run_command(directory, "bench", &scenario, "--report report.json --quiet"));
+    let percentiles = &read_report(directory)["details"]["percentiles"];
+    for metric in ["join", "leave"] {
+        assert!(get_number(&percentiles[metric]["count"]) > 20.0, "{percentiles}");
+    }
+}
+
+#[test]
 fn a_run_ends_when_a_node_exits_by_itself() {
     let temporary = tempfile::tempdir().unwrap();
     let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));

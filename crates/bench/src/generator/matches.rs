@@ -1,5 +1,6 @@
 //! The state of one match, and of the delegation name under which it plays.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use leasehold_checker::{Event, LineageId, Nanos, RecordId, TickSource};
@@ -7,6 +8,8 @@ use leasehold_client::Delegation;
 use leasehold_protocol::KeyList;
 use smallvec::SmallVec;
 
+use super::ticks::Units;
+use super::visitors::Departure;
 use crate::meter::InterruptionKey;
 
 /// The shard in the upper half, and a counter in the lower.
@@ -108,6 +111,8 @@ pub struct Session {
     pub withheld_records: Vec<RecordId>,
     /// Until the first snapshot arrives, which the checker needs before anything else.
     pub early_events: Option<Vec<Event>>,
+    pub units: Option<Box<Units>>,
+    pub departures: VecDeque<Departure>,
 }
 
 impl Session {

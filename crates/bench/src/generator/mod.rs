@@ -9,6 +9,7 @@ mod population;
 mod sessions;
 mod ticks;
 mod traffic;
+mod visitors;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -39,6 +40,7 @@ use output::Output;
 use population::Population;
 use ticks::TickSchedule;
 use traffic::Traffic;
+use visitors::Visitors;
 
 /// Outlasts a ledger outage, so that nearly every request has a definite outcome.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
@@ -63,6 +65,7 @@ struct Generator<'a> {
     population: Population,
     ticks: TickSchedule,
     traffic: Traffic,
+    visitors: Visitors,
     faults: FaultTracker,
     output: Output,
     /// For choices whose order depends on the timing of answers.
@@ -104,6 +107,7 @@ async fn run_shard<'a>(
         population: Population::new(run, shard),
         ticks: TickSchedule::default(),
         traffic: Traffic::new(run, shard, &client),
+        visitors: Visitors::new(run, shard),
         faults: FaultTracker::default(),
         output: Output::new(sender),
         random: create_generator(run.plan.scenario.seed, Purpose::Choices, shard.into()),
@@ -179,6 +183,7 @@ impl<'a> Generator<'a> {
         if !self.is_stopping {
             self.send_due_ticks();
             self.send_due_traffic();
+            self.send_due_visits();
         }
         if self.now >= self.next_watermark_at {
             self.next_watermark_at = self.now + WATERMARK_INTERVAL;

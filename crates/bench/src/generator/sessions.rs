@@ -1,5 +1,6 @@
 //! Requests delegations, and translates their handles' events into the history.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement}
 
 use super::Generator;
 use super::matches::{MatchId, Session, Writer, parse_tag, to_tag};
+use super::ticks::Units;
 use crate::meter::Entry;
 use crate::report::Metric;
 
@@ -22,6 +24,11 @@ const DURATION_MARGIN: Duration = Duration::from_secs(1800);
 pub type ForeignRecord = (MatchId, RecordId);
 
 type Handles = (Delegation, Vec<Result<Delegation, Error>>);
+
+/// The checker models neither units nor the records of visitors, which follow the original keys.
+fn copy_original_values(state: &State) -> Values {
+    Values::new(state.values.iter().take(state.key_table.get_original_keys().len()))
+}
 
 impl Generator<'_> {
     /// Starts a new lineage. With `overlap`, the request also names that record.
@@ -44,6 +51,12 @@ impl Generator<'_> {
         let Some(game) = self.matches.get_mut(&id) else { return };
         let (lineage, source) =
             (game.create_lineage_id(), plan.contents.create_tick_source(group, id, &records));
+        let live_count = plan.scenario.match_groups[group as usize].live_unit_count;
+        let units = (live_count > 0).then(|| {
+            let (key_prefix, shard, attempt) = (&plan.key_prefix, self.shard, game.attempt_count);
+            let prefix = format!("{key_prefix}u/{shard}-{}-{attempt}/", id as u32);
+            Box::new(Units { prefix, live_count })
+        });
         game.session = Some(Session {
             lineage,
             writers: (0..source.client.get_writer_count()).map(|_| Writer::default()).collect(),
@@ -60,6 +73,8 @@ impl Generator<'_> {
             keys,
             withheld_records: Vec::new(),
             early_events: Some(Vec::new()),
+            units,
+            departures: VecDeque::new(),
         });
         if let Some(interruption) = &game.interruption {
             let entry =
@@ -99,6 +114,9 @@ impl Generator<'_> {
             .auto_resume(true)
             .replay(group.replay)
             .events(&self.stream, to_tag(lineage, 0));
+        if let Some(units) = game.session.as_ref().and_then(|session| session.units.as_ref()) {
+            builder = builder.prefix(&units.prefix);
+        }
         if group.client == ClientShape::PerPlayer {
             builder = builder.dedicated_connection();
         }
@@ -282,8 +300,12 @@ impl Generator<'_> {
                     id,
                     Event::Committed { transactions, sequence: sequence.0, height: height.0 },
                 );
+                if writer_index == 0 {
+                    self.complete_departures(id, through);
+                }
             }
             client::Event::Rejected { number, error } => {
+                session.departures.clear();
                 writer.answered_count = writer.answered_count.max(number);
                 session.is_finishing &= writer_index != 0 || number != writer.submitted_count;
                 if !matches!(error.get_code(), "stale_delegation" | "resume_conflict") {
@@ -294,6 +316,7 @@ impl Generator<'_> {
                 });
             }
             client::Event::RolledBack { first, last, rollback } => {
+                session.departures.clear();
                 writer.answered_count = writer.answered_count.max(last);
                 writer.handle.as_ref().map(Delegation::acknowledge_rollback);
                 session.is_finishing &= writer_index != 0;
@@ -346,7 +369,7 @@ impl Generator<'_> {
     }
 
     fn record_snapshot(&mut self, id: MatchId, lineage: LineageId, state: &State) {
-        let values = Box::new(Values::new(state.values.iter()));
+        let values = Box::new(copy_original_values(state));
         self.record_session_event(
             id,
             Event::Snapshot { lineage, sequence: state.sequence.0, values },
@@ -386,7 +409,7 @@ impl Generator<'_> {
         if game.ended_at.is_none() {
             self.traffic.add_readable(id, session, &mut self.random);
         }
-        let (records, values) = (session.records.to_vec(), Values::new(state.values.iter()));
+        let (records, values) = (session.records.to_vec(), copy_original_values(state));
         if self.run.plan.scenario.match_groups[game.group as usize].transfers_per_tick > 0 {
             session.guarded_value = values.get(records.len() - 1).unwrap_or_default().into();
         }

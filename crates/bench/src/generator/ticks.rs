@@ -2,10 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::fmt::Write;
 
 use leasehold_checker::{Change, ClientShape, Event, Nanos, PLAYER_COUNT, Tick, Update};
 use leasehold_client::{Error, TransactionBuffer};
-use leasehold_protocol::Operation;
+use leasehold_protocol::{KeyPreamble, Operation};
 
 use super::matches::{MatchId, Session, Writer};
 use super::{Generator, PREFETCH_MATCH_COUNT};
@@ -17,6 +18,34 @@ use crate::report::Metric;
 const MAX_TICKS_PER_INTERVAL: usize = 1024;
 /// A match without an ack for this long is interrupted, whether or not a fault was announced.
 const STALL_TIMEOUT: Nanos = SECOND;
+/// An odd number, which turns a tick number into the 16 pseudorandom bytes of a unit.
+const UNIT_FACTOR: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
+
+/// Records under an owned prefix. Each tick creates one, and deletes the oldest.
+pub struct Units {
+    pub prefix: String,
+    pub live_count: u32,
+}
+
+impl Units {
+    fn append_operations(
+        &self,
+        transaction: &mut TransactionBuffer,
+        tick: u32,
+        keys: &mut [String; 2],
+    ) {
+        for (key, unit) in keys.iter_mut().zip([tick + self.live_count, tick]) {
+            key.clone_from(&self.prefix);
+            write!(key, "{unit}").expect("writing to a String cannot fail");
+        }
+        let mut preamble = KeyPreamble::default();
+        let [created, record] =
+            keys.each_ref().map(|key| preamble.push_name(key).expect("the key is valid"));
+        let value = u128::from(tick).wrapping_mul(UNIT_FACTOR).to_le_bytes();
+        transaction.put(created, &value).push(Operation::Delete { record });
+        transaction.prepend_preamble(&preamble);
+    }
+}
 
 #[derive(Default)]
 pub struct TickSchedule {
@@ -26,6 +55,7 @@ pub struct TickSchedule {
     due_ticks: Vec<(Nanos, MatchId)>,
     tick: Tick,
     transaction: TransactionBuffer,
+    unit_keys: [String; 2],
 }
 
 impl TickSchedule {
@@ -68,7 +98,7 @@ impl TickSchedule {
         session: &mut Session,
         counts: &mut [u16; PLAYER_COUNT],
     ) -> Result<(), Error> {
-        let Self { tick, transaction, .. } = self;
+        let Self { tick, transaction, unit_keys, .. } = self;
         session.source.generate_tick(session.next_tick, tick);
         session.next_tick += 1;
         let guard = Operation::ExpectValue {
@@ -85,6 +115,9 @@ impl TickSchedule {
                 if client == ClientShape::SingleUpdate {
                     submit_transaction(writer, transaction, &mut counts[index])?;
                 }
+            }
+            if let Some(units) = session.units.as_ref().filter(|_| index == 0) {
+                units.append_operations(transaction, session.next_tick, unit_keys);
             }
             if !transaction.as_bytes().is_empty() {
                 submit_transaction(writer, transaction, &mut counts[index])?;

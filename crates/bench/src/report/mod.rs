@@ -25,7 +25,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 22] = [
+pub const MEASURED_NAMES: [&str; 24] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -37,6 +37,8 @@ pub const MEASURED_NAMES: [&str; 22] = [
     "commit_lag_s",
     "staleness_p99_s",
     "handback_p99_s",
+    "join_p99_s",
+    "leave_p99_s",
     "writable_s",
     "resume_s",
     "lost_ticks",
@@ -137,6 +139,7 @@ fn compute_measured(
     let capacity_per_s =
         f64::from(scenario.cluster.writes_per_s) * f64::from(scenario.cluster.max_write_bytes);
     let ledger = partial.ledger.as_ref();
+    let has_visitors = scenario.visitors.joins_per_s > 0.0;
     let values: [Option<f64>; MEASURED_NAMES.len()] = [
         Some(partial.violations.count() as f64),
         Some(totals.healthy_reverts as f64),
@@ -149,6 +152,8 @@ fn compute_measured(
         Some(to_seconds(totals.worst_commit_lag)),
         Some(get_quantile(Metric::Staleness, 0.99)),
         Some(get_quantile(Metric::Handback, 0.99)),
+        has_visitors.then(|| get_quantile(Metric::Join, 0.99)),
+        has_visitors.then(|| get_quantile(Metric::Leave, 0.99)),
         Some(to_seconds(totals.worst_writable)),
         Some(to_seconds(totals.worst_resume)),
         Some(totals.lost_ticks as f64),

@@ -21,6 +21,8 @@ pub enum Metric {
     DirectWrite,
     Delegate,
     SchedulingDelay,
+    Join,
+    Leave,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -30,6 +30,8 @@ pub struct Scenario {
     pub readers: Readers,
     #[serde(default)]
     pub writers: Writers,
+    #[serde(default)]
+    pub visitors: VisitorSettings,
     #[serde(default, rename = "event")]
     pub events: Vec<ScenarioEvent>,
     pub random_faults: Option<RandomFaults>,
@@ -95,6 +97,7 @@ pub struct MatchGroup {
     pub overlap_fraction: f64,
     pub replay: bool,
     pub transfers_per_tick: u16,
+    pub live_unit_count: u32,
     #[serde(rename = "trace")]
     pub trace_path: Option<PathBuf>,
     #[serde(skip)]
@@ -120,6 +123,7 @@ impl Default for MatchGroup {
             overlap_fraction: 0.0,
             replay: false,
             transfers_per_tick: 0,
+            live_unit_count: 0,
             trace_path: None,
             trace: None,
         }
@@ -192,6 +196,20 @@ pub struct Writers {
     pub writes_per_s: f64,
     pub skew: f64,
     pub delegated_fraction: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct VisitorSettings {
+    pub joins_per_s: f64,
+    pub stay_s: f64,
+    pub record_count: u32,
+}
+
+impl Default for VisitorSettings {
+    fn default() -> Self {
+        Self { joins_per_s: 0.0, stay_s: 10.0, record_count: 3 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]

@@ -53,7 +53,7 @@ impl Table {
 }
 
 pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
-    let Scenario { cluster, readers, writers, .. } = scenario;
+    let Scenario { cluster, readers, writers, visitors, .. } = scenario;
     let root = Table(String::new());
     root.check_value("warmup_s", scenario.warmup_s, SECONDS)?;
     root.check_value("duration_s", scenario.duration_s, POSITIVE_SECONDS)?;
@@ -70,6 +70,9 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
     root.check_value("writers.writes_per_s", writers.writes_per_s, RATE)?;
     root.check_value("writers.skew", writers.skew, SKEW)?;
     root.check_value("writers.delegated_fraction", writers.delegated_fraction, FRACTION)?;
+    root.check_value("visitors.joins_per_s", visitors.joins_per_s, RATE)?;
+    root.check_value("visitors.stay_s", visitors.stay_s, SECONDS)?;
+    root.check_value("visitors.record_count", visitors.record_count, 1..=MAX_RECORDS as u32)?;
     if let Some(random) = &scenario.random_faults {
         root.check_range("random_faults.gap_s", random.gap_s, 0.1..=MAX_SECONDS)?;
         root.check_range("random_faults.duration_s", random.duration_s, SECONDS)?;
@@ -104,6 +107,10 @@ fn validate_group(
     table.check_value("weight", group.weight, 1..=MAX_WEIGHT)?;
     table.check_value("owner_count", group.owner_count, 1..=10_000)?;
     table.check_value("overlap_fraction", group.overlap_fraction, FRACTION)?;
+    table.check_value("live_unit_count", group.live_unit_count, 0..=MAX_RECORDS as u32)?;
+    if group.live_unit_count > 0 && group.client == ClientShape::SingleUpdate {
+        return table.refuse("live_unit_count", "units need a client other than \"single_update\"");
+    }
     if group.replay && group.client == ClientShape::PerPlayer {
         return table.refuse("replay", "replay needs one writer, but client is \"per_player\"");
     }
