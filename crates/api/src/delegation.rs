@@ -48,6 +48,11 @@ pub struct Delegation {
     pub ended_height: Option<u64>,
     pub checkpoint_interval_ms: u32,
     pub weight: u8,
+    /// The hash of its program.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub program: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tick_period_ms: Option<u32>,
     /// Set if the name ended with this delegation.
     pub outcome: Option<Outcome>,
 }
@@ -73,6 +78,9 @@ pub enum Outcome {
         cause: Abandonment,
         /// With `keys_changed`: the keys that were changed or delegated again.
         changed_keys: Vec<String>,
+        /// With `program_failed`: the message of the last trap.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        message: Option<String>,
     },
 }
 
@@ -83,6 +91,7 @@ pub enum Abandonment {
     NotResumed,
     KeysChanged,
     Reclaimed,
+    ProgramFailed,
 }
 
 /// A delegation at one height.
@@ -211,6 +220,8 @@ impl From<&DelegationInfo> for Delegation {
             ended_height: end.map(|end| end.height.0),
             checkpoint_interval_ms: info.terms.checkpoint_interval_ms,
             weight: info.terms.weight,
+            program: info.terms.program.map(|program| program.hash.to_string()),
+            tick_period_ms: info.terms.program.and_then(|program| program.tick_period_ms),
             outcome: match continuation {
                 Some(Continuation::Terminal(outcome)) => Some(outcome.into()),
                 _ => None,
@@ -227,13 +238,18 @@ impl From<&protocol::Outcome> for Outcome {
             }
             protocol::Outcome::TimedOut => Self::TimedOut,
             protocol::Outcome::Abandoned(cause) => {
+                let mut message = None;
                 let (cause, changed_keys) = match cause {
+                    AbandonCause::ProgramFailed(text) => {
+                        message = Some(text.clone());
+                        (Abandonment::ProgramFailed, Vec::new())
+                    }
                     AbandonCause::Closed => (Abandonment::Closed, Vec::new()),
                     AbandonCause::Reclaimed => (Abandonment::Reclaimed, Vec::new()),
                     AbandonCause::NotResumed => (Abandonment::NotResumed, Vec::new()),
                     AbandonCause::KeysChanged(keys) => (Abandonment::KeysChanged, keys.clone()),
                 };
-                Self::Abandoned { cause, changed_keys }
+                Self::Abandoned { cause, changed_keys, message }
             }
         }
     }

@@ -34,6 +34,9 @@ pub enum Event {
         /// between them. `last_sequence` is then only an upper bound for each.
         is_sequence_exact: bool,
     },
+    /// The program's reply to the call `number`, whose `Applied` follows. A reply is lost with its
+    /// connection, although the call is still reported as applied.
+    Replied { number: TransactionNumber, value: Bytes },
     /// The ledger has a checkpoint with every applied transaction up to `through` (0 if there is
     /// none), except those that were rolled back earlier.
     Committed { through: TransactionNumber, checkpoint: Committed },

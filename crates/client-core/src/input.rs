@@ -150,6 +150,7 @@ impl Core {
             ExecutorResponse::Committed { channel, .. }
             | ExecutorResponse::Standby { channel, .. }
             | ExecutorResponse::Addition { channel, .. }
+            | ExecutorResponse::Replied { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,
             ExecutorResponse::Opened { channel, .. } => {
                 link.observe_answer(now, channel);

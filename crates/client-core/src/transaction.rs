@@ -265,6 +265,15 @@ impl TransactionBuffer {
         })
     }
 
+    /// Replaces the operations with a call of the delegation's program. Whatever is pushed after
+    /// this extends `input`, so [`clear`](Self::clear) must come first.
+    #[inline]
+    pub fn set_call(&mut self, input: &[u8]) -> &mut Self {
+        self.clear().encoding.push(leasehold_protocol::CALL_MARKER);
+        self.encoding.extend_from_slice(input);
+        self
+    }
+
     /// As [`Transaction::credit`].
     pub fn credit(&mut self, source: RecordIndex, target: &str, amount: u64) -> &mut Self {
         self.push(Operation::Credit { record: source, target, amount })

@@ -182,6 +182,19 @@ impl FromValue for ChainId {
     }
 }
 
+impl FromValue for leasehold_client::protocol::ProgramHash {
+    fn from_value(value: Value, name: &str) -> Result<Self> {
+        FromValue::from_value(value, name).map(Self)
+    }
+}
+
+impl FromValue for Box<[u8]> {
+    fn from_value(value: Value, name: &str) -> Result<Self> {
+        let Value::Bytes(bytes) = value else { return Err(create_type_error(name, "bytes")) };
+        Ok(bytes[..].into())
+    }
+}
+
 impl FromValue for TransactionId {
     fn from_value(value: Value, name: &str) -> Result<Self> {
         FromValue::from_value(value, name).map(Self)

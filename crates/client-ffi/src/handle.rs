@@ -105,6 +105,9 @@ impl Handle {
                 Some(notice) => notice,
                 None => return,
             },
+            client::Event::Replied { number, value } => {
+                map! { type: "replied", number, value: &value[..] }
+            }
             client::Event::UpdatesDropped => return self.discard_state(),
             client::Event::Replayed { first, last, delegation } => {
                 map! { type: "replayed", first, last, delegation }

@@ -30,6 +30,9 @@ pub enum OperationKind {
     Credit,
     /// Takes the key out of the delegation after the last operation.
     Release,
+    /// The input for the delegation's program. The key is empty, and the transaction has no other
+    /// operation. The notice `replied` carries the program's reply.
+    Call = 0x7e,
 }
 
 const KINDS: [OperationKind; 10] = {
@@ -117,6 +120,7 @@ fn take_operation<'a>(
             let (target, amount) = (decode_text(target)?, u64::from_le_bytes(*amount));
             Operation::Credit { record, target, amount }
         }
+        OperationKind::Call => unreachable!("`KINDS` lacks it"),
         OperationKind::Release => return Ok(Step::Release(key)),
     }))
 }
@@ -130,6 +134,14 @@ pub fn resolve_operations<'a>(
     find_id: impl Fn(&[u8]) -> Option<RecordIndex>,
 ) -> Result<()> {
     buffer.clear();
+    if let Some((&[kind, _, _, _, _, v0, v1, v2, v3, 0, 0, 0, 0], input)) =
+        encoding.split_first_chunk()
+        && kind == OperationKind::Call as u8
+        && u32::from_le_bytes([v0, v1, v2, v3]) as usize == input.len()
+    {
+        buffer.set_call(input);
+        return Ok(());
+    }
     let (mut preamble, mut named_ids) = (KeyPreamble::default(), FxHashMap::default());
     let mut resolve_key = |key: &'a [u8]| match find_id(key).or_else(|| named_ids.get(key).copied())
     {

@@ -41,7 +41,7 @@ impl Class {
             Kind::Commit | Kind::Expire | Kind::Reconfigure => Self::Lease,
             Kind::Resume | Kind::Reassign => Self::Resume,
             Kind::Delegate | Kind::AddKeys => Self::Delegate,
-            Kind::Write => Self::Direct,
+            Kind::Write | Kind::DeployProgram | Kind::RemoveProgram => Self::Direct,
             Kind::Extend
             | Kind::Revoke
             | Kind::Close

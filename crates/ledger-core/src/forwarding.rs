@@ -30,6 +30,7 @@ enum Message {
     Submit { request: RequestId, term: Term, transaction: Bytes },
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is handled at once and never stored")]
 pub(crate) enum Received {
     Command(Command),
     Response(Output),

@@ -1,8 +1,8 @@
 //! The checks of a transaction that need no record or delegation.
 
 use leasehold_protocol::limits::{
-    BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS, MAX_NAME_BYTES,
-    MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
+    BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS, MAX_MODULE_BYTES,
+    MAX_NAME_BYTES, MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
     Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission, Placement,
@@ -118,6 +118,10 @@ impl State {
             Body::RetireNames { prefix } => check_name("name prefix", prefix),
             Body::Cordon { executor, .. } => check_name("executor name", executor),
             Body::SetQuota(_) | Body::PublishModel { .. } => Ok(()),
+            Body::DeployProgram(module) => {
+                check_limit("the module's size in bytes", module.len(), MAX_MODULE_BYTES)
+            }
+            Body::RemoveProgram(_) => Ok(()),
             Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
         }
     }
@@ -165,6 +169,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::AddKeys(_)
         | Body::Extend(_)
         | Body::Resume { .. }
+        | Body::DeployProgram(_)
         | Body::RetireNames { .. } => {
             (permissions.iter().any(|held| matches!(held, Permission::Write(_))), "write")
         }
@@ -172,7 +177,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         Body::Revoke(_) | Body::RevokeLease(_) | Body::Close(_) | Body::CloseSlots { .. } => {
             return Ok(());
         }
-        Body::ReportUnreachable(_) => return Ok(()),
+        Body::ReportUnreachable(_) | Body::RemoveProgram(_) => return Ok(()),
         Body::Expire(_) => {
             return Err(Error::Unauthorized("only the block builder creates expiries".to_owned()));
         }
@@ -202,6 +207,7 @@ fn check_delegate(request: &Delegate) -> Result<(), Error> {
         return Err(Error::Invalid(format!("the prefix {outer:?} includes the prefix {inner:?}")));
     }
     check_positive("duration_blocks", request.duration_blocks)?;
+    request.program.map_or(Ok(()), |program| program.check_limits())?;
     if !(1..=MAX_WEIGHT).contains(&request.weight) {
         let weight = request.weight;
         return Err(Error::Invalid(format!("weight is {weight}, outside 1..={MAX_WEIGHT}")));

@@ -36,6 +36,8 @@ pub struct Delegation {
     pub terms: Terms,
     pub revoke_height: Option<Height>,
     pub sequence: Sequence,
+    /// The number of its program's last committed tick, or 0.
+    pub last_tick: u64,
     pub committed_height: Height,
     pub slots: Arc<[SlotState]>,
     #[serde(skip)]
@@ -210,6 +212,7 @@ impl Delegation {
             assignment: self.assignment,
             owner: self.lineage.owner,
             sequence: self.sequence,
+            last_tick: self.last_tick,
             slots: self.slots.to_vec(),
             keys: self.lineage.table.clone(),
             refund_sources,
@@ -232,6 +235,7 @@ impl Row for Delegation {
             terms,
             revoke_height,
             sequence,
+            last_tick,
             committed_height,
             slots,
             contents,
@@ -241,7 +245,7 @@ impl Row for Delegation {
             reassignment_count,
         } = self;
         let end = (end, membership, reserved_until, reassignment_count);
-        let progress = (sequence, committed_height, slots, contents.get_checksums());
+        let progress = (sequence, last_tick, committed_height, slots, contents.get_checksums());
         compute_digest(&(lineage.digest, assignment, executor, terms, revoke_height, progress, end))
     }
 }

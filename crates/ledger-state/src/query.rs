@@ -52,6 +52,10 @@ impl State {
             Query::Quotas => Answer::Quotas(self.get_quota_report()),
             Query::Group(id) => Answer::Group(self.report_group(*id)),
             Query::Groups => Answer::Groups(self.iterate_groups().collect()),
+            Query::Programs(owner) => Answer::Programs(self.list_programs(*owner)),
+            &Query::ModulePart { owner, hash, index } => {
+                Answer::ModulePart(self.read_module_part(owner, hash, index)?)
+            }
             Query::Parameters => Answer::Parameters(*self.get_parameters()),
         })
     }

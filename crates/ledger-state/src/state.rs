@@ -168,6 +168,10 @@ define_maps! {
     group_members,
     /// The set of `(reserved_until, number)`.
     reservations,
+    /// `encode_owner`, a program's hash and an index of one byte, to that part of the module.
+    programs,
+    /// The set of `(owner, truncated program hash, number)` of active and resumable delegations.
+    program_users,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -72,6 +72,11 @@ impl ChargedMap {
     };
     pub const REFUNDS: Self =
         Self { kind: UsageKind::Names, select: |maps| &mut maps.refunds, measure: measure_owned };
+    pub const PROGRAMS: Self = Self {
+        kind: UsageKind::Records,
+        select: |maps| &mut maps.programs,
+        measure: measure_owned,
+    };
     pub const ARCHIVE: Self = Self {
         kind: UsageKind::Names,
         select: |maps| &mut maps.archive,
@@ -103,6 +108,7 @@ impl ChargedMap {
         Self::RETIRED_NAMES,
         Self::HELD_CREDITS,
         Self::REFUNDS,
+        Self::PROGRAMS,
         Self::ARCHIVE,
         Self::OUTCOMES,
         Self::RECEIPTS,

@@ -10,6 +10,6 @@ mod transition;
 mod undo;
 mod version;
 
-pub use delegation::{Applied, DelegationMachine, Submission};
+pub use delegation::{Applied, DelegationMachine, Submission, Writer};
 pub use slots::{Slot, SlotPosition, SlotProgress};
 pub use transition::{Changes, Constraints, Transition};

@@ -120,6 +120,7 @@ fn create_machine() -> DelegationMachine {
         assignment: Assignment { number, origin: number, lease: LeaseId(1), start_height },
         owner: PrincipalId(0),
         sequence: Sequence(7),
+        last_tick: 0,
         slots: Vec::new(),
         keys: KeyTable::new(KeyList::new(["a", "b", "c", "d"]).unwrap()),
         records: RecordSet::from_iter([Some([1; 16]), None, Some([0; 16]), None]).into(),

@@ -56,6 +56,7 @@ pub struct Terms {
     pub has_standby: bool,
     /// If the lease expires, the ledger itself starts a successor.
     pub reassigns: bool,
+    pub program: Option<crate::ProgramTerms>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +77,7 @@ pub enum EndReason {
     Moved,
     Revoked,
     LeaseExpired,
+    ProgramFailed,
 }
 
 /// What follows an ended delegation. Only `Resumable` can still change.
@@ -102,6 +104,8 @@ pub enum AbandonCause {
     KeysChanged(Vec<String>),
     /// An administrator revoked or closed it.
     Reclaimed,
+    /// Its program could not be compiled, or kept trapping with this message.
+    ProgramFailed(String),
 }
 
 /// An entry of the outcome feed. Cursors start at 1 and increase by 1 across all owners.

@@ -145,6 +145,8 @@ pub struct Grant {
     pub assignment: Assignment,
     pub owner: PrincipalId,
     pub sequence: Sequence,
+    /// The number of its program's last committed tick, or 0.
+    pub last_tick: u64,
     /// Those of the predecessor have their ranks, but no counts or epochs.
     pub slots: Vec<SlotState>,
     pub keys: KeyTable,

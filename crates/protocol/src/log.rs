@@ -69,6 +69,8 @@ impl AdditionId {
 pub enum Origin {
     /// The writer on `slot`, whose transaction `number` it is.
     Slot { slot: SlotIndex, number: u64 },
+    /// The timer of the delegation's program. The numbers increase, and skip missed ticks.
+    Timer { tick: u64 },
 }
 
 /// Applies a transaction's write set, and gives each written record `version`. `visit_release`

@@ -18,6 +18,18 @@ impl ProgramHash {
     pub fn compute(module: &[u8]) -> Self {
         Self(blake3::hash(module).into())
     }
+
+    /// Returns the first 8 bytes.
+    pub fn truncate(self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramInfo {
+    pub hash: ProgramHash,
+    /// The size of its module.
+    pub byte_count: u32,
 }
 
 /// The program of a delegation and of all its successors.

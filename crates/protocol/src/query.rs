@@ -57,6 +57,10 @@ pub enum Query {
     Group(GroupId),
     /// `Groups`: all of them.
     Groups,
+    /// `Programs`: those that a principal has deployed.
+    Programs(PrincipalId),
+    /// `ModulePart`. Only a module's last part is shorter than `MODULE_PART_BYTES`.
+    ModulePart { owner: PrincipalId, hash: crate::ProgramHash, index: u8 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +89,8 @@ pub enum Answer {
     Quotas(QuotaReport),
     Group(Option<GroupReport>),
     Groups(Vec<GroupInfo>),
+    Programs(Vec<crate::ProgramInfo>),
+    ModulePart(bytes::Bytes),
 }
 
 /// Records at one height. Both fields have one element per key.

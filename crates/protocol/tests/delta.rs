@@ -142,6 +142,7 @@ fn refuses_a_checkpoint_that_was_made_from_another_base() {
         delegation: DelegationNumber(1),
         base_sequence: Sequence(0),
         transaction_count: 1,
+        last_tick: 0,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(current.compute_checksum()),

@@ -1,7 +1,12 @@
 //! Turns what a call left in its frame into the operations of a transaction.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
-use leasehold_protocol::{Error, Operation, RecordId, check_limit};
+use leasehold_protocol::{
+    Error, KeyIdentity, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, check_limit,
+};
 
 use crate::Call;
 use crate::frame::{ABSENT, iterate_table};
@@ -16,13 +21,17 @@ pub(crate) fn encode_transaction(
     effects: &Effects,
     output: &mut Vec<u8>,
 ) -> Result<(), Error> {
-    if !effects.created.is_empty() || !effects.released.is_empty() {
-        return Err(Error::Invalid("this executor cannot change a delegation's keys".to_owned()));
-    }
+    let mut names =
+        Names { keys: call.keys, preamble: KeyPreamble::default(), ids: BTreeMap::new() };
     let table = iterate_table(memory, call.records.len());
-    for (record, (old, (address, length))) in (0..).zip(call.records.iter().zip(table)) {
+    for (index, (old, (address, length))) in (0..).zip(call.records.iter().zip(table)) {
         let new =
             (length != ABSENT).then(|| get_guest_bytes(memory, address, length)).transpose()?;
+        // Naming a key costs bytes, so only a record without an ID is compared twice.
+        if usize::from(index) >= call.keys.get_identity_count() && old == new {
+            continue;
+        }
+        let record = names.identify_record(index)?;
         match (old, new) {
             (None, None) => {}
             (Some(_), None) => Operation::Delete { record }.encode(output),
@@ -36,10 +45,47 @@ pub(crate) fn encode_transaction(
             }
         }
     }
-    for &(record, ref target, amount) in &effects.credits {
-        Operation::Credit { record, target, amount }.encode(output);
+    for (key, value) in &effects.created {
+        Operation::Put { record: names.name_key(key)?, value }.encode(output);
     }
+    for &(source, ref target, amount) in &effects.credits {
+        Operation::Credit { record: names.identify_record(source)?, target, amount }.encode(output);
+    }
+    for &index in &effects.released {
+        let record = names.identify_record(index)?;
+        names.preamble.releases.push(record);
+    }
+    let operation_bytes = output.len();
+    names.preamble.encode(output);
+    output.rotate_left(operation_bytes);
     Ok(())
+}
+
+/// Gives the records of one transaction their IDs.
+struct Names<'a> {
+    keys: &'a KeyTable,
+    preamble: KeyPreamble<'a>,
+    ids: BTreeMap<&'a str, RecordId>,
+}
+
+impl<'a> Names<'a> {
+    #[inline]
+    fn identify_record(&mut self, index: RecordIndex) -> Result<RecordId, Error> {
+        if usize::from(index) < self.keys.get_identity_count() {
+            return Ok(index);
+        }
+        match self.keys.get_identity(index) {
+            KeyIdentity::Original(id) => Ok(id),
+            KeyIdentity::Named(key) => self.name_key(key),
+        }
+    }
+
+    fn name_key(&mut self, key: &'a str) -> Result<RecordId, Error> {
+        Ok(match self.ids.entry(key) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => *entry.insert(self.preamble.push_name(key)?),
+        })
+    }
 }
 
 /// Appends one patch per run of words that differ. The values have the same length.

@@ -39,6 +39,12 @@ pub struct DelegateArguments {
     /// From 1 to 8: the multiple of the checkpoint rate under overload.
     #[arg(long, default_value_t = 1)]
     weight: u8,
+    /// Run this program on the executor: a hash that `program deploy` printed.
+    #[arg(long, value_name = "HASH")]
+    program: Option<leasehold_protocol::ProgramHash>,
+    /// The period of the program's timer [default: no timer]
+    #[arg(long, value_name = "PERIOD", requires = "program", value_parser = humantime::parse_duration)]
+    tick: Option<Duration>,
 }
 
 /// What `delegate` and `add-keys` run together with the lock.
@@ -99,6 +105,9 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
         .duration(arguments.duration)
         .checkpoint_interval(arguments.interval)
         .weight(arguments.weight);
+    if let Some(hash) = arguments.program {
+        builder = builder.program(hash, arguments.tick);
+    }
     builder = builder.transaction(arguments.payments.build_transfers()?);
     for prefix in arguments.prefixes {
         builder = builder.prefix(prefix);
@@ -247,6 +256,8 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
         (delegation.standby_requested && delegation.ended_height.is_none()).then(|| {
             ("standby", delegation.standby.as_deref().unwrap_or("none attached").to_owned())
         }),
+        delegation.program.clone().map(|hash| ("program", hash)),
+        delegation.tick_period_ms.map(|period_ms| ("tick", format!("{period_ms} ms"))),
         Some(("state", format_state(delegation))),
         Some(("checkpoint", format!("sequence {committed_sequence} at height {committed_height}"))),
         Some(end),

@@ -5,6 +5,7 @@ mod feeds;
 mod keys;
 mod listing;
 mod output;
+mod programs;
 mod quotas;
 mod records;
 mod status;
@@ -20,6 +21,7 @@ use leasehold_client::{Client, Profile};
 
 pub use self::output::report_usage_error;
 use self::output::{Failure, Output, Result};
+use self::programs::ProgramCommand;
 
 /// Where `leasehold dev` writes its profile by default.
 const DEV_PROFILE: &str = "leasehold-dev/client.toml";
@@ -40,6 +42,11 @@ pub enum ClientCommand {
     AddKeys(Invocation<keys::AddKeysArguments>),
     /// Take keys out of a delegation, and wait until they are writable.
     ReleaseKeys(Invocation<writer::ReleaseKeysArguments>),
+    /// Send an input to a delegation's program, and print its reply.
+    Call(Invocation<writer::CallArguments>),
+    /// Deploy, list and remove programs: game rules that run on the executor.
+    #[command(subcommand)]
+    Program(ProgramCommand),
     /// Finish a delegation, and wait until its records are writable.
     Undelegate(Invocation<writer::UndelegateArguments>),
     /// Issue a token, with which a client that has no key writes to a delegation or observes it.
@@ -106,6 +113,16 @@ impl ClientCommand {
             Self::Apply(invocation) => invocation.run(writer::apply_transaction),
             Self::AddKeys(invocation) => invocation.run(keys::add_keys),
             Self::ReleaseKeys(invocation) => invocation.run(writer::release_keys),
+            Self::Call(invocation) => invocation.run(writer::call_program),
+            Self::Program(ProgramCommand::Deploy(invocation)) => {
+                invocation.run(programs::deploy_program)
+            }
+            Self::Program(ProgramCommand::List(invocation)) => {
+                invocation.run(programs::list_programs)
+            }
+            Self::Program(ProgramCommand::Remove(invocation)) => {
+                invocation.run(programs::remove_program)
+            }
             Self::Undelegate(invocation) => invocation.run(writer::finish_delegation),
             Self::Token(invocation) => invocation.run(tokens::issue_token),
             Self::Delegation(invocation) => invocation.run(delegations::show_delegation),

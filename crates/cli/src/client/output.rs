@@ -111,7 +111,7 @@ pub fn decode_integer(value: &[u8]) -> Option<u64> {
 }
 
 /// Returns printable UTF-8 in quotes, and anything else in hexadecimal.
-fn format_value(value: &[u8]) -> String {
+pub fn format_value(value: &[u8]) -> String {
     let is_printable = |text: &&str| text.chars().all(|c| !c.is_control() || c.is_whitespace());
     let shown = match str::from_utf8(value).ok().filter(is_printable) {
         Some(text) => format!("{:?}", &text[..text.floor_char_boundary(MAX_SHOWN_BYTES)]),
@@ -216,7 +216,10 @@ pub fn format_outcome(outcome: &Outcome) -> String {
         Outcome::Finished { result } if result.0.is_empty() => "finished".to_owned(),
         Outcome::Finished { result } => format!("finished: {}", format_value(&result.0)),
         Outcome::TimedOut => "timed_out".to_owned(),
-        Outcome::Abandoned { cause, changed_keys } if changed_keys.is_empty() => {
+        Outcome::Abandoned { cause, message: Some(message), .. } => {
+            format!("abandoned: {}: {message:?}", format_variant(cause))
+        }
+        Outcome::Abandoned { cause, changed_keys, .. } if changed_keys.is_empty() => {
             format!("abandoned: {}", format_variant(cause))
         }
         Outcome::Abandoned { changed_keys, .. } => format!("abandoned: {changed_keys:?} changed"),

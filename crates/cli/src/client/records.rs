@@ -114,9 +114,13 @@ impl TransactionOptions {
         if !self.base64 {
             return Ok(value.to_vec());
         }
-        (STANDARD.decode(value))
-            .map_err(|error| Failure::invalid(format!("a value is not valid base64: {error}")))
+        decode_base64(value)
     }
+}
+
+pub fn decode_base64(text: &[u8]) -> Result<Vec<u8>> {
+    (STANDARD.decode(text))
+        .map_err(|error| Failure::invalid(format!("a value is not valid base64: {error}")))
 }
 
 /// `words` are the values of an option that takes `PAYMENT_NAMES`.

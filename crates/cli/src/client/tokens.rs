@@ -51,6 +51,9 @@ struct ScopeArguments {
     /// Finish the delegation.
     #[arg(long)]
     finish: bool,
+    /// Call the delegation's program.
+    #[arg(long)]
+    call: bool,
     /// The total size to which the holder may grow the records of --put.
     #[arg(long, value_name = "BYTES", default_value_t = TokenOptions::default().max_bytes)]
     max_bytes: u32,
@@ -76,7 +79,7 @@ impl ScopeArguments {
         let options = TokenOptions::from_rules(
             rules.map(|(keys, create_rule)| create_rule(keys.into())).chain(transfers),
         );
-        if options.rules.is_empty() && !self.finish {
+        if options.rules.is_empty() && !self.finish && !self.call {
             return Err(Failure::invalid(
                 "a token allows only what it lists: pass --patch KEY, --put KEY or another right",
             ));
@@ -84,6 +87,7 @@ impl ScopeArguments {
         let Self { finish: may_finish, max_bytes, transactions_per_s, bytes_per_s, .. } = self;
         Ok(TokenOptions {
             may_finish,
+            may_call: self.call,
             max_bytes,
             transactions_per_s,
             bytes_per_s,

@@ -12,8 +12,8 @@ use serde_json::json;
 
 use super::Context;
 use super::delegations::{format_state, print_result};
-use super::output::{Failure, Result};
-use super::records::{TransactionOptions, split_assignments};
+use super::output::{Failure, Result, format_value};
+use super::records::{TransactionOptions, decode_base64, split_assignments};
 use super::tokens::check_token;
 
 /// The SDK's default is slot 0, so a command does not fence a game server.
@@ -64,6 +64,17 @@ pub struct ReleaseKeysArguments {
     target: SlotArguments,
     #[arg(required = true, value_name = "KEY")]
     keys: Vec<String>,
+}
+
+#[derive(Args)]
+pub struct CallArguments {
+    #[command(flatten)]
+    target: SlotArguments,
+    /// The bytes that the program receives.
+    input: OsString,
+    /// INPUT is base64.
+    #[arg(long)]
+    base64: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -122,6 +133,22 @@ async fn run_transaction(
     context.output.print_value(&result, |_| {
         let suffix = height.map(|height| format!(", at height {height}")).unwrap_or_default();
         format!("{state} as sequence {sequence} of delegation {number}{suffix}")
+    })
+}
+
+pub(super) async fn call_program(context: &Context, arguments: CallArguments) -> Result {
+    let input = match arguments.base64 {
+        true => decode_base64(arguments.input.as_bytes())?,
+        false => arguments.input.as_bytes().to_vec(),
+    };
+    let call = async |handle: &Delegation| handle.call(&input).await;
+    let Applied { delegation, sequence, reply, .. } = context
+        .wait_for("the call's outcome", run_in_slot(context, &arguments.target, call))
+        .await?;
+    let result = json!({ "delegation": delegation, "sequence": sequence, "state": "applied", "reply": reply.clone().map(leasehold_api::Base64) });
+    context.output.print_value(&result, |_| {
+        let suffix = reply.map(|reply| format!(": {}", format_value(&reply))).unwrap_or_default();
+        format!("applied as sequence {sequence} of delegation {delegation}{suffix}")
     })
 }
 

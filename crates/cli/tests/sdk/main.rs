@@ -7,5 +7,6 @@ mod handles;
 mod ledger;
 mod links;
 mod payouts;
+mod programs;
 mod recovery;
 mod released;

@@ -93,6 +93,7 @@ impl Fixture {
             has_standby: false,
             reassigns: false,
             prefixes: Default::default(),
+            program: None,
         });
         match self.submit_body(&self.load_key(principal), body).await? {
             Effect::Delegated { assignment, .. } => Ok(assignment),

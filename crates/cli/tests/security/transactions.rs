@@ -89,6 +89,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         delegation: assignment.number,
         base_sequence: Sequence(0),
         transaction_count: 0,
+        last_tick: 0,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(records.compute_checksum()),

@@ -217,6 +217,7 @@ async fn sign_commit(
         delegation,
         base_sequence: Sequence(0),
         transaction_count: 1,
+        last_tick: 0,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(records.compute_checksum()),

@@ -82,7 +82,7 @@ impl Handle {
             (Target::Exact(number), _) => handle.start_locating(number, true),
             (Target::New(delegate), Credential::Owner(key)) => {
                 let (member, options) = (handle.get_member(), handle.options.request);
-                context.batches.queue_delegate(member, key.clone(), delegate, options);
+                context.batches.queue_delegate(member, key.clone(), *delegate, options);
             }
             (Target::New(_), Credential::Token(_)) => {
                 handle.close(context, Error::invalid("a token cannot create a delegation"));

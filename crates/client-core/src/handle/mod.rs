@@ -51,7 +51,7 @@ const REOPEN_DELAY: Duration = Duration::from_millis(250);
 /// The delegation that a new handle opens.
 #[derive(Clone, Debug)]
 pub enum Target {
-    New(Delegate),
+    New(Box<Delegate>),
     /// This delegation or its latest successor.
     Latest(DelegationNumber),
     Exact(DelegationNumber),
@@ -344,16 +344,15 @@ impl Handle {
                 context.ledger.nodes.raise_height(context.environment.now, watermark.height);
                 self.outcomes.report_committed(&mut context.environment, watermark);
             }
-            ExecutorResponse::Update {
-                sequence,
-                origin: Origin::Slot { slot, .. },
-                writes,
-                ..
-            } => {
-                self.handle_update(context, sequence, (Some(slot), None), writes);
+            ExecutorResponse::Update { sequence, origin, writes, .. } => {
+                let writer = if let Origin::Slot { slot, .. } = origin { Some(slot) } else { None };
+                self.handle_update(context, sequence, (writer, None), writes);
             }
             ExecutorResponse::Addition { sequence, id, writes, .. } => {
                 self.handle_update(context, sequence, (None, Some(id)), writes);
+            }
+            ExecutorResponse::Replied { number, value, .. } => {
+                self.outcomes.report_reply(&mut context.environment, number, value);
             }
             ExecutorResponse::Rejected { number, error, .. } => {
                 self.handle_rejected(context, number, *error);

@@ -119,6 +119,15 @@ impl Outcomes {
         }
     }
 
+    /// A call is acknowledged alone, so a reply is always for the first transaction in flight.
+    pub fn report_reply(&self, environment: &mut Environment, slot_number: u64, value: &[u8]) {
+        if let Some(number) = self.pipeline.get_first_unapplied()
+            && slot_number == self.pipeline.get_slot_count() + 1
+        {
+            self.emit_event(environment, Event::Replied { number, value: value.to_vec().into() });
+        }
+    }
+
     /// The first watermark is the handle's starting point, and is not reported.
     pub fn report_committed(&mut self, environment: &mut Environment, watermark: Watermark) {
         let Watermark { sequence, height, count } = watermark;

@@ -57,6 +57,14 @@ pub fn create_client_call(
             let prefix: String = arguments.take("prefix")?;
             to_call(async move { client.retire_names(prefix).await })
         }
+        "deploy_program" => {
+            let module: Box<[u8]> = arguments.take("module")?;
+            to_call(async move { Ok(client.deploy_program(&module).await?.to_string()) })
+        }
+        "remove_program" => {
+            let hash = arguments.take("hash")?;
+            to_call(async move { client.remove_program(hash).await })
+        }
         "list_records" => create_listing(client, arguments.take("prefix")?),
         "watch" => create_watch(client, arguments)?,
         "follow_outcomes" => {

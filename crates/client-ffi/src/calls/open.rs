@@ -91,6 +91,13 @@ fn describe_delegation(
         "standby" => standby,
         "reassign" => reassign,
     });
+    match (arguments.take("program")?, arguments.take("tick_ms")?) {
+        (Some(hash), tick_period) => builder = builder.program(hash, tick_period),
+        (None, Some(_)) => {
+            return Err(crate::create_invalid_error("a tick period needs a program"));
+        }
+        (None, None) => {}
+    }
     for Payment { source, target, amount } in arguments.take_or("fees", Vec::new())? {
         builder = builder.fee(source, target, amount);
     }

@@ -51,6 +51,7 @@ impl ToValue for EndReason {
             Self::Moved => "moved",
             Self::Revoked => "revoked",
             Self::LeaseExpired => "lease_expired",
+            Self::ProgramFailed => "program_failed",
         };
         name.to_value()
     }
@@ -83,6 +84,7 @@ impl ToValue for AbandonCause {
             Self::NotResumed => create_variant("not_resumed", &()),
             Self::KeysChanged(keys) => create_variant("keys_changed", keys),
             Self::Reclaimed => create_variant("reclaimed", &()),
+            Self::ProgramFailed(message) => create_variant("program_failed", message),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
-    SlotIndex, Token, check_limit, parse_token,
+    ProgramHash, ProgramTerms, SlotIndex, Token, check_limit, parse_token,
 };
 
 use super::keys::{EncodedLock, LockTerms};
@@ -37,6 +37,7 @@ pub struct NewDelegation {
     weight: u8,
     has_standby: bool,
     reassigns: bool,
+    program: Option<ProgramTerms>,
 }
 
 /// The subject of [`Client::attach`], [`Client::attach_by_number`] and [`Client::join`].
@@ -62,6 +63,7 @@ impl Client {
             weight: 1,
             has_standby: false,
             reassigns: false,
+            program: None,
         })
     }
 
@@ -182,6 +184,20 @@ impl<T> HandleBuilder<T> {
 
     async fn open(self, target: Target, credential: Credential) -> Result<Delegation> {
         check_limit("the slot index", self.options.slot.map_or(0, usize::from), MAX_SLOTS - 1)?;
+        if self.options.replays {
+            let has_program = match &target {
+                Target::New(request) => request.program.is_some(),
+                Target::Latest(number) | Target::Exact(number) => {
+                    self.client.get_delegation(*number).await?.terms.program.is_some()
+                }
+            };
+            if has_program {
+                return Err(Error::invalid(
+                    "a delegation with a program cannot replay, since its calls would have other \
+                     results: use auto_resume, or a standby",
+                ));
+            }
+        }
         let stream = match self.stream {
             Some((driver, ..)) if !Arc::ptr_eq(&driver, &self.client.driver) => {
                 return Err(Error::invalid("the event stream belongs to another client"));
@@ -281,6 +297,14 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Has the executor run a program that this principal has deployed: for each
+    /// [`call`](Delegation::call), and once per `tick_period`, which is rounded down to milliseconds.
+    pub fn program(mut self, hash: ProgramHash, tick_period: Option<Duration>) -> Self {
+        let tick_period_ms = tick_period.map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
+        self.subject.program = Some(ProgramTerms { hash, tick_period_ms });
+        self
+    }
+
     /// Delegates without opening a handle. Returns the name's latest delegation.
     pub async fn detached(self) -> Result<DelegationInfo> {
         match self.client.submit(Body::Delegate(self.subject.to_body()?)).await?.effect {
@@ -318,6 +342,7 @@ impl NewDelegation {
             weight: self.weight,
             has_standby: self.has_standby,
             reassigns: self.reassigns,
+            program: self.program,
         })
     }
 }
@@ -330,7 +355,7 @@ impl IntoFuture for HandleBuilder<NewDelegation> {
 
     fn into_future(self) -> OpenFuture {
         Box::pin(async move {
-            let target = Target::New(self.subject.to_body()?);
+            let target = Target::New(Box::new(self.subject.to_body()?));
             let credential = Credential::Owner(self.client.get_key()?);
             self.open(target, credential).await
         })

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use leasehold_protocol::limits::{MAX_SLOTS, MAX_TOKEN_BYTES, count_blocks};
 use leasehold_protocol::{
     self as protocol, Access, Body, DelegationNumber, KeyList, Placement, RecordIndex, Sequence,
@@ -53,6 +54,8 @@ pub struct Applied {
     pub delegation: DelegationNumber,
     /// An upper bound if the acknowledgement was lost: see [`Event::Applied`](crate::Event).
     pub sequence: Sequence,
+    /// What the program replied to a call. `None` if it did not, or the connection was lost first.
+    pub reply: Option<Bytes>,
     outcome: oneshot::Receiver<Result<Committed>>,
     _registration: Arc<Registration>,
 }
@@ -110,6 +113,12 @@ impl Delegation {
     /// `Error::RolledBack` both mean that the transaction has no effect.
     pub fn apply(&self, transaction: Transaction) -> impl Future<Output = Result<Applied>> + use<> {
         self.track_transaction(&transaction, None)
+    }
+
+    /// Has the delegation's program handle `input`, as one transaction of this handle's slot. It
+    /// pipelines and completes as [`apply`](Self::apply) does.
+    pub fn call(&self, input: &[u8]) -> impl Future<Output = Result<Applied>> + use<> {
+        self.track_buffer(Ok(TransactionBuffer::new().set_call(input)), None)
     }
 
     /// Submits a transaction without allocating. Its outcome arrives in the event stream. All
@@ -278,15 +287,32 @@ impl Delegation {
         transaction: &Transaction,
         result: Option<&[u8]>,
     ) -> impl Future<Output = Result<Applied>> + use<> {
-        let ticket = transaction
-            .resolve_for_executor(self.get_keys())
-            .and_then(|buffer| self.get_driver().track_transaction(self.get_id(), &buffer, result));
+        self.track_buffer(
+            transaction.resolve_for_executor(self.get_keys()).as_ref().map_err(Error::clone),
+            result,
+        )
+    }
+
+    fn track_buffer(
+        &self,
+        buffer: Result<&TransactionBuffer>,
+        result: Option<&[u8]>,
+    ) -> impl Future<Output = Result<Applied>> + use<> {
+        let ticket = buffer
+            .and_then(|buffer| self.get_driver().track_transaction(self.get_id(), buffer, result));
         let registration = self.registration.clone();
         async move {
             let ticket = ticket?;
-            let (delegation, sequence) = receive_result(ticket.applied).await?;
+            let (delegation, sequence, reply) = receive_result(ticket.applied).await?;
             let (number, outcome) = (ticket.number, ticket.outcome);
-            Ok(Applied { number, delegation, sequence, outcome, _registration: registration })
+            Ok(Applied {
+                number,
+                delegation,
+                sequence,
+                reply,
+                outcome,
+                _registration: registration,
+            })
         }
     }
 

@@ -5,6 +5,7 @@ mod client;
 mod delegation;
 mod feed;
 mod keys;
+mod programs;
 mod quota;
 mod read;
 mod stream;

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
+use bytes::Bytes;
 use leasehold_protocol::{DelegationNumber, Sequence};
 use slotmap::SlotMap;
 use tokio::sync::oneshot::{self, Receiver, Sender};
@@ -59,15 +60,19 @@ fn get_update_bytes(event: &Event) -> usize {
     }
 }
 
+/// The last element is the reply to a call.
+type Acknowledgement = (DelegationNumber, Sequence, Option<Bytes>);
+
 /// The receivers for one transaction's acknowledgement and outcome.
 pub(crate) struct Ticket {
     pub number: TransactionNumber,
-    pub applied: Receiver<Result<(DelegationNumber, Sequence)>>,
+    pub applied: Receiver<Result<Acknowledgement>>,
     pub outcome: Receiver<Result<Committed>>,
 }
 
 struct TicketSenders {
-    applied: Option<Sender<Result<(DelegationNumber, Sequence)>>>,
+    applied: Option<Sender<Result<Acknowledgement>>>,
+    reply: Option<Bytes>,
     outcome: Sender<Result<Committed>>,
 }
 
@@ -104,7 +109,8 @@ impl Waiters {
     pub fn create_ticket(&mut self, number: TransactionNumber) -> Ticket {
         let ((applied_sender, applied), (outcome_sender, outcome)) =
             (oneshot::channel(), oneshot::channel());
-        let senders = TicketSenders { applied: Some(applied_sender), outcome: outcome_sender };
+        let senders =
+            TicketSenders { applied: Some(applied_sender), reply: None, outcome: outcome_sender };
         self.get_futures().tickets.insert(number, senders);
         Ticket { number, applied, outcome }
     }
@@ -156,8 +162,14 @@ impl Futures {
                 for (number, senders) in self.tickets.range_mut(first..=last) {
                     let sequence =
                         last_sequence - if is_sequence_exact { last - number } else { 0 };
-                    send_result(senders.applied.take(), Ok((delegation, sequence)));
+                    send_result(
+                        senders.applied.take(),
+                        Ok((delegation, sequence, senders.reply.take())),
+                    );
                 }
+            }
+            Event::Replied { number, value } => {
+                self.tickets.entry(*number).and_modify(|ticket| ticket.reply = Some(value.clone()));
             }
             &Event::Committed { through, checkpoint } => {
                 self.resolve_tickets(0..=through, Ok(checkpoint))

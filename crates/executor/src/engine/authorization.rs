@@ -199,6 +199,10 @@ impl Authorization {
         if is_finish && !scope.may_finish {
             return Err(Error::Unauthorized("the token does not allow finish".to_owned()));
         }
+        if leasehold_protocol::parse_call(operations).is_some() {
+            let error = || Error::Unauthorized("the token does not allow calls".to_owned());
+            return scope.may_call.then_some(()).ok_or_else(error);
+        }
         resolved.check_transaction(operations, records, keys, max_value_bytes)
     }
 

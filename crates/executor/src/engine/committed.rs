@@ -130,6 +130,7 @@ impl CommittedState {
             delegation: machine.get_number(),
             base_sequence: self.sequence,
             transaction_count,
+            last_tick: machine.get_last_tick(),
             slots,
             checksum: truncate_checksum(records.compute_checksum()),
             ending: machine.get_ending().cloned(),

@@ -2,7 +2,7 @@
 
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::prefetch_memory;
-use leasehold_protocol::{Assignment, PrincipalId, Terms, Time};
+use leasehold_protocol::{Assignment, PrincipalId, ProgramHash, Terms, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,6 +21,23 @@ pub(super) struct MemberState<Machine = DelegationMachine> {
     pub machine: Machine,
     pub assignment: Assignment,
     pub owner: PrincipalId,
+    /// The standby compiles it ahead of a promotion.
+    pub program: Option<ProgramHash>,
+    /// When the last tick arrived, from which the timer keeps its phase.
+    #[serde(skip)]
+    pub last_tick_time: Option<Time>,
+}
+
+impl<Machine> MemberState<Machine> {
+    pub fn new(
+        machine: Machine,
+        assignment: Assignment,
+        owner: PrincipalId,
+        terms: &Terms,
+    ) -> Self {
+        let program = terms.program.map(|program| program.hash);
+        Self { machine, assignment, owner, program, last_tick_time: None }
+    }
 }
 
 pub(super) struct Delegation {
@@ -42,7 +59,7 @@ pub(super) struct Delegation {
 
 impl Delegation {
     pub fn new(state: MemberState, committed: CommittedState, terms: Terms) -> Self {
-        let MemberState { machine, assignment, owner } = state;
+        let MemberState { machine, assignment, owner, .. } = state;
         let value_bytes = machine.get_byte_count() as u32;
         Self {
             machine,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
-use leasehold_machine::{Applied, DelegationMachine, SlotPosition, Submission, Transition};
+use leasehold_machine::{Applied, DelegationMachine, Submission, Transition, Writer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
     AdditionEntry, Budget, DelegationNumber, Ending, Error, Grant, Height, KeyAddition,
@@ -86,7 +86,11 @@ impl Delegations {
         let (machine, assignment, owner) =
             (DelegationMachine::new(&grant), grant.assignment, grant.owner);
         let committed = CommittedState::new(grant, &machine);
-        self.insert(Delegation::new(MemberState { machine, assignment, owner }, committed, terms))
+        self.insert(Delegation::new(
+            MemberState::new(machine, assignment, owner, &terms),
+            committed,
+            terms,
+        ))
     }
 
     /// Serves a standby's replica, in which the block at `height` promoted `lease`. It has no
@@ -294,7 +298,7 @@ impl DelegationWriter<'_> {
     pub fn apply_transaction<'a>(
         &mut self,
         transition: &'a mut Transition,
-        slot: SlotPosition,
+        writer: impl Into<Writer> + Copy,
         submission: &Submission<'a>,
         now: Time,
     ) -> Result<Applied<'a>, Error> {
@@ -318,7 +322,7 @@ impl DelegationWriter<'_> {
                 new_bytes,
             )
         };
-        let applied = machine.apply_transaction(transition, slot, submission, check_size)?;
+        let applied = machine.apply_transaction(transition, writer, submission, check_size)?;
         let new_bytes = machine.get_byte_count();
         if new_bytes != old_bytes {
             self.capacity.update_usage(*owner, get_usage(old_bytes), get_usage(new_bytes));

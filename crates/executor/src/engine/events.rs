@@ -76,6 +76,9 @@ impl Engine {
             LedgerResponse::Answer { id, height, answer: Answer::Group(report) } => {
                 self.handle_group_answer(id, height, report, now);
             }
+            LedgerResponse::Answer { id, answer: Answer::ModulePart(part), .. } => {
+                self.programs.modules.handle_part(id, &part);
+            }
             LedgerResponse::Receipt { id, receipt } => {
                 if let Some(lease) = self.lease.handle_receipt(id, &receipt, now) {
                     // The block of the registration can already hold grants.
@@ -87,6 +90,7 @@ impl Engine {
             LedgerResponse::Refused { id, error } => {
                 self.lease.registration.handle_refusal(id, &error, now);
                 self.checkpointer.commits.handle_refusal(id, &error);
+                self.programs.modules.handle_refusal(id, &error);
                 self.voters.handle_refusal(node, id, &error, now);
             }
             LedgerResponse::Undecided { .. } => self.voters.forget_leader(node),
@@ -196,6 +200,7 @@ impl Engine {
                 }
             }
             LeaseEvent::Allowances(allowances) => {
+                self.programs.set_owner_count(allowances.len());
                 for (owner, allowance) in allowances {
                     self.delegations.capacity.set_allowance(owner, allowance);
                 }
@@ -288,7 +293,11 @@ impl Engine {
         if let Some((grant, terms)) = grant {
             let index = match self.delegations.find_index(number) {
                 Some(promoted) => self.delegations.install_base(promoted, grant, now),
-                None => self.delegations.insert_grant(grant, terms),
+                None => {
+                    let index = self.delegations.insert_grant(grant, terms);
+                    self.programs.add_match(index, &self.delegations[index], None);
+                    index
+                }
             };
             self.join_group(number, index, now);
             if is_revoked {
@@ -318,6 +327,7 @@ impl Engine {
             self.standby.groups.remove_member(&mut self.channels, membership);
         }
         self.delegations.remove(index);
+        self.programs.remove_match(index);
     }
 
     /// Handles a commit's inclusion at `height`. Returns the work in bytes.

@@ -52,6 +52,7 @@ impl Engine {
             voters: &mut self.voters,
             channels: &mut self.channels,
             delegations: &mut self.delegations,
+            programs: &mut self.programs,
             counters: &mut self.counters,
         };
         Some((&mut self.standby, context))
@@ -181,12 +182,14 @@ impl Engine {
             }
             // The primary released nothing about a member that the stream lacks.
             if let Some(state) = states.remove(&number) {
+                let last_tick_time = state.last_tick_time;
                 let index = context.delegations.insert_promoted(
                     state,
                     &member,
                     (context.lease, height),
                     now,
                 );
+                context.programs.add_match(index, &context.delegations[index], last_tick_time);
                 standby.groups.add_member(&mut context, info.id, index);
             }
         }

@@ -79,6 +79,11 @@ impl LeaseKeeper {
         self.lease.as_ref().is_none_or(|lease| now >= lease.fence)
     }
 
+    /// Returns what `poll_suspension_change` last found.
+    pub fn is_reported_suspended(&self) -> bool {
+        self.lease.as_ref().is_none_or(|lease| lease.was_suspended)
+    }
+
     /// Returns the time until the self-fence.
     pub fn get_margin(&self, now: Time) -> Duration {
         self.lease.as_ref().map_or(Duration::ZERO, |lease| lease.fence - now)

@@ -8,6 +8,7 @@
 //! | `Turn` | One connection's requests, while they are handled |
 //! | `Standby` | The groups that this executor leads, and its replicas of others |
 //! | `UnreachableReports` | The delegations whose owner cannot reach this executor |
+//! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
 //! | `LeaseKeeper` | The registration, the self-fence and the time of the next renewal |
@@ -37,6 +38,7 @@ mod message_queue;
 mod modeler;
 mod opening;
 mod packer;
+mod programs;
 mod rate_limit;
 mod registration;
 mod schedule;
@@ -63,6 +65,8 @@ use self::delegations::Delegations;
 use self::feed::Feed;
 use self::lease::LeaseKeeper;
 pub use self::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
+pub use self::programs::{Compilation, CompilationJob};
+use self::programs::{Programs, TickContext};
 use self::standby::Standby;
 pub use self::standby::{StreamAction, StreamId};
 pub use self::status::{Counters, EngineStatus};
@@ -121,6 +125,7 @@ pub struct Engine {
     checkpointer: Checkpointer,
     channels: Channels,
     standby: Standby,
+    programs: Programs,
     unreachable: UnreachableReports,
     transition: Transition,
     counters: Counters,
@@ -137,6 +142,7 @@ impl Engine {
             channels: Channels::new(config.chain_id),
             unreachable: UnreachableReports::default(),
             standby: Standby::default(),
+            programs: Programs::default(),
             transition: Transition::default(),
             counters: Counters::default(),
             config,
@@ -153,6 +159,7 @@ impl Engine {
         self.add_loaded_delegations(now);
         self.run_checkpointer(now);
         self.resume_backlog(now);
+        self.run_programs(now);
         self.channels.connections.schedule_heartbeats(now);
     }
 
@@ -172,8 +179,32 @@ impl Engine {
             .get_deadline()
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
+            .min(self.programs.get_deadline(self.lease.is_reported_suspended()))
             .min(self.standby.get_deadline(&self.channels))
             .min(self.channels.connections.get_heartbeat_deadline())
+    }
+
+    fn run_programs(&mut self, now: Time) {
+        let Self { delegations, channels, transition, counters, programs, .. } = self;
+        programs.modules.continue_read(&mut self.voters, self.feed.get_height(), now);
+        if !self.lease.is_suspended(now) {
+            programs.run_ticks(&mut TickContext {
+                now,
+                delegations,
+                channels,
+                transition,
+                counters,
+            });
+        }
+    }
+
+    /// The driver runs the job on another thread, and passes its result to `finish_compilation`.
+    pub fn poll_compilation_job(&mut self) -> Option<CompilationJob> {
+        self.programs.modules.poll_job()
+    }
+
+    pub fn finish_compilation(&mut self, compilation: Compilation) {
+        self.programs.modules.finish_job(compilation);
     }
 
     /// Adds a client connection that has completed its handshake.
@@ -242,6 +273,7 @@ impl Engine {
             channels: &mut self.channels,
             delegations: &mut self.delegations,
             transition: &mut self.transition,
+            programs: &mut self.programs,
             counters: &mut self.counters,
         };
         let remainder = turn.handle_requests(requests);
@@ -338,6 +370,7 @@ impl Engine {
             lease_margin: self.lease.get_margin(now),
             is_draining: self.lease.is_draining(),
             delegation_count: self.delegations.len(),
+            program_count: self.programs.modules.count_modules(),
             value_bytes: self.delegations.capacity.get_used_bytes(),
             model_bytes: self.checkpointer.modeler.get_model_bytes(),
             protected_count: self.standby.groups.count_members(true),

@@ -26,6 +26,13 @@ pub struct Counters {
     /// Groups with members that this executor took over.
     pub promotions: u64,
     pub standby_detachments: u64,
+    /// Counts ticks too, and calls that failed.
+    pub program_calls: u64,
+    pub program_fuel: u64,
+    pub program_traps: u64,
+    pub applied_ticks: u64,
+    pub missed_ticks: u64,
+    pub dropped_program_log_lines: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,6 +43,8 @@ pub struct EngineStatus {
     pub lease_margin: Duration,
     pub is_draining: bool,
     pub delegation_count: usize,
+    /// The programs that are compiled, or are being compiled.
+    pub program_count: usize,
     /// The sum of the lengths of all applied values.
     pub value_bytes: u64,
     /// The size of the checkpoint model in use, or 0.

@@ -6,7 +6,7 @@ use leasehold_machine::{Applied, Submission, Transition};
 use leasehold_protocol::wire::{
     ChannelId, CloseReason, ExecutorRequest, ExecutorResponse, Open, OpenStream,
 };
-use leasehold_protocol::{Error, Height, LeaseId, LogEntry, Time};
+use leasehold_protocol::{Error, Height, LeaseId, LogEntry, Time, parse_call};
 
 use super::Counters;
 use super::authorization::Proposal;
@@ -17,6 +17,7 @@ use super::delegations::{DelegationWriter, Delegations};
 use super::loader::Loader;
 use super::lookahead::Lookahead;
 use super::opening::Opening;
+use super::programs::Programs;
 
 /// A transaction that waited longer than this before it was read is refused as overload.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -34,6 +35,7 @@ pub(super) struct Turn<'a> {
     pub channels: &'a mut Channels,
     pub delegations: &'a mut Delegations,
     pub transition: &'a mut Transition,
+    pub programs: &'a mut Programs,
     pub counters: &'a mut Counters,
 }
 
@@ -84,7 +86,12 @@ impl Turn<'_> {
     ) -> &'a [u8] {
         let (channel, submission) = match request {
             ExecutorRequest::Apply { channel, number, operations } => {
-                (channel, Submission { number, operations, result: None })
+                let submission = Submission { number, operations, result: None };
+                if let Some(input) = parse_call(operations) {
+                    self.handle_call(channel, &submission, input, work_bytes);
+                    return rest;
+                }
+                (channel, submission)
             }
             ExecutorRequest::Finish { channel, number, operations, result } => {
                 (channel, Submission { number, operations, result: Some(result) })
@@ -126,7 +133,7 @@ impl Turn<'_> {
         0
     }
 
-    fn get_channel(&self, channel: ChannelId) -> Option<&Channel> {
+    pub fn get_channel(&self, channel: ChannelId) -> Option<&Channel> {
         self.channels.connections[self.connection].get_channel(channel)
     }
 
@@ -175,7 +182,9 @@ impl Turn<'_> {
             }
             match ExecutorRequest::decode_apply(rest) {
                 Some((ExecutorRequest::Apply { channel, number, operations }, next))
-                    if channel == id && *work_bytes < TURN_BYTES =>
+                    if channel == id
+                        && *work_bytes < TURN_BYTES
+                        && parse_call(operations).is_none() =>
                 {
                     *work_bytes += rest.len() - next.len();
                     (submission, rest) = (Submission { number, operations, result: None }, next);
@@ -198,7 +207,7 @@ impl Turn<'_> {
     }
 
     #[cold]
-    fn reject_submission(&mut self, channel: ChannelId, number: u64, error: Error) {
+    pub fn reject_submission(&mut self, channel: ChannelId, number: u64, error: Error) {
         self.counters.rejected_transactions += 1;
         self.counters.overloaded_transactions +=
             u64::from(matches!(error, Error::Overloaded { .. }));
@@ -206,7 +215,7 @@ impl Turn<'_> {
         self.channels.send_message(self.get_address(channel), &rejected);
     }
 
-    fn get_address(&self, channel: ChannelId) -> ChannelAddress {
+    pub fn get_address(&self, channel: ChannelId) -> ChannelAddress {
         ChannelAddress { connection: self.connection, channel }
     }
 
@@ -278,7 +287,7 @@ impl Turn<'_> {
 
 /// Applies the turn's `refusal`, and the limits of the channel's token.
 #[inline(never)]
-fn admit_submission(
+pub(super) fn admit_submission(
     Channels { connections, tokens, .. }: &mut Channels,
     address: ChannelAddress,
     writer: &DelegationWriter<'_>,

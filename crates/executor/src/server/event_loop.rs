@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use super::Event;
 use super::client::{Client, Context};
 use super::codec::Codec;
+use super::compiler::Compiler;
 use super::lease_file::LeaseFile;
 use super::links::{LinkEvent, Links};
 use super::process::HugePagePolicy;
@@ -118,6 +119,7 @@ impl EventLoop {
     pub fn run_until_drained(
         mut self,
         trainer: &Trainer,
+        compiler: &Compiler,
         mut lease_file: Option<&mut LeaseFile>,
     ) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
@@ -127,6 +129,7 @@ impl EventLoop {
             }
             self.run_round(&mut events, Time::MAX)?;
             trainer.exchange_work(&mut self.context.engine);
+            compiler.exchange_work(&mut self.context.engine);
             if let Some((file, lease)) = lease_file.as_mut().zip(self.context.engine.get_lease_id())
             {
                 file.record_lease(lease);

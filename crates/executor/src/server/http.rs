@@ -96,6 +96,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("unprotected_delegations", "Delegations that asked for a standby and have none", status.unprotected_count as f64),
         ("replica_delegations", "Delegations that this executor stands by for", status.replica_count as f64),
         ("replica_bytes", "The size of their values", status.replica_bytes as f64),
+        ("programs", "Programs that are compiled or being compiled", status.program_count as f64),
         ("connections", "Client connections", status.connection_count as f64),
     ];
     let counters = [
@@ -116,6 +117,12 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("slow_consumers", "Channels and connections that were closed for not reading", totals.slow_consumers),
         ("promotions", "Groups of delegations that this executor took over", totals.promotions),
         ("standby_detachments", "Times that this executor gave up on a group's standby", totals.standby_detachments),
+        ("program_calls", "Inputs and ticks that programs ran", totals.program_calls),
+        ("program_fuel", "The fuel that they used. A trap counts as the limit", totals.program_fuel),
+        ("program_traps", "Inputs and ticks that trapped", totals.program_traps),
+        ("applied_ticks", "Ticks of programs that were applied", totals.applied_ticks),
+        ("missed_ticks", "Ticks that were skipped for being a period late", totals.missed_ticks),
+        ("dropped_program_log_lines", "Log lines of programs above the rate limit", totals.dropped_program_log_lines),
     ];
     let mut registry = Registry::with_prefix("leasehold_executor");
     for (name, help, value) in gauges {

@@ -6,6 +6,7 @@
 
 mod client;
 mod codec;
+mod compiler;
 mod congestion;
 mod event_loop;
 mod http;
@@ -63,6 +64,7 @@ impl EventSender {
 /// A second signal ends it at once, which reverts the remaining delegations.
 pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let trainer = trainer::Trainer::start_thread()?;
+    let compiler = compiler::Compiler::start_thread()?;
     if let Some(core) = config.core {
         leasehold_os::pin_to_core(core)?;
     }
@@ -115,7 +117,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let connector = Connector::new(client_tls);
     let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
     let result = EventLoop::new(&config, engine, poll, tls, (links, streams), events, huge_pages)?
-        .run_until_drained(&trainer, lease_file.as_mut());
+        .run_until_drained(&trainer, &compiler, lease_file.as_mut());
     runtime.shutdown_background();
     result
 }

@@ -38,6 +38,8 @@ pub struct Fixture {
     pub holds_feed: bool,
     /// No voter supplies the state of a new delegation.
     pub holds_grants: bool,
+    /// No program finishes compiling.
+    pub holds_compilations: bool,
     /// The engine gets no input and runs no task.
     pub is_paused: bool,
     /// Feeds can start only after this height or later.
@@ -94,6 +96,7 @@ impl Fixture {
             holds_commits: false,
             holds_feed: false,
             holds_grants: false,
+            holds_compilations: false,
             is_paused: false,
             min_feed_height: Height(0),
             held_commits: Vec::new(),
@@ -128,6 +131,11 @@ impl Fixture {
         let end = self.now + duration;
         while !self.is_paused {
             self.exchange_messages();
+            while !self.holds_compilations
+                && let Some(job) = self.engine.poll_compilation_job()
+            {
+                self.engine.finish_compilation(job.run());
+            }
             let deadline = self.engine.get_deadline();
             if deadline > end {
                 break;
@@ -369,6 +377,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         has_standby: false,
         reassigns: false,
         prefixes: Default::default(),
+        program: None,
     }
 }
 

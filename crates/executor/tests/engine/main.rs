@@ -8,6 +8,7 @@ mod cluster;
 mod fixture;
 mod leases;
 mod models;
+mod programs;
 mod standby;
 mod subscriptions;
 mod tokens;

@@ -132,6 +132,7 @@ fn prepare_checkpoint(
         lineage,
         executor: base.executor.clone(),
         sequence: checkpoint.get_sequence(),
+        last_tick: checkpoint.last_tick,
         committed_height: state.get_height(),
         slots,
         contents,
@@ -178,12 +179,18 @@ fn check_progress(state: &State, row: &Delegation, checkpoint: &Checkpoint) -> R
         _ if *base_sequence != row.sequence => {
             format!("has base sequence {base_sequence}, but the ledger has {}", row.sequence)
         }
+        _ if checkpoint.last_tick < row.last_tick => {
+            format!("has tick {}, but the ledger has {}", checkpoint.last_tick, row.last_tick)
+        }
         None if *transaction_count == 0 && !covers_addition => {
             "is not final and has no transaction".to_owned()
         }
         Some(Ending::Finished { result } | Ending::FinishedWithCredits { result, .. }) => {
             check_credits(credits, |_| true)?;
             return check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES);
+        }
+        Some(Ending::ProgramFailed(message)) => {
+            return check_limit("the failure's size in bytes", message.len(), MAX_RESULT_BYTES);
         }
         Some(Ending::TimedOut) if state.get_height() < row.terms.end_height => {
             format!("times out before end_height {}", row.terms.end_height)

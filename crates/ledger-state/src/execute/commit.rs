@@ -1,8 +1,8 @@
 //! The `Commit` transaction: a lease's renewal and its checkpoints.
 
 use leasehold_protocol::{
-    Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error, LeaseEvent, Outcome,
-    TransactionId,
+    AbandonCause, Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error, LeaseEvent,
+    Outcome, TransactionId,
 };
 
 use super::PendingBlock;
@@ -84,6 +84,10 @@ impl PendingBlock {
                 (EndReason::Finished, Continuation::Terminal(outcome))
             }
             Ending::TimedOut => (EndReason::TimedOut, Continuation::Terminal(Outcome::TimedOut)),
+            Ending::ProgramFailed(message) => {
+                let outcome = Outcome::Abandoned(AbandonCause::ProgramFailed(message.clone()));
+                (EndReason::ProgramFailed, Continuation::Terminal(outcome))
+            }
             // A move that crosses a revoke must not lock the records again.
             Ending::Moved if !is_revoked => (EndReason::Moved, self.move_delegation(number)),
             Ending::Moved | Ending::Revoked => (EndReason::Revoked, Continuation::Resumable),

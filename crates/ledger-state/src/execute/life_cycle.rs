@@ -45,6 +45,7 @@ impl PendingBlock {
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
         self.index_delegation(&row);
         self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
+        row.get_program_entry().inspect(|entry| self.state.maps.program_users.insert_tuple(entry));
         self.state.charge_row(owner, RowCharge::default(), (&row.row).into());
         self.state.delegations.insert_row(row);
         self.created_work += DELEGATION_WORK;
@@ -89,6 +90,7 @@ impl PendingBlock {
             terms: predecessor.terms,
             revoke_height: None,
             sequence: predecessor.sequence,
+            last_tick: predecessor.last_tick,
             committed_height: assignment.start_height,
             slots: predecessor.slots.iter().map(inherit_slot).collect(),
             contents: predecessor.contents.clone(),
@@ -194,6 +196,7 @@ impl PendingBlock {
             return;
         }
         self.state.maps.owner_delegations.remove_tuple(&row.get_owner_entry());
+        row.get_program_entry().inspect(|entry| self.state.maps.program_users.remove_tuple(entry));
         let Some(End { continuation: Continuation::Terminal(outcome), .. }) = &row.end else {
             return;
         };

@@ -22,6 +22,7 @@ mod owner;
 mod placement;
 mod prefixes;
 mod principal;
+mod programs;
 mod quota;
 mod reassignment;
 mod unreachable;
@@ -292,6 +293,8 @@ impl PendingBlock {
             Body::PublishModel { lease, slot, encoding } => {
                 self.apply_publish_model(*lease, *slot, encoding)
             }
+            Body::DeployProgram(module) => self.apply_deploy_program(signer, module),
+            Body::RemoveProgram(hash) => self.apply_remove_program(signer, *hash),
             Body::SetQuota(change) => self.apply_quota_change(change),
             Body::Expire(_) => unreachable!("an expiry has no signer"),
         }

@@ -238,6 +238,7 @@ fn describe_continuation(continuation: Option<&Continuation>) -> String {
             Outcome::Abandoned(AbandonCause::Closed) => "its owner closed it",
             Outcome::Abandoned(AbandonCause::NotResumed) => "it was not resumed in time",
             Outcome::Abandoned(AbandonCause::KeysChanged(_)) => "its keys changed",
+            Outcome::Abandoned(AbandonCause::ProgramFailed(_)) => "its program failed",
             Outcome::Abandoned(AbandonCause::Reclaimed) => "an administrator took it back",
         },
     };

@@ -107,6 +107,9 @@ impl PendingBlock {
         if let Some(entry) = self.state.find_name(owner, name) {
             return self.repeat_delegate(name, request_digest, &entry);
         }
+        if let Some(program) = request.program {
+            self.state.read_module_part(owner, program.hash, 0)?;
+        }
         self.state.check_unused_name(owner, name)?;
         let all_keys = join_keys(keys, &request.unlocked_keys)?;
         let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
@@ -154,9 +157,11 @@ impl PendingBlock {
                 closed_slots: 0,
                 has_standby: request.has_standby,
                 reassigns: request.reassigns,
+                program: request.program,
             },
             revoke_height: None,
             sequence: Sequence(0),
+            last_tick: 0,
             committed_height: assignment.start_height,
             slots: Arc::default(),
             contents,

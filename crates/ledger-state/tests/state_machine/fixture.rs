@@ -71,6 +71,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         has_standby: false,
         reassigns: false,
         prefixes: Default::default(),
+        program: None,
     }
 }
 
@@ -100,6 +101,7 @@ pub fn create_checkpoint(
         delegation,
         base_sequence,
         transaction_count: 1,
+        last_tick: 0,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(records.compute_checksum()),

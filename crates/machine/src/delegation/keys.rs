@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Applied, DelegationMachine, Submission};
 use crate::version::CompactVersion;
-use crate::{Changes, Constraints, SlotPosition, Transition};
+use crate::{Changes, Constraints, Transition, Writer};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct KeyState {
@@ -161,8 +161,8 @@ impl DelegationMachine {
     pub(super) fn apply_with_preamble<'a>(
         &mut self,
         transition: &'a mut Transition,
-        slot: SlotPosition,
-        &Submission { operations, result, .. }: &Submission<'a>,
+        writer: Writer,
+        &Submission { number, operations, result }: &Submission<'a>,
         check_size: &dyn Fn(usize) -> Result<(), Error>,
     ) -> Result<Applied<'a>, Error> {
         let binding = KeyBinding::new(operations, &self.keys, false)?;
@@ -211,7 +211,7 @@ impl DelegationMachine {
             self.keys.find_key(binding.get_key(&old_keys, index)).expect("the source is kept")
         });
         let Changes { write_set: writes, credits, .. } = transition.collect_changes(verbatim);
-        let origin = self.complete_transaction(slot, result, credits);
+        let origin = self.complete_transaction((writer, number), result, credits);
         Ok(Applied {
             entry: TransactionEntry { sequence, origin, writes, result, credits },
             write_count,

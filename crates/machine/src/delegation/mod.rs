@@ -24,6 +24,8 @@ use crate::{Constraints, Slot, SlotPosition, Transition};
 pub struct DelegationMachine {
     number: DelegationNumber,
     sequence: Sequence,
+    /// The number of the last applied tick, or 0.
+    last_tick: u64,
     keys: KeyTable,
     /// Both have one element per key. The version of an absent record has no meaning.
     records: RecordSet,
@@ -36,10 +38,25 @@ pub struct DelegationMachine {
     key_state: Option<Box<KeyState>>,
 }
 
+/// The source of a transaction.
+#[derive(Clone, Copy, Debug)]
+pub enum Writer {
+    Slot(SlotPosition),
+    /// The timer of the delegation's program.
+    Timer,
+}
+
+impl From<SlotPosition> for Writer {
+    #[inline(always)]
+    fn from(slot: SlotPosition) -> Self {
+        Self::Slot(slot)
+    }
+}
+
 /// A writer's transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct Submission<'a> {
-    /// Must be the slot's count plus 1.
+    /// Must be the slot's count plus 1, or above the timer's last tick.
     pub number: u64,
     pub operations: &'a [u8],
     /// Makes this transaction the last.
@@ -58,6 +75,7 @@ impl DelegationMachine {
         let mut machine = Self {
             number: grant.assignment.number,
             sequence: grant.sequence,
+            last_tick: grant.last_tick,
             keys: grant.keys.clone(),
             records: grant.records.to_compact(),
             versions: versions.collect(),
@@ -79,6 +97,11 @@ impl DelegationMachine {
     #[inline]
     pub fn get_sequence(&self) -> Sequence {
         self.sequence
+    }
+
+    #[inline]
+    pub fn get_last_tick(&self) -> u64 {
+        self.last_tick
     }
 
     #[inline]
@@ -123,10 +146,13 @@ impl DelegationMachine {
         Snapshot { sequence: self.sequence, keys, records, versions: versions.collect() }
     }
 
-    /// Checks that the slot's transaction `number` may be the next, whatever it contains.
+    /// Checks that the writer's transaction `number` may be the next, whatever it contains.
     #[inline(always)]
-    pub fn check_order(&self, slot: SlotPosition, number: u64) -> Result<(), Error> {
-        let expected = self.get_slots()[usize::from(slot)].get_count() + 1;
+    pub fn check_order(&self, writer: impl Into<Writer>, number: u64) -> Result<(), Error> {
+        let expected = match writer.into() {
+            Writer::Slot(slot) => self.get_slots()[usize::from(slot)].get_count() + 1,
+            Writer::Timer => number.max(self.last_tick + 1),
+        };
         if number != expected {
             Err(Error::OutOfOrder { expected })
         } else if self.ending.is_some() {
@@ -142,16 +168,16 @@ impl DelegationMachine {
     pub fn apply_transaction<'a>(
         &mut self,
         transition: &'a mut Transition,
-        slot: SlotPosition,
+        writer: impl Into<Writer> + Copy,
         submission @ &Submission { number, operations, result }: &Submission<'a>,
         check_size: impl Fn(usize) -> Result<(), Error>,
     ) -> Result<Applied<'a>, Error> {
-        self.check_order(slot, number)?;
+        self.check_order(writer, number)?;
         if let Some(result) = result {
             check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES)?;
         }
         if KeyPreamble::is_present(operations) {
-            return self.apply_with_preamble(transition, slot, submission, &check_size);
+            return self.apply_with_preamble(transition, writer.into(), submission, &check_size);
         }
         let has_version = |index: RecordIndex, version| {
             self.versions[usize::from(index)].to_version(self.number) == version
@@ -172,7 +198,7 @@ impl DelegationMachine {
             versions[usize::from(index)] = CompactVersion::from_sequence(sequence);
         }
         let (writes, credits) = (changes.write_set, changes.credits);
-        let origin = self.complete_transaction(slot, result, credits);
+        let origin = self.complete_transaction((writer.into(), number), result, credits);
         let entry = TransactionEntry { sequence, origin, writes, result, credits };
         Ok(Applied { entry, write_count })
     }
@@ -180,7 +206,7 @@ impl DelegationMachine {
     #[inline(always)]
     fn complete_transaction(
         &mut self,
-        slot: SlotPosition,
+        (writer, number): (Writer, u64),
         result: Option<&[u8]>,
         credits: &[u8],
     ) -> Origin {
@@ -188,7 +214,13 @@ impl DelegationMachine {
         if let Some(result) = result {
             self.stop_applying(Ending::new_finish(result, credits));
         }
-        self.slots.count_transaction(slot, self.sequence)
+        match writer {
+            Writer::Slot(slot) => self.slots.count_transaction(slot, self.sequence),
+            Writer::Timer => {
+                self.last_tick = number;
+                Origin::Timer { tick: number }
+            }
+        }
     }
 
     /// Refuses all later transactions. It has no log entry, because the ledger's row also tells a
@@ -244,12 +276,17 @@ impl DelegationMachine {
                 result,
                 credits,
             }) => {
-                let Origin::Slot { slot, number } = origin;
-                let slot = self.find_slot(slot).filter(|_| sequence == self.sequence + 1);
-                let slot = slot.ok_or_else(|| create_error(self))?;
-                self.check_order(slot, number)?;
+                let (writer, number) = match origin {
+                    Origin::Slot { slot, number } => {
+                        (self.find_slot(slot).map(Writer::Slot), number)
+                    }
+                    Origin::Timer { tick } => (Some(Writer::Timer), tick),
+                };
+                let writer = writer.filter(|_| sequence == self.sequence + 1);
+                let writer = writer.ok_or_else(|| create_error(self))?;
+                self.check_order(writer, number)?;
                 self.replay_writes(writes, CompactVersion::from_sequence(sequence))?;
-                self.complete_transaction(slot, result, credits);
+                self.complete_transaction((writer, number), result, credits);
             }
             LogEntry::Addition(entry) => self.replay_addition(&entry)?,
             LogEntry::KeysUnlocked(sequence) => _ = self.complete_releases(sequence),

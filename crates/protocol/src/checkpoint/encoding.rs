@@ -43,11 +43,12 @@ enum Progress {
         ending: Option<Ending>,
         model: ModelSlot,
     },
-    WithKeyChanges {
+    Complete {
         slots: Vec<SlotUpdate>,
         ending: Option<Ending>,
         model: Option<ModelSlot>,
-        key_changes: Box<KeyChanges>,
+        key_changes: Option<Box<KeyChanges>>,
+        last_tick: u64,
     },
 }
 
@@ -73,7 +74,7 @@ impl Progress {
             Self::OneSlotWithModel { model, .. } | Self::GeneralWithModel { model, .. } => {
                 Some(model)
             }
-            Self::WithKeyChanges { model, .. } => model,
+            Self::Complete { model, .. } => model,
             Self::SoleWriter | Self::OneSlot { .. } | Self::General { .. } => None,
         }
     }
@@ -85,12 +86,10 @@ impl From<Checkpoint> for EncodedCheckpoint {
         let Checkpoint { delegation, base_sequence, transaction_count, checksum, delta, .. } =
             checkpoint;
         let progress = match (&checkpoint.slots[..], &checkpoint.ending) {
-            _ if let Some(key_changes) = checkpoint.key_changes => Progress::WithKeyChanges {
-                slots: checkpoint.slots,
-                ending: checkpoint.ending,
-                model: checkpoint.model,
-                key_changes,
-            },
+            _ if checkpoint.key_changes.is_some() || checkpoint.last_tick > 0 => {
+                let Checkpoint { slots, ending, model, key_changes, last_tick, .. } = checkpoint;
+                Progress::Complete { slots, ending, model, key_changes, last_tick }
+            }
             (&[SlotUpdate { slot: 0, count, new_epochs: None }], None) if sequence == count => {
                 Progress::SoleWriter
             }
@@ -111,7 +110,7 @@ impl From<EncodedCheckpoint> for Checkpoint {
         } = encoded;
         let update_slot = |slot, count| (vec![SlotUpdate { slot, count, new_epochs: None }], None);
         let model = encoded.progress.get_model();
-        let mut key_changes = None;
+        let (mut key_changes, mut last_tick) = (None, 0);
         let (slots, ending) = match encoded.progress {
             Progress::SoleWriter
             | Progress::SoleWriterWithFirstModel
@@ -123,8 +122,8 @@ impl From<EncodedCheckpoint> for Checkpoint {
             }
             Progress::General { slots, ending }
             | Progress::GeneralWithModel { slots, ending, .. } => (slots, ending),
-            Progress::WithKeyChanges { slots, ending, key_changes: changes, .. } => {
-                key_changes = Some(changes);
+            Progress::Complete { slots, ending, key_changes: changes, last_tick: tick, .. } => {
+                (key_changes, last_tick) = (changes, tick);
                 (slots, ending)
             }
         };
@@ -132,6 +131,7 @@ impl From<EncodedCheckpoint> for Checkpoint {
             delegation,
             base_sequence,
             transaction_count,
+            last_tick,
             slots,
             checksum,
             ending,
@@ -156,6 +156,7 @@ mod tests {
                 delegation: DelegationNumber(1),
                 base_sequence: Sequence(5),
                 transaction_count: 2,
+                last_tick: 0,
                 slots: vec![SlotUpdate { slot, count, new_epochs: None }],
                 checksum: [1; 4],
                 ending,

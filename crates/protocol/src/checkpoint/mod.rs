@@ -22,6 +22,8 @@ pub struct Checkpoint {
     /// The new sequence less the base, which is shorter. Only a final checkpoint, and one that
     /// covers an addition, may have 0.
     pub transaction_count: u64,
+    /// The number of the last applied tick, or 0 if there was none.
+    pub last_tick: u64,
     /// The slots that changed since the base, in ascending order.
     pub slots: Vec<SlotUpdate>,
     /// `truncate_checksum` of the resulting records' checksum.
@@ -69,6 +71,8 @@ pub enum Ending {
         result: Bytes,
         credits: Bytes,
     },
+    /// Abandons the name. The message has at most `MAX_RESULT_BYTES`.
+    ProgramFailed(String),
 }
 
 impl Ending {

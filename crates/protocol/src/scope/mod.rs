@@ -21,6 +21,8 @@ pub struct Scope {
     /// An operation needs one rule that allows all of it.
     pub rules: Vec<Rule>,
     pub may_finish: bool,
+    /// Allows calls of the delegation's program, which the rules do not limit.
+    pub may_call: bool,
     /// A transaction may grow records only if those that the rules allow to `Put` then have at
     /// most this many bytes in total.
     pub max_bytes: u32,

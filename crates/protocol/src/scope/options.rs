@@ -16,6 +16,8 @@ pub struct TokenOptions {
     pub operations: Option<Vec<OperationKind>>,
     pub rules: Vec<Rule>,
     pub may_finish: bool,
+    /// Allows calls of the delegation's program, whatever the program then writes.
+    pub may_call: bool,
     /// The total size to which the holder may grow the records that it may `put`.
     pub max_bytes: u32,
     pub transactions_per_s: u32,
@@ -31,6 +33,7 @@ impl Default for TokenOptions {
             operations: None,
             rules: Vec::new(),
             may_finish: false,
+            may_call: false,
             max_bytes: 16 * 1024,
             // About twice the input rate of the fastest games, which tick at 128 Hz.
             transactions_per_s: 250,
@@ -45,10 +48,15 @@ impl TokenOptions {
         Self { rules: rules.into_iter().collect(), ..Self::default() }
     }
 
+    /// Allows calls of the delegation's program, and nothing else.
+    pub fn for_calls() -> Self {
+        Self { may_call: true, ..Self::default() }
+    }
+
     /// The keys need not be in the delegation yet.
     pub fn to_scope(&self) -> Result<Scope, Error> {
         let rules = merge_rules(self.expand_operations()?.into_iter().chain(self.rules.clone()));
-        if rules.is_empty() && !self.may_finish {
+        if rules.is_empty() && !self.may_finish && !self.may_call {
             return Err(Error::Invalid(
                 "a token allows only what it lists, and this one lists nothing: pass `rules`, or \
                  `keys` with `operations`, such as the player's key with the operation patch"
@@ -56,14 +64,15 @@ impl TokenOptions {
             ));
         }
         rules.iter().try_for_each(check_rule)?;
-        let Self { may_finish, max_bytes, transactions_per_s, bytes_per_s, .. } = *self;
+        let Self { may_finish, may_call, max_bytes, transactions_per_s, bytes_per_s, .. } = *self;
         if transactions_per_s == 0 || bytes_per_s == 0 {
             return Err(Error::Invalid(format!(
                 "a token's rates must not be 0, but are {transactions_per_s} transactions and \
                  {bytes_per_s} bytes per second"
             )));
         }
-        let scope = Scope { rules, may_finish, max_bytes, transactions_per_s, bytes_per_s };
+        let scope =
+            Scope { rules, may_finish, may_call, max_bytes, transactions_per_s, bytes_per_s };
         scope.check_limits()?;
         scope.resolve_keys(&KeyList::default()).check_integer_fields()?;
         Ok(scope)

@@ -21,6 +21,8 @@ pub enum TransactionKind {
     PublishModel,
     ReportUnreachable,
     RetireNames,
+    DeployProgram,
+    RemoveProgram,
 }
 
 impl TransactionKind {
@@ -46,6 +48,8 @@ impl TransactionKind {
             Self::SetQuota => "set_quota",
             Self::ReportUnreachable => "report_unreachable",
             Self::RetireNames => "retire_names",
+            Self::DeployProgram => "deploy_program",
+            Self::RemoveProgram => "remove_program",
         }
     }
 }

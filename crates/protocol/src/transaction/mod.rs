@@ -14,9 +14,9 @@ use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
     Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, GroupChange,
-    Height, KeyList, LeaseId, ModelSlot, Placement, PrincipalChange, PrincipalId, PublicKey,
-    QuotaChange, SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId, UnreachableReport,
-    UnreachableRevoke, check_limit,
+    Height, KeyList, LeaseId, ModelSlot, Placement, PrincipalChange, PrincipalId, ProgramHash,
+    PublicKey, QuotaChange, SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId,
+    UnreachableReport, UnreachableRevoke, check_limit,
 };
 
 pub const TRANSACTION_VERSION: u8 = 2;
@@ -99,6 +99,10 @@ pub enum Body {
         lease: LeaseId,
         changes: Vec<GroupChange>,
     },
+    /// Stores a WebAssembly module under the signer and its [`ProgramHash`].
+    DeployProgram(Bytes),
+    /// Is refused while a delegation that names the program is active or resumable.
+    RemoveProgram(ProgramHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +124,7 @@ pub struct Delegate {
     pub weight: u8,
     pub has_standby: bool,
     pub reassigns: bool,
+    pub program: Option<crate::ProgramTerms>,
 }
 
 /// Locks more keys for the latest delegation with this one's name. The other fields are as in
@@ -178,6 +183,8 @@ impl Body {
                 TransactionKind::Revoke
             }
             Self::ReportUnreachable(_) => TransactionKind::ReportUnreachable,
+            Self::DeployProgram(_) => TransactionKind::DeployProgram,
+            Self::RemoveProgram(_) => TransactionKind::RemoveProgram,
             Self::RetireNames { .. } => TransactionKind::RetireNames,
             Self::Resume { .. } => TransactionKind::Resume,
             Self::Close(_) => TransactionKind::Close,
@@ -231,6 +238,8 @@ impl Body {
             | Self::SetQuota(_)
             | Self::PublishModel { .. }
             | Self::RetireNames { .. }
+            | Self::DeployProgram(_)
+            | Self::RemoveProgram(_)
             | Self::Cordon { .. } => 0,
         };
         (delegation_count, delegation_count)

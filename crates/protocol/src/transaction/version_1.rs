@@ -80,6 +80,7 @@ impl From<Body> for super::Body {
                 weight: old.weight,
                 has_standby: false,
                 reassigns: false,
+                program: None,
             }),
             Body::Extend(extensions) => Self::Extend(extensions),
             Body::Revoke(numbers) => Self::Revoke(numbers),

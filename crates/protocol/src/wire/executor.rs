@@ -189,6 +189,13 @@ pub enum ExecutorResponse<'a> {
         group: GroupId,
         term: GroupEpoch,
     },
+    /// What the program replied to the call `number`. It precedes the call's `Applied`.
+    Replied {
+        channel: ChannelId,
+        number: u64,
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
+    },
 }
 
 /// The delegation's last committed checkpoint.

@@ -122,6 +122,7 @@ impl Checker {
             (EndReason::Revoked, false, _) => "delegation.revoked_and_returned",
             (EndReason::Revoked, true, _) => "delegation.revoked_and_reverted",
             (EndReason::LeaseExpired, ..) => "delegation.lease_expired",
+            (EndReason::ProgramFailed, ..) => "delegation.program_failed",
         }
     }
 

@@ -28,6 +28,7 @@ impl Workload {
                 has_standby: false,
                 reassigns: context.rng.random(),
                 prefixes: Default::default(),
+                program: None,
             };
             self.submit_body(context, now, Body::Delegate(delegate), Request::Control);
         }

@@ -172,13 +172,20 @@ impl Workload {
             has_standby: false,
             reassigns: false,
             prefixes: Default::default(),
+            program: None,
         };
         let delegate = add_entry_fee(context, delegate, opening);
         let has_padding = context.rng.random_ratio(1, 6);
         let target = Match { owner: self.process, name, accounts, keys, has_padding };
         context.matches.push(target.clone());
         let credential = Credential::Owner(self.key.clone());
-        self.open_handle(context, now, (target, Target::New(delegate)), credential, Some(0));
+        self.open_handle(
+            context,
+            now,
+            (target, Target::New(Box::new(delegate))),
+            credential,
+            Some(0),
+        );
     }
 
     /// An owner attaches, which displaces its own holder of slot 0. Others use a token.
@@ -398,7 +405,7 @@ impl Workload {
                 return context.checker.revokes.remove_writer(self.process, id);
             }
             Event::Connection(_) => "client.connection_state",
-            Event::Started(_) | Event::UpdatesDropped => return,
+            Event::Started(_) | Event::UpdatesDropped | Event::Replied { .. } => return,
         };
         context.increment_counter(counter);
     }

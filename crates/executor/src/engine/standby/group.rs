@@ -123,8 +123,9 @@ impl Group {
 
     fn copy_member(&self, context: &mut StandbyContext<'_>, member: MemberIndex) {
         if let Some(&index) = self.members.get(member as usize) {
-            let Delegation { ref machine, assignment, owner, .. } = context.delegations[index];
-            let state = &encode_value(&MemberState { machine, assignment, owner });
+            let Delegation { ref machine, assignment, owner, terms, .. } =
+                context.delegations[index];
+            let state = &encode_value(&MemberState::new(machine, assignment, owner, &terms));
             self.get_gate(context.channels).append_record(&StreamRecord::Insert { member, state });
         }
     }

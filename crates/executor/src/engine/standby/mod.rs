@@ -23,6 +23,7 @@ pub use self::groups::{StreamAction, StreamId};
 use self::replicas::Replicas;
 use super::channels::Channels;
 use super::delegations::Delegations;
+use super::programs::Programs;
 use super::voters::Voters;
 use super::{Counters, EngineConfig};
 
@@ -50,6 +51,7 @@ pub(super) struct StandbyContext<'a> {
     pub voters: &'a mut Voters,
     pub channels: &'a mut Channels,
     pub delegations: &'a mut Delegations,
+    pub programs: &'a mut Programs,
     pub counters: &'a mut Counters,
 }
 

@@ -1,9 +1,12 @@
 //! A standby's copy of one group: the machines that a stream's records build.
 
+use crate::engine::programs::ModuleKey;
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::wire::{MemberIndex, StreamRecord, decode_value, take_frame};
-use leasehold_protocol::{DelegationNumber, Error, Height, LogEntry, check_limit};
+use leasehold_protocol::{
+    DelegationNumber, Error, Height, LogEntry, Origin, Time, TransactionEntry, check_limit,
+};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -29,6 +32,10 @@ pub(super) struct Replica {
     pub handover_height: Height,
     /// The start of a record whose rest has not arrived.
     partial_record: Vec<u8>,
+    /// That of the bytes that are being applied.
+    arrival_time: Time,
+    /// The programs of the members that those bytes inserted.
+    pub new_programs: Vec<ModuleKey>,
 }
 
 impl Replica {
@@ -40,6 +47,8 @@ impl Replica {
             position: 0,
             handover_height: Height::MAX,
             partial_record: Vec::new(),
+            arrival_time: Time::ZERO,
+            new_programs: Vec::new(),
         }
     }
 
@@ -48,7 +57,8 @@ impl Replica {
     }
 
     /// Applies the records that `bytes` completes. After an error the replica is unusable.
-    pub fn apply_bytes(&mut self, bytes: &[u8]) -> Result<(), Error> {
+    pub fn apply_bytes(&mut self, bytes: &[u8], now: Time) -> Result<(), Error> {
+        self.arrival_time = now;
         if self.partial_record.is_empty() {
             let length = self.apply_records(bytes)?;
             self.partial_record = bytes[length..].to_vec();
@@ -104,13 +114,22 @@ impl Replica {
                 let Some(Some(state)) = self.members.get_mut(member as usize) else {
                     return Err(Error::NotFound(format!("member {member} of the stream")));
                 };
+                if let LogEntry::Transaction(TransactionEntry {
+                    origin: Origin::Timer { .. },
+                    ..
+                }) = entry
+                {
+                    state.last_tick_time = Some(self.arrival_time);
+                }
                 self.value_bytes -= get_value_bytes(state);
                 let result = state.machine.replay_entry(entry);
                 self.value_bytes += get_value_bytes(state);
                 return result;
             }
             StreamRecord::Insert { member, state } => {
-                self.replace_member(member, Some(decode_value(state)?))?;
+                let state: MemberState = decode_value(state)?;
+                self.new_programs.extend(state.program.map(|hash| (state.owner, hash)));
+                self.replace_member(member, Some(state))?;
             }
             StreamRecord::Remove { member } => self.replace_member(member, None)?,
             StreamRecord::Heartbeat { handover_height } => self.handover_height = handover_height,

@@ -195,7 +195,9 @@ impl Replicas {
             Some((_, receiver)) if receiver.phase != Phase::Acknowledging => return,
             Some((group, receiver)) => {
                 receiver.ticks_since_input = 0;
-                let result = receiver.replica.apply_bytes(payload);
+                let result = receiver.replica.apply_bytes(payload, context.now);
+                let programs = receiver.replica.new_programs.drain(..);
+                programs.for_each(|key| context.programs.modules.preload_module(key));
                 result.map(|()| receiver.replica.position).inspect_err(|error| {
                     tracing::error!(%group, %error, "cannot apply a primary's stream");
                     receiver.phase = Phase::Corrupt;

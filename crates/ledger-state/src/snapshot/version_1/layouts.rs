@@ -145,6 +145,7 @@ impl From<Terms> for protocol::Terms {
             closed_slots,
             has_standby: false,
             reassigns: false,
+            program: None,
         }
     }
 }
@@ -190,6 +191,7 @@ impl From<Delegation> for delegation::Delegation {
             membership: None,
             reserved_until: None,
             reassignment_count: 0,
+            last_tick: 0,
         }
     }
 }

@@ -1,0 +1,88 @@
+//! The path of a call: a writer's transaction that the delegation's program handles.
+
+use leasehold_machine::{Applied, Submission};
+use leasehold_protocol::wire::{ChannelId, ExecutorResponse};
+use leasehold_protocol::{Error, LogEntry};
+use leasehold_runtime::Cause;
+
+use super::shares::{CALL_BURST, MATCH_PERMILLE};
+use crate::engine::turn::{Turn, admit_submission};
+
+impl Turn<'_> {
+    /// `input` is that of `submission`. Adds a byte per nanosecond to `work_bytes`, so that a
+    /// slow call ends its turn.
+    #[inline(never)]
+    pub fn handle_call(
+        &mut self,
+        id: ChannelId,
+        submission: &Submission<'_>,
+        input: &[u8],
+        work_bytes: &mut usize,
+    ) {
+        if let Err(error) = self.apply_call(id, submission, input, work_bytes) {
+            self.reject_submission(id, submission.number, error);
+        }
+    }
+
+    fn apply_call(
+        &mut self,
+        id: ChannelId,
+        submission: &Submission<'_>,
+        input: &[u8],
+        work_bytes: &mut usize,
+    ) -> Result<(), Error> {
+        let Some(channel) = self.get_channel(id) else { return Ok(()) };
+        let position = channel
+            .slot
+            .ok_or_else(|| Error::Unauthorized("the channel is an observer".to_owned()))?;
+        let (index, address, now) = (channel.delegation, self.get_address(id), self.now);
+        let (mut writer, programs) =
+            (self.delegations.borrow_for_writing(index), &mut *self.programs);
+        admit_submission(self.channels, address, &writer, submission, &self.refusal, now)?;
+        let Some(Some(state)) = programs.matches.get(index) else {
+            let number = writer.delegation.assignment.number;
+            return Err(Error::Invalid(format!("delegation {number} has no program to call")));
+        };
+        programs.shares.update_rates(now);
+        state.bucket.check_burst("the calls of this match", CALL_BURST, now)?;
+        programs.shares.table[state.share].bucket.check_burst(
+            "the owner's programs",
+            CALL_BURST,
+            now,
+        )?;
+
+        let slot = writer.delegation.machine.get_slots()[usize::from(position)].get_index();
+        let cause = Cause::Input { slot, input };
+        let (result, cost) =
+            programs.run_call((index, writer.delegation), cause, self.counters, now);
+        programs.matches[index]
+            .iter_mut()
+            .for_each(|it| it.bucket.charge_time(cost, MATCH_PERMILLE, now));
+        *work_bytes += cost.as_nanos() as usize;
+        result?;
+
+        let number = submission.number;
+        let Applied { entry, write_count } = writer.apply_transaction(
+            self.transition,
+            position,
+            &programs.get_submission(number),
+            now,
+        )?;
+        self.counters.applied_transactions += 1;
+        self.counters.applied_updates += write_count as u64;
+        self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
+        *work_bytes += self.channels.publish_update(writer.delegation, &entry);
+        if let Some(value) = &programs.output.reply {
+            self.channels
+                .send_message(address, &ExecutorResponse::Replied { channel: id, number, value });
+        }
+        let applied = ExecutorResponse::Applied {
+            channel: id,
+            number,
+            sequence: entry.sequence,
+            run_length: 1,
+        };
+        self.channels.send_message(address, &applied);
+        Ok(())
+    }
+}

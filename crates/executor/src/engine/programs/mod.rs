@@ -1,0 +1,166 @@
+//! Runs the programs of delegations, which are called *matches* here.
+//!
+//! A call or a tick only produces a transaction, which then takes the path of any other. So the
+//! log, checkpoints and standbys know nothing of programs but the number of the last tick. Random
+//! numbers need no state either: they derive from the name's origin and the sequence.
+//!
+//! This is the engine's only part that reads the clock, to charge owners for their programs' time.
+
+mod calls;
+mod modules;
+mod shares;
+mod timers;
+
+use std::time::Duration;
+
+use leasehold_machine::Submission;
+use leasehold_os::read_clock;
+use leasehold_protocol::limits::MAX_RESULT_BYTES;
+use leasehold_protocol::{DelegationNumber, Ending, Error, Time};
+use leasehold_runtime::{Call, Cause, Output};
+
+pub(super) use self::modules::ModuleKey;
+pub use self::modules::{Compilation, CompilationJob};
+use self::modules::{ModuleIndex, Modules};
+use self::shares::{Bucket, Shares};
+pub(super) use self::timers::TickContext;
+use self::timers::Timer;
+use super::Counters;
+use super::delegation::Delegation;
+use super::delegations::{DelegationIndex, Delegations};
+use super::schedule::Urgency;
+
+/// A call is charged its duration, but no more than these explain: the thread may be preempted.
+const MAX_FIXED_NANOS: u64 = 20_000;
+const MAX_NANOS_PER_FUEL: u64 = 10;
+
+struct Match {
+    number: DelegationNumber,
+    module: ModuleIndex,
+    share: usize,
+    seed: u64,
+    /// Limits its calls.
+    bucket: Bucket,
+    timer: Option<Timer>,
+}
+
+#[derive(Default)]
+pub(super) struct Programs {
+    pub modules: Modules,
+    shares: Shares,
+    /// By `DelegationIndex`.
+    matches: Vec<Option<Match>>,
+    output: Output,
+}
+
+impl Programs {
+    /// Does nothing for a delegation without a program. After a promotion, `last_tick_time` is when
+    /// the last tick arrived from the primary.
+    pub fn add_match(
+        &mut self,
+        index: DelegationIndex,
+        delegation: &Delegation,
+        last_tick_time: Option<Time>,
+    ) {
+        let Delegation { assignment, owner, terms, .. } = *delegation;
+        let Some(program) = terms.program else { return };
+        let share = self.shares.find_or_insert(owner);
+        self.shares.table[share].match_count += 1;
+        self.matches.resize_with(self.matches.len().max(index + 1), || None);
+        let timer = program.tick_period_ms.map(|period_ms| Timer::new(period_ms, last_tick_time));
+        self.matches[index] = Some(Match {
+            number: assignment.number,
+            module: self.modules.add_match((owner, program.hash)),
+            share,
+            seed: program.hash.truncate() ^ assignment.origin.0.reverse_bits(),
+            bucket: Bucket::default(),
+            timer,
+        });
+        // Also without a timer, this entry ends a match whose module does not compile.
+        self.shares.table[share].timers.push(std::cmp::Reverse((
+            Time::ZERO,
+            index,
+            assignment.number,
+        )));
+    }
+
+    pub fn remove_match(&mut self, index: DelegationIndex) {
+        let Some(removed) = self.matches.get_mut(index).and_then(Option::take) else { return };
+        self.modules.remove_match(removed.module);
+        let share = &mut self.shares.table[removed.share];
+        share.match_count -= 1;
+        if share.timers.len() > 2 * share.match_count {
+            share.timers.retain(|&std::cmp::Reverse((_, index, number))| {
+                self.matches[index].as_ref().is_some_and(|it| it.number == number)
+            });
+        }
+    }
+
+    pub fn set_owner_count(&mut self, owner_count: usize) {
+        self.shares.owner_count = owner_count;
+    }
+
+    /// No tick runs while the executor `is_suspended`.
+    pub fn get_deadline(&self, is_suspended: bool) -> Time {
+        let ticks_at = if is_suspended { Time::MAX } else { self.shares.get_deadline() };
+        self.modules.get_deadline().min(ticks_at)
+    }
+
+    /// Runs the match's program, which leaves its transaction in `self.output`. Also returns the
+    /// time that the owner was charged.
+    fn run_call(
+        &mut self,
+        (index, delegation): (DelegationIndex, &Delegation),
+        cause: Cause<'_>,
+        counters: &mut Counters,
+        now: Time,
+    ) -> (Result<(), Error>, Duration) {
+        let state = self.matches[index].as_ref().expect("the caller found the match");
+        let Some(Ok(program)) = self.modules.get_program(state.module) else {
+            let error = Error::Unavailable("the executor is compiling the program".to_owned());
+            return (Err(error), Duration::ZERO);
+        };
+        let (machine, output) = (&delegation.machine, &mut self.output);
+        let (sequence, keys, records) =
+            (machine.get_sequence() + 1, machine.get_keys(), machine.get_records());
+        let start = read_clock();
+        let result = program
+            .run_call(&Call { cause, sequence, match_seed: state.seed, keys, records }, output);
+        let byte_count = (records.get_value_bytes() + output.operations.len()) as u64;
+        let max_nanos = MAX_FIXED_NANOS + MAX_NANOS_PER_FUEL * output.fuel + byte_count;
+        let cost = (read_clock() - start).min(Duration::from_nanos(max_nanos));
+        let share = &mut self.shares.table[state.share];
+        share.charge_time(cost, now);
+        counters.program_calls += 1;
+        counters.program_fuel += output.fuel;
+        counters.program_traps += u64::from(matches!(result, Err(Error::ProgramTrapped(_))));
+        let failure =
+            result.as_ref().err().filter(|error| !matches!(error, Error::ProgramRejected(_)));
+        for line in output.log_lines.drain(..).chain(failure.map(Error::to_string)) {
+            match share.admit_log_line(now) {
+                true => {
+                    tracing::info!(target: "program", delegation = %state.number, %sequence, "{line}")
+                }
+                false => counters.dropped_program_log_lines += 1,
+            }
+        }
+        (result, cost)
+    }
+
+    /// Returns the transaction of the last call.
+    fn get_submission(&self, number: u64) -> Submission<'_> {
+        Submission {
+            number,
+            operations: &self.output.operations,
+            result: self.output.result.as_deref(),
+        }
+    }
+}
+
+/// Hands the records back as the last successful transaction left them.
+fn abandon_match(delegations: &mut Delegations, index: DelegationIndex, error: &Error) {
+    let mut message = error.to_string();
+    tracing::warn!(delegation = %delegations[index].assignment.number, %error, "a program has failed");
+    message.truncate(message.floor_char_boundary(MAX_RESULT_BYTES));
+    delegations.end_delegation(index, Ending::ProgramFailed(message), Urgency::Final);
+}

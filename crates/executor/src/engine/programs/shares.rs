@@ -1,0 +1,176 @@
+//! Divides the core's time between the programs of different owners.
+//!
+//! An owner may use what the others leave of `PROGRAM_PERMILLE`, and always an equal part of it.
+//! Beyond its share, its ticks wait and its calls are refused as overload.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use leasehold_protocol::{DelegationNumber, Error, PrincipalId, Time};
+
+use crate::engine::delegations::DelegationIndex;
+
+/// The rest of the core is for sockets, checkpoints, and delegations without a program.
+const PROGRAM_PERMILLE: u32 = 800;
+/// The limit on the calls of one match, which protects the other matches of its owner.
+pub(super) const MATCH_PERMILLE: u32 = 250;
+const WINDOW: Duration = Duration::from_millis(100);
+/// Ticks stop before calls do, so an owner whose ticks are late still gets its inputs applied.
+const TICK_BURST: Duration = Duration::from_millis(2);
+pub(super) const CALL_BURST: Duration = Duration::from_millis(4);
+const LOG_LINE_INTERVAL: Duration = Duration::from_millis(50);
+const LOG_BURST: Duration = Duration::from_secs(5);
+
+/// A token bucket, stored as the time at which it is full again.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Bucket(Time);
+
+impl Bucket {
+    #[inline]
+    pub fn charge_time(&mut self, cost: Duration, permille: u32, now: Time) {
+        let nanos = cost.as_nanos() as u64 * 1000 / u64::from(permille);
+        self.0 = self.0.max(now) + Duration::from_nanos(nanos);
+    }
+
+    #[inline]
+    pub fn check_burst(self, subject: &str, burst: Duration, now: Time) -> Result<(), Error> {
+        if self.0 <= now + burst {
+            return Ok(());
+        }
+        Err(Error::Overloaded {
+            reason: format!("{subject} have used their share of the executor's time"),
+            retry_after_ms: (self.0 - now).as_millis() as u32,
+        })
+    }
+}
+
+/// An entry whose delegation has ended is dropped when it is due, or by `Programs::remove_match`.
+pub(super) type TimerEntry = Reverse<(Time, DelegationIndex, DelegationNumber)>;
+
+pub(super) struct Share {
+    pub owner: PrincipalId,
+    pub match_count: usize,
+    pub timers: BinaryHeap<TimerEntry>,
+    pub bucket: Bucket,
+    /// `None` while the owner is alone on the executor.
+    permille: Option<u32>,
+    window_cost: Duration,
+    log_bucket: Bucket,
+}
+
+impl Share {
+    #[inline]
+    pub fn charge_time(&mut self, cost: Duration, now: Time) {
+        self.window_cost += cost;
+        if let Some(permille) = self.permille {
+            self.bucket.charge_time(cost, permille, now);
+        }
+    }
+
+    /// Returns when the owner's next tick may run.
+    #[inline]
+    pub fn get_deadline(&self) -> Time {
+        self.timers.peek().map_or(Time::MAX, |entry| entry.0.0.max(self.bucket.0 - TICK_BURST))
+    }
+
+    pub fn admit_log_line(&mut self, now: Time) -> bool {
+        let is_admitted = self.log_bucket.0 < now + LOG_BURST;
+        if is_admitted {
+            self.log_bucket.charge_time(LOG_LINE_INTERVAL, 1000, now);
+        }
+        is_admitted
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Shares {
+    /// One per owner that has had a program here.
+    pub table: Vec<Share>,
+    /// The owners of all delegations on the lease, with or without a program.
+    pub owner_count: usize,
+    window_start: Time,
+    /// The share whose ticks ran last.
+    cursor: usize,
+}
+
+impl Shares {
+    pub fn find_or_insert(&mut self, owner: PrincipalId) -> usize {
+        self.table.iter().position(|share| share.owner == owner).unwrap_or_else(|| {
+            self.table.push(Share {
+                owner,
+                match_count: 0,
+                timers: BinaryHeap::new(),
+                bucket: Bucket::default(),
+                permille: None,
+                window_cost: Duration::ZERO,
+                log_bucket: Bucket::default(),
+            });
+            self.table.len() - 1
+        })
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        self.table.iter().map(Share::get_deadline).min().unwrap_or(Time::MAX)
+    }
+
+    /// Returns the next share in rotation that has a tick to run.
+    pub fn find_due(&mut self, now: Time) -> Option<usize> {
+        let mut indexes = (self.cursor + 1..self.table.len()).chain(0..=self.cursor);
+        self.cursor = indexes
+            .find(|&index| self.table.get(index).is_some_and(|it| it.get_deadline() <= now))?;
+        Some(self.cursor)
+    }
+
+    /// Sets the rates from the use in the last window, if that has ended.
+    #[inline]
+    pub fn update_rates(&mut self, now: Time) {
+        let elapsed = now - self.window_start;
+        if elapsed < WINDOW {
+            return;
+        }
+        self.window_start = now;
+        let get_use = |share: &Share| (share.window_cost.div_duration_f32(elapsed) * 1000.0) as u32;
+        let total_use: u32 = self.table.iter().map(get_use).sum();
+        let active_count = self.table.iter().filter(|share| !share.window_cost.is_zero()).count();
+        for share in &mut self.table {
+            let rival_count = active_count - usize::from(!share.window_cost.is_zero());
+            let equal_part = (PROGRAM_PERMILLE / (rival_count as u32 + 1)).max(1);
+            let remainder = PROGRAM_PERMILLE.saturating_sub(total_use - get_use(share));
+            share.permille = (self.owner_count > 1).then_some(equal_part.max(remainder));
+            share.window_cost = Duration::ZERO;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each owner asks for its `demands` of 100 calls of 100 µs per 10 ms. Returns the permille of
+    /// the last second that each one got.
+    fn simulate_calls<const N: usize>(demands: [u64; N]) -> [u64; N] {
+        let (mut shares, mut counts) = (Shares { owner_count: N, ..Shares::default() }, [0; N]);
+        for step in 0..20_000 {
+            let now = Time::from_nanos(step * 100_000);
+            shares.update_rates(now);
+            for owner in (0..N).filter(|&owner| step * demands[owner] % 100 < demands[owner]) {
+                let index = shares.find_or_insert(PrincipalId(owner as u32));
+                let share = &mut shares.table[index];
+                if share.bucket.check_burst("calls", CALL_BURST, now).is_ok() {
+                    share.charge_time(Duration::from_micros(100), now);
+                    counts[owner] += u64::from(step >= 10_000);
+                }
+            }
+        }
+        counts.map(|count| (count + 50) / 100 * 10)
+    }
+
+    #[test]
+    fn gives_each_owner_an_equal_part_and_what_the_others_leave() {
+        assert_eq!(simulate_calls([100]), [1000]);
+        assert_eq!(simulate_calls([100, 0]), [800, 0]);
+        assert_eq!(simulate_calls([100, 10]), [700, 100]);
+        assert_eq!(simulate_calls([100, 100]), [400, 400]);
+    }
+}

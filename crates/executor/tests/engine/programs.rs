@@ -1,0 +1,244 @@
+//! Timers, calls and failures of programs, on a virtual clock.
+
+use std::time::Duration;
+
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::cluster::Cluster;
+use crate::fixture::*;
+
+const PERIOD: Duration = Duration::from_millis(100);
+const INPUT_COUNT: usize = 2;
+
+fn assemble_counter() -> Vec<u8> {
+    wat::parse_str(include_str!("../../../runtime/tests/counter.wat")).unwrap()
+}
+
+fn create_match(name: &str, module: &[u8], period: Option<Duration>) -> Delegate {
+    let tick_period_ms = period.map(|period| period.as_millis() as u32);
+    let program = Some(ProgramTerms { hash: ProgramHash::compute(module), tick_period_ms });
+    Delegate { program, ..create_delegate(name, 1) }
+}
+
+fn start_match(cluster: &mut Cluster, module: &[u8], request: Delegate) -> Assignment {
+    cluster.submit(Body::DeployProgram(module.to_vec().into()));
+    let placement = Placement { executor: Some("executor-1".to_owned()), ..Placement::default() };
+    let Effect::Delegated { assignment, .. } =
+        cluster.submit(Body::Delegate(Delegate { placement, ..request }))
+    else {
+        panic!("expected Delegated")
+    };
+    cluster.run_blocks(2);
+    assignment
+}
+
+fn start_counter(cluster: &mut Cluster, name: &str, period: Option<Duration>) -> Assignment {
+    let module = assemble_counter();
+    start_match(cluster, &module, create_match(name, &module, period))
+}
+
+fn decode_field(value: &[u8], index: usize) -> u64 {
+    u64::from_le_bytes(value.as_chunks().0[index])
+}
+
+fn call_program(fixture: &mut Fixture, writer: &mut Writer, input: u8) -> Result<Sequence, Error> {
+    fixture.apply(writer, &[CALL_MARKER, input])
+}
+
+fn subscribe(cluster: &mut Cluster, executor: usize, assignment: Assignment) -> (Writer, Opened) {
+    let fixture = &mut cluster.executors[executor];
+    let connection = fixture.engine.open_connection(fixture.now);
+    let open = Open { writer: None, is_subscribed: true, ..create_open(assignment) };
+    fixture.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+    cluster.exchange_messages();
+    cluster.executors[executor].await_opened(connection).unwrap()
+}
+
+fn receive_ticks(fixture: &mut Fixture, subscriber: &Writer) -> Vec<u64> {
+    let responses = fixture.receive_responses(subscriber.connection).into_iter();
+    let ticks = responses.filter_map(|response| match response {
+        Response::Update { origin: Origin::Timer { tick }, .. } => Some(tick),
+        _ => None,
+    });
+    ticks.collect()
+}
+
+/// Returns the next tick, and when it ran, to within 5 ms.
+fn await_tick(cluster: &mut Cluster, executor: usize, subscriber: &Writer) -> (u64, Time) {
+    receive_ticks(&mut cluster.executors[executor], subscriber);
+    for _ in 0..40 {
+        cluster.advance_time(Duration::from_millis(5));
+        if let [tick] = receive_ticks(&mut cluster.executors[executor], subscriber)[..] {
+            return (tick, cluster.executors[executor].now);
+        }
+    }
+    panic!("no tick ran in two periods")
+}
+
+#[test]
+fn keeps_the_timer_on_schedule_and_skips_the_ticks_of_a_pause() {
+    let mut cluster = Cluster::new(1);
+    let assignment = start_counter(&mut cluster, "m", Some(PERIOD));
+    let subscriber = subscribe(&mut cluster, 0, assignment).0;
+    let (first, start) = await_tick(&mut cluster, 0, &subscriber);
+    cluster.run_blocks(25);
+    let fixture = &mut cluster.executors[0];
+    assert_eq!(receive_ticks(fixture, &subscriber), Vec::from_iter(first + 1..=first + 100));
+
+    fixture.is_paused = true;
+    fixture.advance_time(Duration::from_millis(530));
+    fixture.is_paused = false;
+    fixture.advance_time(Duration::ZERO);
+    assert_eq!(receive_ticks(fixture, &subscriber), [first + 105]);
+    assert_eq!(fixture.engine.get_status(fixture.now).counters.missed_ticks, 4);
+    assert_eq!(await_tick(&mut cluster, 0, &subscriber), (first + 106, start + PERIOD * 106));
+}
+
+#[test]
+fn runs_no_tick_beyond_the_self_fence() {
+    let mut cluster = Cluster::new(1);
+    let assignment = start_counter(&mut cluster, "m", Some(PERIOD));
+    let subscriber = subscribe(&mut cluster, 0, assignment).0;
+    let fixture = &mut cluster.executors[0];
+    fixture.advance_time(fixture.engine.get_status(fixture.now).lease_margin);
+    assert!(!receive_ticks(fixture, &subscriber).is_empty());
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(receive_ticks(fixture, &subscriber), [0; 0]);
+}
+
+#[test]
+fn continues_the_timer_on_the_standby_without_drift() {
+    let (mut cluster, module) = (Cluster::new(2), assemble_counter());
+    let request = Delegate { has_standby: true, ..create_match("m", &module, Some(PERIOD)) };
+    let assignment = start_match(&mut cluster, &module, request);
+    let subscriber = subscribe(&mut cluster, 0, assignment).0;
+    let (first, start) = await_tick(&mut cluster, 0, &subscriber);
+    assert_eq!(cluster.executors[1].engine.get_status(start).program_count, 1);
+    cluster.kill_executor(0);
+    cluster.run_blocks(2);
+
+    let promoted = cluster.executors[1].get_info(assignment).assignment;
+    let (subscriber, opened) = subscribe(&mut cluster, 1, promoted);
+    let value = opened.snapshot.records.get_value(0).unwrap();
+    // Each tick was applied once, and those of the pause were skipped.
+    assert_eq!(decode_field(value, 1), opened.snapshot.sequence.0);
+    assert!(decode_field(value, 1) < decode_field(value, 3), "{value:?}");
+    let (tick, time) = await_tick(&mut cluster, 1, &subscriber);
+    assert_eq!(time, start + PERIOD * (tick - first) as u32);
+}
+
+#[test]
+fn continues_from_the_checkpoint_after_a_revert_with_the_same_random_numbers() {
+    let (mut cluster, module) = (Cluster::new(2), assemble_counter());
+    let request = Delegate {
+        checkpoint_interval_ms: 60_000,
+        ..create_match("m", &module, Some(Duration::from_secs(1)))
+    };
+    let assignment = start_match(&mut cluster, &module, request);
+    cluster.run_blocks(3);
+    let fixture = &mut cluster.executors[0];
+    let (writer, _) =
+        fixture.open_channel(Open { is_subscribed: true, ..create_open(assignment) }).unwrap();
+    fixture.send_requests(writer.connection, &[ExecutorRequest::Checkpoint { channel: 0 }]);
+    cluster.run_blocks(12);
+    let select_ticks = |responses: Vec<Response>, after: Sequence| -> Vec<_> {
+        let is_later =
+            |it: &Response| matches!(it, Response::Update { sequence, .. } if *sequence > after);
+        responses.into_iter().filter(is_later).collect()
+    };
+    let committed = cluster.executors[0].get_info(assignment).committed_sequence;
+    let lost = select_ticks(cluster.executors[0].receive_responses(writer.connection), committed);
+    assert!(committed.0 > 0 && lost.len() >= 3, "{committed} {lost:?}");
+    cluster.kill_executor(0);
+    cluster.executors[1].holds_compilations = true;
+    cluster.run_blocks(35);
+
+    let resume =
+        Body::Resume { delegations: vec![assignment.number], placement: Placement::default() };
+    let Effect::Resumed(successors) = cluster.submit(resume) else { panic!("expected Resumed") };
+    cluster.run_blocks(1);
+    let successor = successors[0].clone().unwrap();
+    let subscriber = subscribe(&mut cluster, 1, successor).0;
+    cluster.executors[1].holds_compilations = false;
+    cluster.run_blocks(15);
+    let repeated =
+        select_ticks(cluster.executors[1].receive_responses(subscriber.connection), committed);
+    assert_eq!(repeated[..lost.len()], lost);
+}
+
+#[test]
+fn hands_the_records_back_intact_when_ticks_keep_trapping() {
+    let mut cluster = Cluster::new(1);
+    let assignment = start_counter(&mut cluster, "m", Some(PERIOD));
+    let fixture = &mut cluster.executors[0];
+    let mut writer = fixture.open_writer(assignment);
+    // Calls that trap do not end the match.
+    for _ in 0..20 {
+        assert!(matches!(call_program(fixture, &mut writer, b'l'), Err(Error::ProgramTrapped(_))));
+        fixture.advance_time(PERIOD);
+    }
+    let sequence = call_program(fixture, &mut writer, b't').unwrap();
+    cluster.run_blocks(6);
+    let fixture = &cluster.executors[0];
+    let info = fixture.get_info(assignment);
+    let cause = AbandonCause::ProgramFailed("the program trapped: broken tick".to_owned());
+    let end = info.end.unwrap();
+    assert_eq!(
+        (end.is_reverted, end.continuation),
+        (false, Continuation::Terminal(Outcome::Abandoned(cause)))
+    );
+    let value = fixture.read_value("m/0").unwrap();
+    assert_eq!(info.committed_sequence, sequence);
+    assert_eq!([1, INPUT_COUNT].map(|index| decode_field(&value, index)), [sequence.0 - 1, 1]);
+    assert_eq!(fixture.engine.get_status(fixture.now).counters.program_traps, 30);
+}
+
+#[test]
+fn abandons_a_match_whose_module_does_not_start() {
+    let text = r#"(module (memory (export "memory") 1) (func $start unreachable) (start $start)
+        (func (export "leasehold_call_v1") (param i32)))"#;
+    let (mut cluster, module) = (Cluster::new(1), wat::parse_str(text).unwrap());
+    let assignment = start_match(&mut cluster, &module, create_match("m", &module, None));
+    cluster.run_blocks(2);
+    assert_eq!(
+        cluster.executors[0].get_info(assignment).end.unwrap().reason,
+        EndReason::ProgramFailed
+    );
+}
+
+#[test]
+fn keeps_the_lease_and_other_matches_while_a_large_module_compiles() {
+    let mut cluster = Cluster::new(1);
+    let running = start_counter(&mut cluster, "running", None);
+    cluster.executors[0].holds_compilations = true;
+    // A custom section makes the module exactly four parts long.
+    let mut module = assemble_counter();
+    let length = 4 * limits::MODULE_PART_BYTES - module.len() - 4;
+    module.extend([0, length as u8 | 0x80, (length >> 7) as u8 | 0x80, (length >> 14) as u8]);
+    module.resize(4 * limits::MODULE_PART_BYTES, 0);
+    let waiting = start_match(&mut cluster, &module, create_match("waiting", &module, None));
+    cluster.run_blocks(40);
+    let fixture = &mut cluster.executors[0];
+    let [mut running, mut waiting] = [running, waiting].map(|it| fixture.open_writer(it));
+    assert_eq!(call_program(fixture, &mut running, 0), Ok(Sequence(1)));
+    assert!(matches!(call_program(fixture, &mut waiting, 0), Err(Error::Unavailable(_))));
+    fixture.holds_compilations = false;
+    fixture.advance_time(PERIOD);
+    assert_eq!(call_program(fixture, &mut waiting, 0), Ok(Sequence(1)));
+}
+
+#[test]
+fn refuses_a_flood_of_endless_calls_without_refusing_another_match() {
+    let mut cluster = Cluster::new(1);
+    let assignments = ["flood", "other"].map(|name| start_counter(&mut cluster, name, None));
+    let fixture = &mut cluster.executors[0];
+    let [mut flood, mut other] = assignments.map(|it| fixture.open_writer(it));
+    let is_overloaded =
+        |_| matches!(call_program(fixture, &mut flood, b'l'), Err(Error::Overloaded { .. }));
+    assert!((0..1000).any(is_overloaded));
+    assert_eq!(call_program(fixture, &mut other, 0), Ok(Sequence(1)));
+    fixture.advance_time(PERIOD);
+    assert_eq!(call_program(fixture, &mut flood, 0), Ok(Sequence(1)));
+}

@@ -1,0 +1,95 @@
+use leasehold_runtime::{Cause, Program};
+use leasehold_skirmish::{MODULE, rules};
+use rand::prelude::*;
+
+use crate::{Match, assert_error, compile_text};
+
+const RACE: &[u8] = include_bytes!("../../../program/examples/race.wasm");
+const TICK: Cause = Cause::Tick { number: 1, elapsed_periods: 1, period_ms: 100 };
+
+#[test]
+fn computes_the_same_game_as_the_native_rules() {
+    let (mut random, mut program) = (StdRng::seed_from_u64(1), Program::compile(MODULE).unwrap());
+    for (record_count, lengths) in [(50, 64..65), (70, 0..40), (1, 12..13)] {
+        let create_value = |_| {
+            let length = random.random_range(lengths.clone());
+            (length != 20).then(|| (0..length).map(|_| random.random()).collect())
+        };
+        let mut expected: Vec<Option<Vec<u8>>> = (0..record_count).map(create_value).collect();
+        let mut game = Match::new(expected.clone());
+        for _ in 0..500 {
+            let (slot, input) = (random.random_range(0..5), &random.random::<[u8; 5]>());
+            game.run_call(&mut program, Cause::Input { slot, input }).unwrap();
+            rules::apply_input(expected.iter_mut().flatten().map(|it| &mut it[..]), slot, input)
+                .unwrap();
+            game.run_call(&mut program, TICK).unwrap();
+            rules::apply_tick(expected.iter_mut().flatten().map(|it| &mut it[..]));
+            assert_eq!(game.records, expected.iter().map(Option::as_ref).collect());
+        }
+    }
+}
+
+#[test]
+fn gives_two_instances_the_same_replies_and_result() {
+    let play_race = || {
+        let (mut program, mut game) =
+            (Program::compile(RACE).unwrap(), Match::new([None::<[u8; 1]>]));
+        let mut outputs = Vec::new();
+        while game.output.result.is_none() {
+            game.send_input(&mut program, b"roll").unwrap();
+            outputs.push(game.output.clone());
+        }
+        outputs
+    };
+    let outputs = play_race();
+    assert_eq!(outputs, play_race());
+    assert_eq!(outputs.last().unwrap().result.as_deref(), Some(&b"key/0"[..]));
+    let get_roll = |index: usize| outputs[index].reply.as_ref().unwrap()["rolled ".len()];
+    assert!((1..outputs.len()).any(|index| get_roll(index) != get_roll(0)));
+}
+
+#[test]
+fn reports_a_rejection_and_the_message_of_a_panic() {
+    let (mut program, mut game) = (Program::compile(RACE).unwrap(), Match::new([Some([])]));
+    assert_error(game.send_input(&mut program, b"fly"), "rejected the call: expected the input");
+    assert_error(game.send_input(&mut program, b"roll"), "examples/race.rs:");
+    assert_error(game.send_input(&mut program, b"roll"), "index out of bounds: the len is 0");
+    assert_error(game.send_input(&mut program, &[0; 20_000]), "the input's size");
+}
+
+/// x86 gives 0 / 0 a sign bit and ARM does not, and both may keep an operand's payload.
+#[test]
+fn reveals_only_canonical_nans() {
+    let body = "
+        (f32.store (local.get $value) (f32.div (f32.const 0) (f32.load (i32.const 0))))
+        (i32.store offset=4 (local.get $value) (i32.reinterpret_f32 (f32.add (f32.const -nan:0x1234) (f32.load (i32.const 0)))))
+        (f32.store offset=8 (local.get $value) (f32.copysign (f32.const 1) (f32.div (f32.const 0) (f32.load (i32.const 0)))))
+        (f32.store offset=12 (local.get $value) (f32.const -0))
+        (f64.store offset=16 (local.get $value) (f64.sqrt (f64.sub (f64.load (i32.const 0)) (f64.const 1))))
+        (i64.store offset=24 (local.get $value) (i64.reinterpret_f64 (f64.promote_f32 (f32.const -nan:0x1234))))
+        (f64.store offset=32 (local.get $value) (f64.copysign (f64.const 1) (f64.div (f64.const 0) (f64.load (i32.const 0)))))";
+    let mut game = Match::new([Some([0; 40])]);
+    game.send_input(&mut compile_text("", body), &[]).unwrap();
+    let singles = [0x7fc0_0000, 0x7fc0_0000, 1f32.to_bits(), 1 << 31].map(u32::to_le_bytes);
+    let doubles = [0x7ff8 << 48, 0x7ff8 << 48, 1f64.to_bits()].map(u64::to_le_bytes);
+    assert_eq!(
+        game.records.get_value(0).unwrap(),
+        [singles.as_flattened(), doubles.as_flattened()].concat()
+    );
+}
+
+#[test]
+fn shows_the_same_frame_whatever_the_history_of_the_record_set() {
+    let reply = r#"(import "leasehold_v1" "reply" (func $reply (param i32 i32)))"#;
+    let mut program = compile_text(reply, "(call $reply (local.get $frame) (i32.const 1000))");
+    let mut compact =
+        Match::new([Some(&[1; 100][..]), None, Some(b"abc"), Some(b""), Some(b"defgh")]);
+    let mut fragmented =
+        Match::new([Some(&[1; 100][..]), Some(b"old"), None, None, Some(b"defgh")]);
+    for (index, value) in [(3, Some(&b""[..])), (2, Some(b"abc")), (1, None)] {
+        fragmented.records.set_value(index, value);
+    }
+    compact.send_input(&mut program, b"x").unwrap();
+    fragmented.send_input(&mut program, b"x").unwrap();
+    assert_eq!(compact.output, fragmented.output);
+}

@@ -1,0 +1,94 @@
+use crate::{Match, assemble_module, assert_error, compile_text};
+
+const SECRET: &[u8] = b"the other match's secret";
+
+#[test]
+fn stops_a_call_at_each_limit_and_changes_nothing() {
+    let log = r#"(import "leasehold_v1" "log_message" (func $log (param i32 i32)))"#;
+    let point_all_records = "(loop $next
+        (i64.store offset=48 (i32.add (local.get $frame) (local.get $index)) (i64.const 0x1000000000000))
+        (br_if $next (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 8))) (i32.const 800))))";
+    for (declarations, body, expected) in [
+        ("", "(loop $again (br $again))", "units of fuel"),
+        ("(func $recurse (call $recurse))", "(call $recurse)", "call stack exhausted"),
+        (
+            "",
+            "(loop $again (memory.fill (i32.const 0) (i32.const 1) (i32.const 8000000)) (br $again))",
+            "units of fuel",
+        ),
+        ("", "(i32.store (i32.const 0x7ffffe) (i32.const -1))", "out of bounds"),
+        ("", "(i32.store offset=0xffffffff (i32.const 5) (i32.const -1))", "out of bounds"),
+        ("", "(memory.fill (i32.const 16) (i32.const 1) (i32.const -1))", "units of fuel"),
+        (
+            log,
+            "(loop $again (call $log (i32.const 0) (i32.const 60000)) (br $again))",
+            "units of fuel",
+        ),
+        (log, "(call $log (i32.const -1) (i32.const 2))", "outside the memory"),
+        ("", "(i32.store offset=52 (local.get $frame) (i32.const 70000))", "the value's size"),
+        ("", "(i32.store offset=48 (local.get $frame) (i32.const -4))", "outside the memory"),
+        ("", point_all_records, "the operations' size"),
+    ] {
+        let body = format!(
+            "(i32.store8 (local.get $value) (i32.const 1)) (if (local.get $input) (then {body}))"
+        );
+        let (mut program, mut game) =
+            (compile_text(declarations, &body), Match::new([Some([0; 8]); 100]));
+        let initial_memory = program.get_memory().to_vec();
+        assert_error(game.send_input(&mut program, &[1]), expected);
+        assert!(game.output.log_lines.len() <= 8);
+        assert!(program.get_memory() == initial_memory, "{body}");
+        game.send_input(&mut program, &[0]).unwrap();
+        assert_eq!(game.records.get_value(0).unwrap()[0], 1);
+    }
+}
+
+#[test]
+fn limits_memory_growth_and_resets_it() {
+    let body = "(i32.store8 (local.get $value) (memory.size))
+        (loop $again (br_if $again (i32.ne (memory.grow (i32.const 1)) (i32.const -1))))
+        (i32.store8 offset=1 (local.get $value) (memory.size))
+        (i32.store8 offset=2 (local.get $value) (memory.grow (i32.const -1)))";
+    let mut program = compile_text("", body);
+    for _ in 0..2 {
+        let mut game = Match::new([Some([0; 3])]);
+        game.send_input(&mut program, &[]).unwrap();
+        assert_eq!(game.records.get_value(0).unwrap(), [2, 112, 255]);
+    }
+}
+
+#[test]
+fn leaves_nothing_of_one_match_for_the_next() {
+    let declarations = r#"(import "leasehold_v1" "get_key" (func $get_key (param i32 i32) (result i32)))
+        (global $saved (mut i64) (i64.const 0)) (data (i32.const 250) "static data")
+        (func $start (global.set $saved (i64.const 5)) (i32.store (i32.const 90000) (i32.const 9)))
+        (start $start)"#;
+    let body = "(if (i64.ne (global.get $saved) (i64.const 5)) (then unreachable))
+        (global.set $saved (i64.load (local.get $value)))
+        (i64.store (i32.const 65535) (global.get $saved))
+        (memory.copy (i32.const 245) (local.get $value) (i32.const 20))
+        (memory.copy (i32.const 0x7fffec) (local.get $value) (i32.const 20))
+        (drop (call $get_key (i32.const 0) (i32.const 89999)))
+        (if (local.get $input) (then (drop (i32.div_u (i32.const 1) (i32.const 0)))))";
+    let mut program = compile_text(declarations, body);
+    let initial_memory = program.get_memory().to_vec();
+    assert_eq!((&initial_memory[250..256], initial_memory[90000]), (&b"static"[..], 9));
+    let mut game = Match::new([Some(SECRET); 500]);
+    game.send_input(&mut program, &[0]).unwrap();
+    assert!(program.get_memory() == initial_memory);
+    assert_error(game.send_input(&mut program, &[1]), "divide by zero");
+    assert!(program.get_memory() == initial_memory);
+    game.send_input(&mut program, &[0]).unwrap();
+}
+
+#[test]
+fn limits_the_start_function() {
+    let reply = r#"(import "leasehold_v1" "reply" (func $reply (param i32 i32)))"#;
+    for (start, expected) in [
+        ("(loop $again (br $again))", "units of fuel"),
+        ("(call $reply (i32.const 0) (i32.const 1))", "may call no import"),
+    ] {
+        let module = assemble_module(&format!("{reply} (func $start {start}) (start $start)"), "");
+        assert_error(leasehold_runtime::Program::compile(&module), expected);
+    }
+}
