@@ -28,6 +28,9 @@ struct Arguments {
     /// The training samples' ticks vary by up to this fraction, as the commit lag does.
     #[arg(long, default_value_t = 0.2)]
     spread: f64,
+    /// Chooses the training samples.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
     /// The bytes of the training samples. The default is the least that a busy executor collects.
     #[arg(long, default_value_t = leasehold_model::MAX_SAMPLE_BYTES / 2)]
     sample_bytes: usize,
@@ -74,11 +77,11 @@ fn draw_sample(matches: &[Vec<RecordSet>], tick_count: usize, rng: &mut StdRng) 
 
 fn main() -> Result<()> {
     const TEST_COUNT: usize = 2000;
-    let Arguments { training, test, ticks, training_ticks, spread, sample_bytes } =
+    let Arguments { training, test, ticks, training_ticks, spread, seed, sample_bytes } =
         Arguments::parse();
     let (training, test) = (load_trace(&training)?, load_trace(&test)?);
     let mean = training_ticks.unwrap_or(ticks);
-    let (mut rng, margin) = (StdRng::seed_from_u64(1), (mean as f64 * spread) as usize);
+    let (mut rng, margin) = (StdRng::seed_from_u64(seed), (mean as f64 * spread) as usize);
     let (mut samples, mut byte_count) = (Vec::new(), 0);
     while byte_count < sample_bytes {
         let tick_count = rng.random_range(mean - margin..=mean + margin);

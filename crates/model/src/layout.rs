@@ -21,7 +21,7 @@ pub(crate) struct Field {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Layout {
     pub fields: Vec<Field>,
-    /// Empty for a struct, whose fields are all binary. Otherwise one more than `fields`.
+    /// Empty for a struct, whose fields all have a width. Otherwise one more than `fields`.
     pub literals: Vec<ByteBuf>,
 }
 
@@ -56,12 +56,14 @@ impl Layout {
             return end == record.len();
         };
         let Some(mut rest) = strip_literal(record, first_literal) else { return false };
-        for literal in literals {
-            let delimiter = literal.first();
-            let length = rest.iter().position(|byte| Some(byte) == delimiter).unwrap_or(rest.len());
+        for (field, literal) in self.fields.iter().zip(literals) {
+            let length = field.syntax.measure_token(rest, literal.first());
+            let Some(next) = rest.get(length..).and_then(|after| strip_literal(after, literal))
+            else {
+                return false;
+            };
             let start = record.len() - rest.len();
             tokens.push(start..start + length);
-            let Some(next) = strip_literal(&rest[length..], literal) else { return false };
             rest = next;
         }
         rest.is_empty()
@@ -84,6 +86,7 @@ pub(crate) fn are_equal(left: &[u8], right: &[u8]) -> bool {
     }
     match left.len() {
         length if length != right.len() => false,
+        0 => true,
         1 => left[0] == right[0],
         2..4 => compare_ends::<2>(left, right),
         4..8 => compare_ends::<4>(left, right),

@@ -7,7 +7,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `layout`, `syntax` | Splits a record into the tokens of its fields, and reads each as a number |
+//! | `layout`, `syntax`, `message_pack`, `protobuf` | Splits a record into the tokens of its fields, and reads each as a number |
 //! | `alphabet`, `number` | The symbols of one field: unchanged, a constant, or a range of differences |
 //! | `tree`, `features` | Chooses a symbol's probability table from what is already decoded |
 //! | `codec`, `range_coder` | Encodes and decodes a delta |
@@ -18,8 +18,10 @@ mod alphabet;
 mod codec;
 mod features;
 mod layout;
+mod message_pack;
 mod model;
 mod number;
+mod protobuf;
 mod range_coder;
 mod remainder;
 mod syntax;

@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::message_pack::{PackedType, measure_scalar};
 use crate::number::{to_f32_bits, to_f32_ordinal, to_f64_bits, to_f64_ordinal};
+use crate::protobuf::{Payload, ProtobufField};
 
 pub(crate) const MAX_FRACTION_DIGITS: u8 = 12;
 
@@ -29,6 +31,8 @@ pub(crate) enum Syntax {
         precision: Precision,
         zeros: TrailingZeros,
     },
+    MessagePack(PackedType),
+    Protobuf(ProtobufField),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +54,7 @@ pub(crate) enum Precision {
 }
 
 impl Syntax {
-    /// Returns the length of a binary token, and `None` for text.
+    /// Returns the length of a struct's field, and `None` if tokens vary in length.
     #[inline]
     pub fn get_width(self) -> Option<usize> {
         match self {
@@ -58,15 +62,32 @@ impl Syntax {
             Self::Integer16 => Some(2),
             Self::Integer32 | Self::Float32 => Some(4),
             Self::Float64 => Some(8),
-            Self::Word | Self::Decimal { .. } | Self::Shortest { .. } => None,
+            _ => None,
+        }
+    }
+
+    /// Returns the length of the token that `input` starts with, which may exceed `input`.
+    /// Text ends before `delimiter`, or with `input`.
+    #[inline(always)]
+    pub fn measure_token(self, input: &[u8], delimiter: Option<&u8>) -> usize {
+        match self {
+            Self::MessagePack(_) => measure_scalar(input).unwrap_or(usize::MAX),
+            Self::Protobuf(field) => field.measure_token(input).unwrap_or(0),
+            _ => input.iter().position(|byte| Some(byte) == delimiter).unwrap_or(input.len()),
         }
     }
 
     /// Returns `None` unless the values are floats.
     pub fn get_fraction_bits(self) -> Option<u8> {
         match self {
-            Self::Float64 | Self::Shortest { precision: Precision::Double, .. } => Some(52),
-            Self::Float32 | Self::Shortest { .. } => Some(23),
+            Self::Float64
+            | Self::Shortest { precision: Precision::Double, .. }
+            | Self::MessagePack(PackedType::Float64)
+            | Self::Protobuf(ProtobufField { payload: Payload::Float64, .. }) => Some(52),
+            Self::Float32
+            | Self::Shortest { .. }
+            | Self::MessagePack(PackedType::Float32)
+            | Self::Protobuf(ProtobufField { payload: Payload::Float32, .. }) => Some(23),
             _ => None,
         }
     }
@@ -85,6 +106,8 @@ impl Syntax {
             Self::Float32 => to_f32_ordinal(u32::from_le_bytes(to_array(token))),
             Self::Float64 => to_f64_ordinal(u64::from_le_bytes(to_array(token))),
             Self::Word => hash_word(token),
+            Self::MessagePack(kind) => kind.parse_token(token).unwrap_or_else(|| hash_word(token)),
+            Self::Protobuf(field) => field.parse_token(token).unwrap_or_else(|| hash_word(token)),
             Self::Decimal { fraction_digits, .. } => (Decimal::parse_text(token))
                 .and_then(|decimal| decimal.to_units(fraction_digits))
                 .unwrap_or_else(|| hash_word(token)),
@@ -104,6 +127,8 @@ impl Syntax {
             Self::Float32 => output.extend_from_slice(&to_f32_bits(ordinal).to_le_bytes()),
             Self::Float64 => output.extend_from_slice(&to_f64_bits(ordinal).to_le_bytes()),
             Self::Word => {}
+            Self::MessagePack(kind) => kind.format_ordinal(ordinal, output),
+            Self::Protobuf(field) => field.format_ordinal(ordinal, output),
             Self::Decimal { fraction_digits, zeros } => {
                 format_decimal(ordinal, fraction_digits.into(), zeros, output)
             }
@@ -234,6 +259,31 @@ impl Decimal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn spells_message_pack_integers_in_their_shortest_form() {
+        let syntax = Syntax::MessagePack(PackedType::Integer);
+        let cases = [
+            (127, "7f"),
+            (128, "cc80"),
+            (256, "cd0100"),
+            (65_536, "ce00010000"),
+            (1 << 32, "cf0000000100000000"),
+            (-32, "e0"),
+            (-128, "d080"),
+            (-129, "d1ff7f"),
+            (i64::MIN, "d38000000000000000"),
+        ];
+        for (value, expected) in cases {
+            let mut token = Vec::new();
+            syntax.format_ordinal(value, &mut token);
+            assert_eq!(hex::encode(&token), expected);
+            assert_eq!(
+                (syntax.parse_token(&token), syntax.measure_token(&token, None)),
+                (value, token.len())
+            );
+        }
+    }
 
     #[test]
     fn reproduces_the_tokens_of_each_text_syntax() {

@@ -51,10 +51,10 @@ pub(super) fn learn_alphabet(
                 .then(|| number.to_fixed(value) - number.to_fixed(anchor.reference))
         })
         .collect();
-    // Below the distance between the finer floats, a narrower bin saves nothing.
+    // Below the distance between typical floats, a narrower bin saves nothing.
     let mut spacings: Vec<_> =
         observations.iter().map(|each| compute_spacing(number, each.value)).collect();
-    let rank = spacings.len() / 8;
+    let rank = spacings.len() / 2;
     let spacing = if spacings.is_empty() { 1 } else { *spacings.select_nth_unstable(rank).1 };
     let rates = learn_rates(observations, &differences, spacing);
     let find_own_rate = |observation: &Observation<'_>, difference: Option<i64>| {
@@ -80,17 +80,24 @@ pub(super) fn learn_alphabet(
         } else if let Ok(index) = constants.binary_search(&(observation.value, observation.token)) {
             counts[FIRST_CONSTANT + index] += 1;
         } else if let Some(difference) = difference {
-            binned.push(difference);
+            binned.push((difference, compute_spacing(number, observation.value)));
         } else {
             counts[usize::from(LITERAL)] += 1;
             bits += 8.0 * (observation.token.len() + 1) as f64;
         }
     }
     let max_bins = usize::from(ESCAPE) - counts.len() - 2 * TAIL_WIDTHS.len();
-    let bins = add_tails(learn_bins(binned, spacing, max_bins));
+    let bins = add_tails(learn_bins(
+        binned.iter().map(|&(difference, _)| difference).collect(),
+        spacing,
+        max_bins,
+    ));
     counts.extend(bins.iter().map(|bin| bin.count));
     bits += compute_entropy(&counts) + SYMBOL_BITS * (counts.len() - FIRST_CONSTANT) as f64;
-    bits += bins.iter().map(|bin| bin.count as f64 * bin.count_value_bits(spacing)).sum::<f64>();
+    let count_value_bits = |&(difference, own_spacing): &(i64, u64)| {
+        bins[bins.partition_point(|bin| bin.end <= difference)].count_value_bits(own_spacing)
+    };
+    bits += binned.iter().map(count_value_bits).sum::<f64>();
     let alphabet = StoredAlphabet {
         reference,
         constants: constants.iter().map(|&(_, token)| ByteBuf::from(token)).collect(),

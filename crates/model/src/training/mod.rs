@@ -3,6 +3,8 @@
 mod alphabets;
 mod layouts;
 mod rows;
+mod shapes;
+mod structs;
 mod trees;
 
 use leasehold_protocol::{DeltaEncoder, RecordSet};

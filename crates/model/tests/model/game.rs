@@ -12,12 +12,22 @@ pub enum Encoding {
     Json,
     /// As JavaScript prints doubles, and numbers that it has rounded.
     RoundedJson,
+    MessagePack,
+    /// With a nested message, and without the fields that are zero.
+    Protobuf,
     /// A list whose length varies, so that it fits no template.
     Log,
 }
 
-pub const ENCODINGS: [Encoding; 5] =
-    [Encoding::Struct, Encoding::Packed, Encoding::Json, Encoding::RoundedJson, Encoding::Log];
+pub const ENCODINGS: [Encoding; 7] = [
+    Encoding::Struct,
+    Encoding::Packed,
+    Encoding::Json,
+    Encoding::RoundedJson,
+    Encoding::MessagePack,
+    Encoding::Protobuf,
+    Encoding::Log,
+];
 
 #[derive(Clone)]
 struct Unit {
@@ -72,6 +82,34 @@ impl Unit {
             Encoding::RoundedJson => {
                 let y = (y * 100.0).round() / 100.0;
                 format!(r#"{{"x":{x},"y":{y},"to":"{name}","hurt":{}}}"#, health < 100).into()
+            }
+            Encoding::MessagePack => {
+                let (x, y) = ((x as f32).to_be_bytes(), y.to_be_bytes());
+                let direction = [&[0xa0 + name.len() as u8], name.as_bytes()].concat();
+                [
+                    &b"\x83\xa2at\x92\xca"[..],
+                    &x,
+                    b"\xcb",
+                    &y,
+                    b"\xa2to",
+                    &direction,
+                    b"\xa2hp",
+                    &[health as u8],
+                ]
+                .concat()
+            }
+            Encoding::Protobuf => {
+                let (x, y) = ((x as f32).to_le_bytes(), y.to_le_bytes());
+                let mut message = [&[0x0a, 14, 0x0d][..], &x, &[0x11], &y].concat();
+                for (tag, value) in
+                    [(0x10, direction as u64), (0x18, health as u64), (0x20, id.into())]
+                {
+                    if value != 0 {
+                        message.push(tag);
+                        leasehold_protocol::varint::write_varint(&mut message, value);
+                    }
+                }
+                [&message[..], &[0x2a, name.len() as u8], name.as_bytes()].concat()
             }
             Encoding::Log => {
                 (0..log_length).flat_map(|index| format!("{},", index * id).into_bytes()).collect()

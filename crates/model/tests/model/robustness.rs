@@ -102,7 +102,7 @@ fn decodes_the_pinned_deltas() {
     let (encoding, deltas): Pinned =
         leasehold_protocol::wire::decode_value(&std::fs::read(path).unwrap()).unwrap();
     let model = Model::from_encoding(encoding).unwrap();
-    assert_eq!(deltas.len(), 15);
+    assert_eq!(deltas.len(), 20);
     for (base, transaction_count, delta, checksum) in deltas {
         let (records, _) = model.apply_delta(&base, transaction_count, &delta).unwrap();
         assert_eq!(records.compute_checksum(), checksum);

@@ -8,7 +8,7 @@ use crate::game::*;
 
 #[test]
 fn shortens_unseen_checkpoints_in_each_encoding() {
-    for (encoding, min_ratio) in ENCODINGS.into_iter().zip([2, 2, 15, 10, 10]) {
+    for (encoding, min_ratio) in ENCODINGS.into_iter().zip([2, 2, 15, 10, 4, 4, 10]) {
         let model = train_model(&draw_samples(encoding, 200, 1));
         let samples = draw_samples(encoding, 50, 2);
         let modeled: usize = samples.iter().map(|sample| encode_sample(&model, sample).len()).sum();
