@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{append_frame, append_value};
 
-use crate::context::{Context, EXECUTORS, Input, ProcessIndex};
+use crate::context::{Context, EXECUTORS, Input, ProcessIndex, VOTERS};
 use crate::network::{ConnectionId, Payload, Side};
 
 const MIN_SEGMENT_BYTES: usize = 1460;
@@ -80,6 +80,12 @@ impl Context {
 
     pub fn lift_bandwidth_limit(&mut self, links: [LinkId; 2]) {
         links.into_iter().for_each(|id| self.network.bandwidth.links[id].bytes_per_s = None);
+    }
+
+    /// Whether some executor's link to the voters is limited.
+    pub fn has_slow_executor(&self) -> bool {
+        let mut links = self.network.bandwidth.links.iter();
+        links.any(|link| link.bytes_per_s.is_some() && link.senders == VOTERS)
     }
 
     /// Queues the payload on the link between the two processes, or transmits it at once.

@@ -271,7 +271,7 @@ impl Workload {
         let handle = self.handles.get_mut(&id).expect("the handle is open");
         let Match { name, accounts, keys, has_padding, .. } = &handle.target;
         let mut base = Transaction::new();
-        if *has_padding && context.rng.random_ratio(1, 8) {
+        if (*has_padding || context.has_slow_executor()) && context.rng.random_ratio(1, 8) {
             let mut padding = vec![0; context.rng.random_range(0..20_000)];
             context.rng.fill(&mut padding[..]);
             base = base.put(get_padding_key(name), padding);
