@@ -39,6 +39,12 @@ pub struct DelegateArguments {
     /// From 1 to 8: the multiple of the checkpoint rate under overload.
     #[arg(long, default_value_t = 1)]
     weight: u8,
+    /// Keep a copy on a second executor, which takes over without a rollback if the first fails.
+    #[arg(long)]
+    standby: bool,
+    /// If the executor's lease expires, continue on another one before anyone can write the keys.
+    #[arg(long)]
+    reassign: bool,
     /// Run this program on the executor: a hash that `program deploy` printed.
     #[arg(long, value_name = "HASH")]
     program: Option<leasehold_protocol::ProgramHash>,
@@ -104,6 +110,8 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
         .placement(require_executor(arguments.executor))
         .duration(arguments.duration)
         .checkpoint_interval(arguments.interval)
+        .standby(arguments.standby)
+        .reassign(arguments.reassign)
         .weight(arguments.weight);
     if let Some(hash) = arguments.program {
         builder = builder.program(hash, arguments.tick);

@@ -443,3 +443,36 @@ fn takes_fees_from_unlocked_wallets_and_pays_credits_and_refunds() {
         Ok(())
     });
 }
+
+#[test]
+fn shows_a_standby_and_a_reassignment_while_both_executors_fail_in_turn() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        cli.run_json("delegate a --standby --reassign --executor executor-1");
+        let wait_for_field = async |name: &str, expected: Value| {
+            let probe =
+                async || Ok(Some(cli.run_json("delegation 1")).filter(|it| it[name] == expected));
+            wait_until(&format!("{name} to be {expected}"), probe).await
+        };
+        wait_for_field("standby", json!("executor-2")).await?;
+        let status = cli.run_json("status");
+        let mut executors = status["executors"].as_array().unwrap().iter();
+        assert_eq!(executors.find(|it| it["name"] == "executor-2").unwrap()["standby_count"], 1);
+        cli.run_json("apply 1 --put a=applied");
+
+        system.kill_node(EXECUTORS[0])?;
+        let promoted = wait_for_field("executor", json!("executor-2")).await?;
+        assert_eq!((&promoted["state"], &promoted["standby"]), (&json!("active"), &Value::Null));
+        assert!(cli.run_text("delegation 1").contains("none attached"));
+        let http = system.create_http(system.find_leader(TIMEOUT)?);
+        assert_eq!(http.get_metric("leasehold_ledger_unprotected_delegations")?, 1.0);
+        wait_for_field("committed_sequence", json!(1)).await?;
+
+        system.kill_node(EXECUTORS[1])?;
+        system.restart_node(EXECUTORS[1])?;
+        wait_for_field("successor", json!(2)).await?;
+        cli.run_json("undelegate 2");
+        assert_eq!(system.client.read(["a"]).await?.get_value("a"), Some(&b"applied"[..]));
+        Ok(())
+    });
+}
