@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
-    AdditionNotice, Assignment, CommittedState, Continuation, DelegationInfo, DelegationNumber,
-    End, Grant, GrantNotice, GroupId, Height, KeyList, Sequence, SlotState, Terms,
-    count_grant_bytes,
+    AdditionNotice, Affinity, Assignment, CommittedState, Continuation, DelegationInfo,
+    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, Sequence, SlotState,
+    Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,7 @@ pub struct Delegation {
     #[serde(skip)]
     pub contents: Contents,
     pub end: Option<End>,
+    pub affinity: Option<Affinity>,
     pub membership: Option<Membership>,
     /// The last block that can reassign this reverted delegation, whose records are locked so long.
     pub reserved_until: Option<Height>,
@@ -240,11 +241,12 @@ impl Row for Delegation {
             slots,
             contents,
             end,
+            affinity,
             membership,
             reserved_until,
             reassignment_count,
         } = self;
-        let end = (end, membership, reserved_until, reassignment_count);
+        let end = (end, affinity, membership, reserved_until, reassignment_count);
         let progress = (sequence, last_tick, committed_height, slots, contents.get_checksums());
         compute_digest(&(lineage.digest, assignment, executor, terms, revoke_height, progress, end))
     }

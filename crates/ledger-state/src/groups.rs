@@ -14,10 +14,6 @@ fn iterate_second_fields(set: &ByteMap, first: u64) -> impl Iterator<Item = u64>
     set.iterate_tuples(&[first]).map_while(move |[key, field]| (key == first).then_some(field))
 }
 
-fn get_host(info: &LeaseInfo) -> &str {
-    info.address.rsplit_once(':').map_or(&info.address, |(host, _)| host)
-}
-
 impl State {
     pub fn find_group(&self, id: GroupId) -> Option<GroupInfo> {
         self.maps.groups.get_decoded(&encode_tuple(&[id.0]))
@@ -56,11 +52,11 @@ impl State {
     /// leases, because each starts at its own position in the list.
     fn list_candidates(&self, group: &GroupInfo, primary: &LeaseInfo) -> Vec<LeaseInfo> {
         let siblings = self.list_primary_groups(primary.id);
-        let (local, mut remote): (Vec<_>, Vec<_>) = (self.iterate_leases())
+        let (mut local, mut remote): (Vec<_>, Vec<_>) = (self.iterate_leases())
             .filter(|lease| lease.is_usable(self.get_height() + 1))
             .map(|lease| &lease.info)
             .filter(|info| info.executor != primary.executor)
-            .partition(|info| get_host(info) == get_host(primary));
+            .partition(|info| info.get_host() == primary.get_host());
         let primary_index = self.iterate_leases().take_while(|it| it.info.id < primary.id).count();
         let group_index = siblings.iter().take_while(|sibling| sibling.id < group.id).count();
         let rank_leases = |leases: &mut Vec<&LeaseInfo>| {
@@ -73,7 +69,6 @@ impl State {
                 (is_used, count / OPEN_GROUP_COUNT)
             });
         };
-        let mut local = local;
         [&mut remote, &mut local].into_iter().for_each(rank_leases);
         remote.into_iter().chain(local).take(CANDIDATE_COUNT).cloned().collect()
     }

@@ -168,7 +168,14 @@ pub struct LeaseInfo {
     pub is_cordoned: bool,
 }
 
-/// Chooses the lease of a new delegation. Without a usable named executor it is the least loaded.
+impl LeaseInfo {
+    /// Returns the host of `address`, which is the executor's failure domain.
+    pub fn get_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+}
+
+/// Chooses the lease of a new delegation. Without a usable named executor, the ledger does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Placement {
     pub executor: Option<String>,

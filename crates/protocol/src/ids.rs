@@ -190,6 +190,10 @@ define_number! {
     GroupEpoch(u64)
 }
 define_number! {
+    /// Delegations with the same value are placed on the same few executors. Each client draws one.
+    Affinity(u32)
+}
+define_number! {
     /// Identifies a principal across key rotations. Never reused.
     PrincipalId(u32)
 }

@@ -94,6 +94,7 @@ impl Fixture {
             reassigns: false,
             prefixes: Default::default(),
             program: None,
+            affinity: None,
         });
         match self.submit_body(&self.load_key(principal), body).await? {
             Effect::Delegated { assignment, .. } => Ok(assignment),

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TRANSACTION_BYTES, RECEIPT_RETENTION_BLOCKS};
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{
-    Answer, Body, Consistency, Error, Height, NodeIndex, Query, Receipt, SigningKey, Time,
-    Transaction, TransactionId, check_limit,
+    Affinity, Answer, Body, Consistency, Error, Height, NodeIndex, Query, Receipt, SigningKey,
+    Time, Transaction, TransactionId, check_limit,
 };
 use rand::Rng;
 
@@ -89,6 +89,8 @@ pub(super) struct Submissions {
     pending: BTreeMap<RequestId, Submission>,
     /// The submission whose receipt each query looks up.
     lookups: BTreeMap<RequestId, RequestId>,
+    /// That of all of this client's delegations, so that it needs few connections to executors.
+    affinity: Option<Affinity>,
 }
 
 impl Submissions {
@@ -113,9 +115,14 @@ impl Submissions {
         nodes: &mut Nodes,
         request: RequestId,
         key: Arc<SigningKey>,
-        body: Body,
+        mut body: Body,
         options: RequestOptions,
     ) {
+        if let Body::Delegate(delegate) = &mut body {
+            let affinity =
+                self.affinity.get_or_insert_with(|| Affinity(environment.random.random()));
+            delegate.affinity.get_or_insert(*affinity);
+        }
         let submission = Submission {
             request,
             key,

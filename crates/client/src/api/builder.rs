@@ -343,6 +343,7 @@ impl NewDelegation {
             has_standby: self.has_standby,
             reassigns: self.reassigns,
             program: self.program,
+            affinity: None,
         })
     }
 }

@@ -378,6 +378,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         reassigns: false,
         prefixes: Default::default(),
         program: None,
+        affinity: None,
     }
 }
 

@@ -95,6 +95,7 @@ impl PendingBlock {
             slots: predecessor.slots.iter().map(inherit_slot).collect(),
             contents: predecessor.contents.clone(),
             end: None,
+            affinity: predecessor.affinity,
             membership: None,
             reserved_until: None,
             reassignment_count: 0,

@@ -6,6 +6,7 @@
 
 mod additions;
 mod administrator;
+mod affinity;
 mod change;
 mod checkpoint;
 pub(crate) mod cleanup;

@@ -173,7 +173,8 @@ impl PendingBlock {
         }
         let (row, principal) = (self.get_row(delegation), self.state.get_principal(owner));
         check_permission(principal, row.lineage.find_forbidden_key(principal))?;
-        let lease = self.choose_lease(request, Some(row.assignment.lease), row.get_size())?;
+        let lease =
+            self.choose_lease(request, Some(row.assignment.lease), row.affinity, row.get_size())?;
         let successor = self.start_successor(delegation, lease);
         self.set_continuation(delegation, Continuation::Successor(successor));
         Ok(successor)

@@ -1,16 +1,26 @@
 //! Chooses the lease of a new delegation.
 //!
-//! That takes O(log n), unless many of the least loaded leases lack room for its bytes.
+//! That takes O(log n), unless many of the least loaded leases lack room for its bytes. The first
+//! delegation of each affinity in a block also sorts the leases.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::{
-    DelegationNumber, Error, Height, KeyList, LeaseId, LeaseInfo, Placement, count_grant_bytes,
+    Affinity, DelegationNumber, Error, Height, KeyList, LeaseId, LeaseInfo, Placement,
+    count_grant_bytes,
 };
 
+use super::affinity::{AFFINITY_SET_SIZE, AffinityOrders};
 use super::{PendingBlock, create_overload_error};
-use crate::Lease;
 use crate::delegation::Delegation;
+use crate::{Lease, State};
+
+/// For the sake of affinity, a lease may exceed the mean load by this fraction of it, and by
+/// `AFFINITY_SLACK_DELEGATIONS`, which keeps a client together while the cluster is nearly empty.
+const AFFINITY_SLACK_DIVISOR: u128 = 4;
+const AFFINITY_SLACK_DELEGATIONS: u64 = 32;
+/// A client that fills this many sets is so large that the least loaded lease serves it as well.
+const MAX_AFFINITY_SETS: usize = 16;
 
 /// The size of a delegation, or that of the largest one that a lease takes.
 #[derive(Clone, Copy)]
@@ -34,10 +44,14 @@ impl Delegation {
 }
 
 /// The leases of one block, indexed for placement.
+#[derive(Default)]
 pub(super) struct LeaseRanking {
     height: Height,
     /// The usable leases with their room, by the used fraction of their capacity.
     by_load: BTreeMap<(u64, LeaseId), Size>,
+    /// The sum of the loads in `by_load`.
+    total_load: u128,
+    orders: AffinityOrders,
     /// All leases. A restarted executor has two until the older one expires.
     by_executor: BTreeMap<String, BTreeSet<LeaseId>>,
 }
@@ -53,12 +67,13 @@ impl<'a> PlacementRequest<'a> {
     }
 }
 
+fn get_fraction(used: u64, capacity: u64) -> u64 {
+    let fraction = (u128::from(used) << u32::BITS) / u128::from(capacity.max(1));
+    u64::try_from(fraction).unwrap_or(u64::MAX)
+}
+
 /// The load is the greater of the fractions in delegations and in bytes.
 fn get_rank(info: &LeaseInfo) -> (u64, LeaseId) {
-    let get_fraction = |used: u64, capacity: u64| {
-        let fraction = (u128::from(used) << u32::BITS) / u128::from(capacity.max(1));
-        u64::try_from(fraction).unwrap_or(u64::MAX)
-    };
     let by_count = get_fraction(info.delegation_count.into(), info.capacity.into());
     (by_count.max(get_fraction(info.byte_count, info.capacity_bytes)), info.id)
 }
@@ -73,25 +88,63 @@ fn find_room(lease: &Lease, height: Height) -> Option<Size> {
 impl LeaseRanking {
     pub fn insert_lease(&mut self, lease: &Lease) {
         self.by_executor.entry(lease.info.executor.clone()).or_default().insert(lease.info.id);
+        self.orders.insert_lease(&lease.info);
         self.rank_lease(lease);
     }
 
     pub fn remove_lease(&mut self, lease: &Lease) {
-        self.by_load.remove(&get_rank(&lease.info));
+        self.unrank_lease(lease);
         if let Some(ids) = self.by_executor.get_mut(&lease.info.executor) {
             ids.remove(&lease.info.id);
         }
     }
 
     pub fn update_lease(&mut self, lease: &mut Lease, update: impl FnOnce(&mut Lease)) {
-        self.by_load.remove(&get_rank(&lease.info));
+        self.unrank_lease(lease);
         update(lease);
         self.rank_lease(lease);
     }
 
     fn rank_lease(&mut self, lease: &Lease) {
-        let room = find_room(lease, self.height);
-        self.by_load.extend(room.map(|room| (get_rank(&lease.info), room)));
+        if let Some(room) = find_room(lease, self.height) {
+            let rank = get_rank(&lease.info);
+            self.by_load.insert(rank, room);
+            self.total_load += u128::from(rank.0);
+        }
+    }
+
+    fn unrank_lease(&mut self, lease: &Lease) {
+        let rank = get_rank(&lease.info);
+        if self.by_load.remove(&rank).is_some() {
+            self.total_load -= u128::from(rank.0);
+        }
+    }
+
+    /// Returns the least loaded lease of the first set in the affinity's order that has one with
+    /// room for `size`, and with a load near the mean.
+    fn find_near_lease(
+        &mut self,
+        state: &State,
+        affinity: Affinity,
+        size: Size,
+        is_preferred: impl Fn(LeaseId) -> bool,
+    ) -> Option<LeaseId> {
+        if self.by_load.len() <= AFFINITY_SET_SIZE {
+            return None;
+        }
+        let mean_load = self.total_load / self.by_load.len() as u128;
+        let rank_lease = |&id: &LeaseId| {
+            let lease = state.find_lease(id).filter(|_| is_preferred(id))?;
+            let (room, rank) = (find_room(lease, self.height)?, get_rank(&lease.info));
+            let slack = get_fraction(AFFINITY_SLACK_DELEGATIONS, lease.info.capacity.into());
+            let max_load = mean_load + mean_load / AFFINITY_SLACK_DIVISOR + u128::from(slack);
+            let has_room =
+                size.value_bytes <= room.value_bytes && size.grant_bytes <= room.grant_bytes;
+            (has_room && u128::from(rank.0) <= max_load).then_some(rank)
+        };
+        let mut sets =
+            self.orders.get_order(affinity).chunks(AFFINITY_SET_SIZE).take(MAX_AFFINITY_SETS);
+        sets.find_map(|set| set.iter().filter_map(rank_lease).min()).map(|(_, id)| id)
     }
 }
 
@@ -103,7 +156,9 @@ impl PendingBlock {
         let (request, old_lease) = (PlacementRequest::new(&placement), row.assignment.lease);
         [row.get_size(), Size { grant_bytes: 0, ..row.get_size() }]
             .into_iter()
-            .filter_map(|size| self.choose_lease(&request, Some(old_lease), size).ok())
+            .filter_map(|size| {
+                self.choose_lease(&request, Some(old_lease), row.affinity, size).ok()
+            })
             .find(|lease| *lease != old_lease)
     }
 
@@ -112,16 +167,22 @@ impl PendingBlock {
         &mut self,
         request: &PlacementRequest<'_>,
         predecessor: Option<LeaseId>,
+        affinity: Option<Affinity>,
         size: Size,
     ) -> Result<LeaseId, Error> {
         let (state, height) = (&self.state, self.state.get_height());
         let ranking = self.ranking.get_or_insert_with(|| {
-            let mut ranking =
-                LeaseRanking { height, by_load: BTreeMap::new(), by_executor: BTreeMap::new() };
+            let mut ranking = LeaseRanking { height, ..LeaseRanking::default() };
             state.iterate_leases().for_each(|lease| ranking.insert_lease(lease));
             ranking
         });
         let executor = request.placement.executor.as_ref();
+        let is_preferred = |id: LeaseId| Some(id) != predecessor && !request.avoided.contains(&id);
+        if let Some(affinity) = affinity.filter(|_| executor.is_none())
+            && let Some(id) = ranking.find_near_lease(state, affinity, size, is_preferred)
+        {
+            return Ok(id);
+        }
         let named_ids = executor.and_then(|name| ranking.by_executor.get(name));
         let named = (named_ids.into_iter().flatten().rev())
             .filter_map(|&id| Some((id, find_room(state.find_lease(id)?, height)?)));
@@ -129,7 +190,6 @@ impl PendingBlock {
         let others = others.into_iter().flatten().map(|(&(_, id), &room)| (id, room));
         let mut candidates =
             named.chain(others).filter(|(_, room)| size.value_bytes <= room.value_bytes);
-        let is_preferred = |id: LeaseId| Some(id) != predecessor && !request.avoided.contains(&id);
         let has_preferred = candidates.clone().any(|(id, _)| is_preferred(id));
         if !has_preferred && candidates.clone().next().is_none() {
             return Err(match executor.filter(|_| request.placement.is_required) {

@@ -130,7 +130,9 @@ impl PendingBlock {
         let (lease, InitialRecords { evaluation, contents, transfers, .. }) = self.take_records(
             &change,
             |state, views| InitialRecords::new(state, (&change, views), &table, version),
-            |block, records| Ok((block.choose_lease(&placement, None, records.size)?, records)),
+            |block, records| {
+                Ok((block.choose_lease(&placement, None, request.affinity, records.size)?, records))
+            },
         )?;
 
         if !self.state.is_replaying_version_2() {
@@ -166,6 +168,7 @@ impl PendingBlock {
             slots: Arc::default(),
             contents,
             end: None,
+            affinity: request.affinity,
             membership: None,
             reserved_until: None,
             reassignment_count: 0,

@@ -72,6 +72,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         reassigns: false,
         prefixes: Default::default(),
         program: None,
+        affinity: None,
     }
 }
 

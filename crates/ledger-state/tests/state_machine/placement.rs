@@ -1,5 +1,7 @@
 //! The choice of a lease.
 
+use std::collections::BTreeSet;
+
 use crate::fixture::*;
 
 fn place_delegation(ledger: &mut Ledger, placement: Placement) -> Result<LeaseId, Error> {
@@ -153,4 +155,57 @@ fn paces_large_grants_by_the_intake_limit_and_leaves_room_for_small_ones() {
     let second = ledger.register_lease("second");
     let move_bytes = [lease, second].map(|id| ledger.get_effects().to_feed_block(id).move_bytes);
     assert_eq!(move_bytes, [limits::INITIAL_INTAKE_BYTES, 0]);
+}
+
+#[test]
+fn keeps_each_client_on_few_executors_of_different_hosts_and_the_load_even() {
+    let mut ledger = Ledger::new();
+    let register = |index: u64| {
+        let mut body = create_register(&format!("executor-{index}"), 100_000);
+        let Body::Register { address, .. } = &mut body else { unreachable!() };
+        *address = format!("host-{}:{index}", index / 10);
+        (EXECUTOR, body)
+    };
+    ledger.submit_all((0..200).map(register).collect());
+    ledger.healthy_leases = (1..=200).map(LeaseId).collect();
+    let (client_count, match_count) = (80, 20_000);
+    for block in 0..match_count / 500 {
+        let delegate = |index: u32| {
+            let (name, affinity) = (index.to_string(), Some(Affinity(index % client_count)));
+            (
+                OWNER,
+                Body::Delegate(Delegate {
+                    affinity,
+                    reassigns: true,
+                    ..create_delegate(&name, &[&name])
+                }),
+            )
+        };
+        let renew = |&lease: &LeaseId| (EXECUTOR, ledger.create_commit(lease, vec![]));
+        let renewals = ledger.healthy_leases.iter().map(renew);
+        ledger.submit_all(renewals.chain((block * 500..(block + 1) * 500).map(delegate)).collect());
+    }
+    let list_client_leases = |ledger: &Ledger, client: u32| -> BTreeSet<u64> {
+        let find_lease = |index: u32| {
+            let query = Query::DelegationByOrigin(DelegationNumber(u64::from(index) + 1));
+            let Answer::Delegations(infos) = ledger.answer_query(query) else { panic!() };
+            infos[0].as_ref().unwrap().assignment.lease.0
+        };
+        (client..match_count).step_by(client_count as usize).map(find_lease).collect()
+    };
+    for client in 0..client_count {
+        let leases = list_client_leases(&ledger, client);
+        let hosts: BTreeSet<_> = leases.iter().map(|lease| (lease - 1) / 10).collect();
+        assert!(
+            leases.len() <= 16 && hosts.len() == leases.len() && hosts.len() >= 2,
+            "{leases:?}"
+        );
+    }
+    let max_count = list_counts(&ledger).into_iter().max().unwrap();
+    assert!(max_count <= 100 * 5 / 4 + 33, "{max_count}");
+
+    let failed = *list_client_leases(&ledger, 0).first().unwrap();
+    ledger.expire_lease(LeaseId(failed));
+    let leases = list_client_leases(&ledger, 0);
+    assert!(leases.len() <= 16 && !leases.contains(&failed), "{leases:?}");
 }

@@ -13,10 +13,10 @@ use crate::limits::MAX_TRANSACTION_BYTES;
 use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
-    Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint, GroupChange,
-    Height, KeyList, LeaseId, ModelSlot, Placement, PrincipalChange, PrincipalId, ProgramHash,
-    PublicKey, QuotaChange, SIGNATURE_BYTES, SignaturePurpose, SigningKey, TransactionId,
-    UnreachableReport, UnreachableRevoke, check_limit,
+    Affinity, Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint,
+    GroupChange, Height, KeyList, LeaseId, ModelSlot, Placement, PrincipalChange, PrincipalId,
+    ProgramHash, PublicKey, QuotaChange, SIGNATURE_BYTES, SignaturePurpose, SigningKey,
+    TransactionId, UnreachableReport, UnreachableRevoke, check_limit,
 };
 
 pub const TRANSACTION_VERSION: u8 = 2;
@@ -124,6 +124,8 @@ pub struct Delegate {
     pub weight: u8,
     pub has_standby: bool,
     pub reassigns: bool,
+    /// Successors inherit it. An SDK replaces `None` with its own.
+    pub affinity: Option<Affinity>,
     pub program: Option<crate::ProgramTerms>,
 }
 

@@ -81,6 +81,7 @@ impl From<Body> for super::Body {
                 has_standby: false,
                 reassigns: false,
                 program: None,
+                affinity: None,
             }),
             Body::Extend(extensions) => Self::Extend(extensions),
             Body::Revoke(numbers) => Self::Revoke(numbers),

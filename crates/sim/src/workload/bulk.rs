@@ -29,6 +29,7 @@ impl Workload {
                 reassigns: context.rng.random(),
                 prefixes: Default::default(),
                 program: None,
+                affinity: None,
             };
             self.submit_body(context, now, Body::Delegate(delegate), Request::Control);
         }

@@ -173,6 +173,7 @@ impl Workload {
             reassigns: false,
             prefixes: Default::default(),
             program: None,
+            affinity: None,
         };
         let delegate = add_entry_fee(context, delegate, opening);
         let has_padding = context.rng.random_ratio(1, 6);

@@ -192,6 +192,7 @@ impl From<Delegation> for delegation::Delegation {
             reserved_until: None,
             reassignment_count: 0,
             last_tick: 0,
+            affinity: None,
         }
     }
 }
