@@ -184,6 +184,9 @@ impl<'a> Meter<'a> {
                 }
                 (Metric::Applied, self.measure_latency(scheduled_at, at))
             }
+            ObservationKind::InputAcknowledged => {
+                (Metric::Applied, self.measure_latency(scheduled_at, at))
+            }
             ObservationKind::Staleness { age } => (Metric::Staleness, age),
             ObservationKind::Resolved(outcome) => {
                 self.unresolved_tick_count -= u64::from(is_measured);

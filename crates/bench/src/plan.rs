@@ -140,6 +140,7 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
     /// Includes slack for the burst in which a resumed match sends all its buffered ticks.
     const REPLAY_US: f64 = 4.0;
     const SOCKET_WRITE_US: f64 = 12.0;
+    const SOCKET_READ_US: f64 = 6.0;
     const READ_US: f64 = 15.0;
     const SIGNED_WRITE_US: f64 = 60.0;
     const BUDGET_US_PER_S: f64 = 500_000.0;
@@ -152,13 +153,16 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
         SOCKET_WRITE_US * (scenario.cluster.executor_count as f64 / 500.0).min(1.0);
     for (index, group) in scenario.match_groups.iter().enumerate() {
         let update_count = group.get_mean_record_count() * group.update_fraction;
+        let update_count = if group.client.has_program() { 1.0 } else { update_count };
         let shape_us = match group.client {
-            ClientShape::MatchServer => shared_write_us,
+            ClientShape::MatchServer | ClientShape::Program => shared_write_us,
+            // Each player receives the input and a tick.
+            ClientShape::ProgramPlayers => SOCKET_WRITE_US + 10.0 * SOCKET_READ_US,
             ClientShape::PerPlayer => 5.0 * (SOCKET_WRITE_US + TICK_US),
             ClientShape::SingleUpdate => shared_write_us + update_count * TRANSACTION_US,
         };
         let started_count = if index == 0 { sum_counts(Action::StartMatches) } else { 0.0 };
-        let ticks_per_s = (f64::from(group.count) + started_count) * group.ticks_per_s;
+        let ticks_per_s = (f64::from(group.count) + started_count) * group.get_sends_per_s();
         let tick_us = TICK_US + f64::from(group.replay) * REPLAY_US;
         let update_us = UPDATE_US + f64::from(group.update_bytes) / 1024.0 * UPDATE_KIB_US;
         // A tick that updates only some records draws them from all.

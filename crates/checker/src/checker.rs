@@ -227,8 +227,12 @@ impl Checker {
     fn handle_grant(&mut self, at: Nanos, grant: Box<Grant>) {
         self.heights.observe_height(grant.height, at);
         let source = self.contents.create_tick_source(grant.group, grant.match_id, &grant.records);
-        self.lineages.insert(grant.lineage, Lineage::new(&grant, source));
         let position = Position::at_delegation_start(grant.height);
+        let state = match grant.sequence {
+            0 => Some(grant.values.clone()),
+            _ => self.compute_values(&grant.records, position),
+        };
+        self.lineages.insert(grant.lineage, Lineage::new(&grant, source, state));
         for (record_index, &record) in (0..).zip(&grant.records) {
             let source = Source::Lineage { lineage: grant.lineage, record_index };
             self.insert_holding(record, position, source, at);
@@ -361,8 +365,35 @@ impl Checker {
         grant: &Grant,
         position: Position,
     ) -> Result<(), CheckFailure> {
+        if grant.sequence > 0 {
+            return self.check_snapshot(grant.lineage, grant.sequence, &grant.values);
+        }
         let locks = vec![None; grant.records.len()];
         self.check_values(position, 0, &grant.records, &grant.values, &locks).map(drop)
+    }
+
+    /// Returns the model's values of free records, or `None` if one of them is not determined.
+    fn compute_values(&mut self, records: &[RecordId], position: Position) -> Option<Values> {
+        let compute_value = |&record| {
+            let Some(&Source::Lineage { lineage, record_index }) =
+                self.holdings.find_source_before(record, position)
+            else {
+                let value = self.holdings.compute_free_value(
+                    &self.contents,
+                    record,
+                    position,
+                    &mut self.value,
+                );
+                return Some(value.map(<[u8]>::to_vec));
+            };
+            let (lineage, mut uncached) = (self.lineages.get_mut(&lineage)?, Values::default());
+            let state = lineage
+                .compute_state(lineage.get_end()?.sequence, &mut self.tick, &mut uncached)
+                .ok()?;
+            Some(state.get(record_index.into()).map(<[u8]>::to_vec))
+        };
+        let values: Vec<_> = records.iter().map(compute_value).collect::<Option<_>>()?;
+        Some(Values::new(values.iter().map(Option::as_deref)))
     }
 
     fn check_snapshot(
@@ -418,21 +449,14 @@ impl Checker {
         }
         let mut members: SmallVec<[(LineageId, usize, u16); 64]> = SmallVec::new();
         for (index, &record) in records.iter().enumerate() {
-            let expected = match self.holdings.find_source_before(record, position) {
-                Some(&Source::Lineage { lineage, record_index }) => {
-                    members.push((lineage, index, record_index));
-                    continue;
-                }
-                Some(Source::Value(value)) => value.as_deref(),
-                Some(&Source::Write { write_id }) => {
-                    self.contents.fill_written_value(record, write_id, &mut self.value);
-                    Some(&self.value[..])
-                }
-                None => {
-                    self.contents.fill_initial_value(record, &mut self.value);
-                    Some(&self.value[..])
-                }
-            };
+            if let Some(&Source::Lineage { lineage, record_index }) =
+                self.holdings.find_source_before(record, position)
+            {
+                members.push((lineage, index, record_index));
+                continue;
+            }
+            let expected =
+                self.holdings.compute_free_value(&self.contents, record, position, &mut self.value);
             if let Some(lock) = locks[index] {
                 return Err(CheckFailure::Mismatch(format!(
                     "free record {record} has lock {lock:?}"

@@ -112,6 +112,9 @@ pub struct Grant {
     pub height: u64,
     /// The snapshot with which the handle started.
     pub values: Values,
+    /// Of that snapshot. Only a program's timer can have raised it above 0.
+    #[serde(default)]
+    pub sequence: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -175,6 +178,14 @@ impl Values {
         }
     }
 
+    pub(crate) fn iterate_present_mut(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        let (mut rest, mut start) = (&mut self.bytes[..], 0);
+        self.ends.iter().filter_map(move |&(end, is_present)| {
+            let length = (end - std::mem::replace(&mut start, end)) as usize;
+            rest.split_off_mut(..length).filter(|_| is_present)
+        })
+    }
+
     /// Changes the integer at offset 0. Does nothing if the value is too short, like `patch`.
     pub(crate) fn add_integer(&mut self, index: usize, delta: i64) {
         if let Some(&bytes) = self.get(index).and_then(<[u8]>::first_chunk) {
@@ -213,6 +224,8 @@ pub struct Observation {
 pub enum ObservationKind {
     /// Every transaction of the tick has had its first ack.
     Acknowledged { update_count: u16 },
+    /// The same for an input to a program, which is timed like a tick and does not count as one.
+    InputAcknowledged,
     /// The tick got its outcome, or the run ended. Each submitted tick has exactly one.
     Resolved(TickOutcome),
     /// The age of the oldest acknowledged tick that a read lacks, or 0.

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::{LineageId, Nanos, RecordId};
+use crate::{Contents, LineageId, Nanos, RecordId};
 
 /// A position in the chain. Within a block, direct writes are ordered before a delegation's start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +78,24 @@ impl Holdings {
     pub fn find_source_before(&self, record: RecordId, position: Position) -> Option<&Source> {
         let holding = self.by_record.get(&record)?.iter().rfind(|h| h.position < position)?;
         Some(&holding.source)
+    }
+
+    /// Returns the value before `position` of a record whose source there is not a lineage.
+    pub fn compute_free_value<'a>(
+        &'a self,
+        contents: &Contents,
+        record: RecordId,
+        position: Position,
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        match self.find_source_before(record, position) {
+            Some(Source::Value(value)) => return value.as_deref(),
+            Some(&Source::Write { write_id }) => {
+                contents.fill_written_value(record, write_id, buffer)
+            }
+            Some(Source::Lineage { .. }) | None => contents.fill_initial_value(record, buffer),
+        }
+        Some(buffer)
     }
 
     pub fn was_recently_delegated(&self, record: RecordId) -> bool {

@@ -1,7 +1,8 @@
 //! Checks what clients sent and received against Leasehold's promises.
 //!
-//! This crate depends on no other Leasehold crate, so a bug in the servers cannot hide in shared
-//! code. It recomputes every value from the seed ([`Contents`]) and the client history ([`Event`]).
+//! This crate shares no code with the servers, so that a bug in them cannot hide in it. Its one
+//! Leasehold dependency is the benchmark's game, which it runs natively.
+//! It recomputes every value from the seed ([`Contents`]) and the client history ([`Event`]).
 
 mod blocks;
 mod check;
@@ -11,6 +12,7 @@ mod heights;
 mod history;
 mod holdings;
 mod lineage;
+mod program;
 mod random;
 mod ticks;
 mod trace;

@@ -47,7 +47,7 @@ impl Span {
 struct Checkpoint {
     sequence: u64,
     observed_at: Nanos,
-    /// Computed on demand. Always present in the first checkpoint.
+    /// Computed on demand. If the first checkpoint has none, no state is determined.
     state: Option<Values>,
 }
 
@@ -61,8 +61,8 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    pub fn new(grant: &Grant, source: TickSource) -> Self {
-        let state = Some(grant.values.clone());
+    /// `state` is that at sequence 0, or `None` if the history does not determine it.
+    pub fn new(grant: &Grant, source: TickSource, state: Option<Values>) -> Self {
         Self {
             log: TransactionLog::new(source),
             records: grant.records.as_slice().into(),
@@ -162,6 +162,8 @@ impl Lineage {
             _ if unresolved_count > 0 => {
                 Err(format!("{unresolved_count} transactions have no outcome"))
             }
+            // A program's ticks take sequences too.
+            Some(end) if end.sequence > committed_count && self.log.has_program() => Ok(()),
             Some(end) if end.sequence != committed_count => {
                 Err(format!("{committed_count} transactions committed, but the ledger has {end:?}"))
             }
@@ -228,6 +230,7 @@ impl Lineage {
         tick: &mut Tick,
         uncached: &'a mut Values,
     ) -> Result<&'a Values, CheckFailure> {
+        self.checkpoints[0].state.as_ref().ok_or(CheckFailure::Undetermined)?;
         let is_base = |c: &Checkpoint| c.sequence <= sequence && c.state.is_some();
         let Some(base_index) = self.checkpoints.iter().rposition(is_base) else {
             let oldest = self.checkpoints[0].sequence;

@@ -72,6 +72,7 @@ impl Fixture {
         let (records, height, values) =
             (self.records.clone(), self.height, self.get_values(sequence));
         Event::Delegated(Box::new(Grant {
+            sequence: 0,
             lineage,
             group: 0,
             match_id: 1,
@@ -93,6 +94,7 @@ impl Fixture {
             ClientShape::MatchServer => vec![(0, updates.clone())],
             ClientShape::SingleUpdate => updates.iter().map(|&update| (0, vec![update])).collect(),
             ClientShape::PerPlayer => (0..PLAYER_COUNT).rev().map(|p| (p, select(p))).collect(),
+            client => panic!("this fixture does not run {client:?}"),
         };
         let (mut acks, mut transaction_counts) = (Vec::new(), [0; PLAYER_COUNT]);
         for (writer, updates) in transactions {

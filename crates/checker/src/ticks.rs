@@ -1,10 +1,11 @@
 //! The updates of each tick of a match, as a pure function of the tick's number.
 
+use leasehold_skirmish::rules::INPUT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::random::Generator;
 use crate::trace::TraceCursor;
-use crate::{Trace, Values};
+use crate::{ObservationKind, Trace, Values};
 
 /// The connections of a `per_player` match. Player `p` updates the records at `p`, `p + 5`, ...
 pub const PLAYER_COUNT: usize = 5;
@@ -19,11 +20,24 @@ pub enum ClientShape {
     MatchServer,
     PerPlayer,
     SingleUpdate,
+    /// The game runs on the executor, and what a client sends as a tick is one input to it.
+    Program,
+    /// The same, and the players send the inputs in turn.
+    ProgramPlayers,
 }
 
 impl ClientShape {
     pub fn get_writer_count(self) -> usize {
-        if self == Self::PerPlayer { PLAYER_COUNT } else { 1 }
+        if self.has_players() { PLAYER_COUNT } else { 1 }
+    }
+
+    /// Whether each player has a connection and a slot.
+    pub fn has_players(self) -> bool {
+        matches!(self, Self::PerPlayer | Self::ProgramPlayers)
+    }
+
+    pub fn has_program(self) -> bool {
+        matches!(self, Self::Program | Self::ProgramPlayers)
     }
 }
 
@@ -62,12 +76,14 @@ pub struct TickSource {
 enum Origin {
     Synthetic(SyntheticTicks),
     Recorded(TraceCursor),
+    Inputs { seed: u64 },
 }
 
 impl TickSource {
     /// `sizes` has the initial size of each record.
     pub(crate) fn new(pattern: &TickPattern, mut generator: Generator, sizes: Vec<u32>) -> Self {
         let origin = match &pattern.trace {
+            _ if pattern.client.has_program() => Origin::Inputs { seed: generator.draw_integer() },
             Some(trace) => Origin::Recorded(trace.draw_cursor(&mut generator)),
             None => Origin::Synthetic(SyntheticTicks::new(pattern, generator, sizes)),
         };
@@ -81,6 +97,17 @@ impl TickSource {
         match &self.origin {
             Origin::Synthetic(synthetic) => synthetic.generate_tick(number, tick),
             Origin::Recorded(cursor) => cursor.list_targets(number, &mut tick.targets),
+            &Origin::Inputs { seed } => {
+                Generator::derive_stream(seed, number.into())
+                    .fill_bytes(&mut tick.bytes, INPUT_BYTES);
+                let record_index = (number as usize % PLAYER_COUNT) as u16;
+                tick.targets.push(Target {
+                    record_index,
+                    change: Change::Call,
+                    start: 0,
+                    length: INPUT_BYTES as u32,
+                });
+            }
         }
     }
 
@@ -88,18 +115,20 @@ impl TickSource {
     #[inline]
     pub fn iterate_updates<'a>(&'a self, tick: &'a Tick) -> impl Iterator<Item = Update<'a>> {
         let bytes = match &self.origin {
-            Origin::Synthetic(_) => &tick.bytes[..],
+            Origin::Synthetic(_) | Origin::Inputs { .. } => &tick.bytes[..],
             Origin::Recorded(cursor) => cursor.get_bytes(),
         };
         tick.targets.iter().map(move |target| target.to_update(bytes))
     }
 
-    /// Returns the records that tick `number` updates, not counting its transfers.
-    pub(crate) fn count_updates(&self, number: u32) -> u16 {
-        match &self.origin {
+    /// The count of updates leaves out a tick's transfers.
+    pub(crate) fn describe_ack(&self, number: u32) -> ObservationKind {
+        let update_count = match &self.origin {
             Origin::Synthetic(synthetic) => synthetic.update_count,
             Origin::Recorded(cursor) => cursor.count_updates(number),
-        }
+            Origin::Inputs { .. } => return ObservationKind::InputAcknowledged,
+        };
+        ObservationKind::Acknowledged { update_count }
     }
 
     pub(crate) fn edit_state<'a>(&'a self, state: &'a mut Values) -> StateEditor<'a> {
@@ -131,6 +160,7 @@ impl StateEditor<'_> {
                     self.state.add_integer(index, -i64::from(amount));
                     self.state.add_integer(target.into(), amount.into());
                 }
+                Change::Call => unreachable!("`run_program` applies calls"),
                 Change::Put | Change::Delete => {
                     self.replacements.resize(self.state.count().max(index + 1), None);
                     self.replacements[index] = Some(*target);
@@ -260,6 +290,8 @@ pub enum Change {
     },
     Put,
     Delete,
+    /// An input to the program. `record_index` only selects its player.
+    Call,
     /// Between the integers at offset 0, after a guard on the value of the match's last record.
     Transfer {
         target: u16,

@@ -1,10 +1,12 @@
 //! The transactions of one lineage, from their submission to their outcome (P1).
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use crate::program::{Input, run_program};
 use crate::violation::CheckFailure;
 use crate::{ClientShape, Nanos, ObservationKind, Tick, TickOutcome, TickSource, Values};
 
@@ -25,7 +27,7 @@ enum Status {
 struct Run {
     first_number: u64,
     /// With one writer this is predicted at submission. With several it comes from the ack.
-    first_sequence: Option<std::num::NonZeroU64>,
+    first_sequence: Option<NonZeroU64>,
     /// Counts the lineage's ticks, pruned ones included.
     tick_index: u32,
     /// The position of the first transaction among the tick's transactions of this writer.
@@ -58,6 +60,8 @@ struct TickState {
     scheduled_at: Nanos,
     /// Valid once `unacknowledged_count` is 0, which an incomplete tick never reaches.
     applied_at: Nanos,
+    /// Its transactions have greater sequences.
+    preceding_sequence: u64,
     number: Option<u32>,
     unacknowledged_count: u16,
     unresolved_count: u16,
@@ -146,6 +150,8 @@ pub(crate) struct TransactionLog {
     pub unresolved_count: u64,
     /// A transaction committed whose sequence the client never learned.
     has_lost_acks: bool,
+    /// A sequence that the latest delegation is known to have reached.
+    acknowledged_sequence: u64,
 }
 
 impl TransactionLog {
@@ -159,11 +165,17 @@ impl TransactionLog {
             committed_count: 0,
             unresolved_count: 0,
             has_lost_acks: false,
+            acknowledged_sequence: 0,
         }
     }
 
+    /// A program's timer is a writer too.
     fn has_one_writer(&self) -> bool {
-        self.writers.len() == 1
+        self.writers.len() == 1 && !self.has_program()
+    }
+
+    pub fn has_program(&self) -> bool {
+        self.source.client.has_program()
     }
 
     fn get_tick(&self, run: &Run) -> &TickState {
@@ -198,6 +210,7 @@ impl TransactionLog {
         self.ticks.push_back(TickState {
             scheduled_at,
             applied_at: 0,
+            preceding_sequence: self.acknowledged_sequence,
             number,
             unacknowledged_count: total + u16::from(!is_complete),
             unresolved_count: total,
@@ -243,14 +256,18 @@ impl TransactionLog {
             self.has_lost_acks |=
                 run.first_sequence.is_none() && matches!(notice, Notice::Committed { .. });
             result = result.and(update_run(run, numbers.start, notice, has_one_writer));
+            if matches!(notice, Notice::Applied { .. })
+                && let Some(sequences) = run.get_sequences()
+            {
+                self.acknowledged_sequence = self.acknowledged_sequence.max(sequences.end - 1);
+            }
             let is_applied = matches!(run.status, Status::Applied | Status::Committed);
             if is_applied && !std::mem::replace(&mut run.was_acknowledged, true) {
                 tick.unacknowledged_count -= run.count;
                 if tick.unacknowledged_count == 0 {
                     tick.applied_at = at;
-                    let update_count = self.source.count_updates(tick.number.unwrap_or(0));
                     tick.report_observation(
-                        ObservationKind::Acknowledged { update_count },
+                        self.source.describe_ack(tick.number.unwrap_or(0)),
                         observer,
                     );
                 }
@@ -295,6 +312,10 @@ impl TransactionLog {
         if self.has_one_writer() {
             return;
         }
+        self.acknowledged_sequence = self.acknowledged_sequence.min(sequence);
+        for tick in &mut self.ticks {
+            tick.preceding_sequence = tick.preceding_sequence.min(sequence);
+        }
         for run in self.writers.iter_mut().flat_map(|writer| &mut writer.runs) {
             run.first_sequence.take_if(|first| first.get() > sequence);
         }
@@ -303,6 +324,12 @@ impl TransactionLog {
     /// Applies the transactions in `(base, target]` to `state`. Returns false if the history does
     /// not name exactly that many. Writers update disjoint records, so their order is irrelevant.
     pub fn apply_range(&self, base: u64, target: u64, state: &mut Values, tick: &mut Tick) -> bool {
+        if self.has_program() {
+            let inputs = self.list_inputs(base, target);
+            return inputs.is_some_and(|inputs| {
+                run_program(&self.source, inputs, (base, target), state, tick)
+            });
+        }
         let (mut applied_count, mut editor) = (0, self.source.edit_state(state));
         for (player, writer) in self.writers.iter().enumerate() {
             for run in &writer.runs {
@@ -317,9 +344,9 @@ impl TransactionLog {
                 let first = usize::from(run.first_position) + (start - sequences.start) as usize;
                 let positions = first..first + (end - start) as usize;
                 editor.apply_tick(tick, |position, update_player| match self.source.client {
-                    ClientShape::MatchServer => true,
                     ClientShape::PerPlayer => update_player == player,
                     ClientShape::SingleUpdate => positions.contains(&position),
+                    _ => true,
                 });
             }
         }
@@ -327,9 +354,28 @@ impl TransactionLog {
         applied_count == target - base
     }
 
+    /// Returns `None` while a transaction whose sequence is not known may be in `(base, target]`.
+    fn list_inputs(&self, base: u64, target: u64) -> Option<Vec<Input>> {
+        let mut inputs = Vec::new();
+        for (slot, writer) in (0..).zip(&self.writers) {
+            for run in writer.runs.iter().filter(|run| run.status != Status::Dropped) {
+                let &TickState { number, preceding_sequence, .. } = self.get_tick(run);
+                match run.first_sequence.map(NonZeroU64::get) {
+                    None if preceding_sequence < target => return None,
+                    Some(sequence) if sequence > base && sequence <= target => {
+                        inputs.push(Input { sequence, slot, number });
+                    }
+                    _ => {}
+                }
+            }
+        }
+        // A program's state depends on the order of its inputs, which a lost ack leaves open.
+        (!self.has_lost_acks).then_some(inputs)
+    }
+
     /// Says why `apply_range` failed for the target `sequence`.
     pub fn explain_missing_sequence(&self, sequence: u64) -> CheckFailure {
-        if self.has_lost_acks && sequence <= self.live_count {
+        if self.has_lost_acks && (sequence <= self.live_count || self.has_program()) {
             return CheckFailure::Undetermined;
         }
         CheckFailure::Mismatch(format!("the client knows no {sequence} applied transactions"))

@@ -32,6 +32,15 @@ fn read_report(directory: &Path) -> Value {
     serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
 }
 
+/// Returns the report of a run that must pass.
+fn run_scenario(text: &str) -> Value {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    fs::write(&scenario, text).unwrap();
+    assert!(run_command(directory, "bench", &scenario, "--report report.json --quiet"));
+    read_report(directory)
+}
+
 fn get_number(value: &Value) -> f64 {
     value.as_f64().unwrap()
 }
@@ -87,8 +96,6 @@ fn every_fault_keeps_the_promises_with_tls() {
 
 #[test]
 fn resume_time_does_not_wait_for_the_next_tick() {
-    let temporary = tempfile::tempdir().unwrap();
-    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
     // Nearly every next tick is after the run, which would make `resume_s` infinite or unmeasured.
     let text = r#"
         name = "rare-ticks"
@@ -100,8 +107,7 @@ fn resume_time_does_not_wait_for_the_next_tick() {
         event = [{ at_s = 1, action = "kill", target = "executor_busiest", duration_s = 1 }]
         expect = { max_violations = 0, min_reverts = 51, min_resume_s = 0.1, max_resume_s = 40 }
     "#;
-    fs::write(&scenario, text).unwrap();
-    assert!(run_command(directory, "bench", &scenario, "--report report.json --quiet"));
+    run_scenario(text);
 }
 
 #[test]
@@ -168,6 +174,55 @@ fn visitors_and_units_keep_the_checked_records_exact_through_a_revert() {
     let percentiles = &read_report(directory)["details"]["percentiles"];
     for metric in ["join", "leave"] {
         assert!(get_number(&percentiles[metric]["count"]) > 20.0, "{percentiles}");
+    }
+}
+
+#[test]
+fn programs_are_recomputed_natively() {
+    let report = run_scenario(
+        r#"
+        name = "programs"
+        seed = 1
+        warmup_s = 6
+        duration_s = 6
+        drain_s = 40
+        match_group = [
+            { count = 20, lifetime_s = [3, 10], client = "program", ticks_per_s = 4 },
+            { count = 10, lifetime_s = [3, 10], client = "program_players" },
+        ]
+        readers = { reads_per_s = 300, whole_match_fraction = 0.8 }
+        expect = { max_violations = 0, min_tick_fraction = 0.3, max_tick_fraction = 1.1 }
+        "#,
+    );
+    let counters = &report["details"]["counters"];
+    assert!(get_number(&counters["verified_reads"]) > 500.0);
+    assert_eq!(counters["undetermined_results"], 0);
+}
+
+#[test]
+fn standbys_lose_no_tick_when_an_executor_fails() {
+    let report = run_scenario(
+        r#"
+        name = "standbys"
+        seed = 1
+        warmup_s = 8
+        duration_s = 14
+        drain_s = 40
+        cluster = { executor_count = 3 }
+        match_group = [
+            { count = 60, standby = true, lifetime_s = [1e5, 1e5] },
+            { count = 10, standby = true, lifetime_s = [1e5, 1e5], client = "per_player" },
+        ]
+        readers = { reads_per_s = 200, whole_match_fraction = 0.8 }
+        event = [
+            { at_s = 1, action = "kill", target = "executor_busiest", duration_s = 1 },
+            { at_s = 11, action = "isolate", target = "executor_busiest", duration_s = 8 },
+        ]
+        expect = { max_violations = 0, max_reverts = 0, max_lost_ticks = 0 }
+        "#,
+    );
+    for fault in report["details"]["faults"].as_array().unwrap() {
+        assert!(get_number(&fault["effects"]["resume_s"]) > 0.0, "{fault}");
     }
 }
 

@@ -57,6 +57,8 @@ pub enum Event {
     Snapshot(Arc<State>),
     /// The connection state changed. A handle that has opened starts as `Connected`.
     Connection(ConnectionState),
+    /// The name of the standby that now protects the delegation, or `None` once there is none.
+    Standby(Option<String>),
     /// The delegation of the last `Started` ended. Its `end` is present.
     Ended(Arc<DelegationInfo>),
     /// The last event. After a finish or a timeout of the delegation the reason is `Error::Ended`.

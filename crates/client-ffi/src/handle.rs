@@ -112,6 +112,7 @@ impl Handle {
             client::Event::Replayed { first, last, delegation } => {
                 map! { type: "replayed", first, last, delegation }
             }
+            client::Event::Standby(standby) => map! { type: "standby", standby },
             client::Event::Connection(state) => {
                 let state = match state {
                     ConnectionState::Connected => "connected",

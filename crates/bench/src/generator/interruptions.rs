@@ -8,12 +8,12 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::matches::{Match, MatchId, MatchInterruption};
+use super::matches::{Match, MatchId, MatchInterruption, Session};
 use super::traffic::WriteOutcome;
 use super::{Generator, WATERMARK_INTERVAL};
 use crate::clock::{SECOND, to_seconds};
 use crate::meter::{Entry, InterruptionKey};
-use crate::report::Interruption;
+use crate::report::{Interruption, Metric};
 use crate::run::lock;
 use crate::scenario::Action;
 
@@ -41,6 +41,11 @@ pub struct FaultTracker {
 impl FaultTracker {
     pub fn find_active_fault(&self, executor: &str) -> Option<usize> {
         self.active_faults.get(executor).copied()
+    }
+
+    /// Returns the session's executor, or else its standby, if that has a fault, and the fault.
+    fn find_faulted_executor<'a>(&self, session: &'a Session) -> Option<(&'a Arc<str>, usize)> {
+        session.iterate_executors().find_map(|name| Some((name, self.find_active_fault(name)?)))
     }
 }
 
@@ -70,9 +75,8 @@ impl Generator<'_> {
     fn handle_fault(&mut self, index: usize) {
         let is_affected = |game: &Match| {
             let session = game.session.as_ref().filter(|session| session.is_active);
-            let fault =
-                session.and_then(|session| self.faults.find_active_fault(&session.executor));
-            fault == Some(index)
+            let mut executors = session.into_iter().flat_map(Session::iterate_executors);
+            executors.any(|name| self.faults.find_active_fault(name) == Some(index))
         };
         let mut ids: Vec<_> =
             self.matches.values().filter(|game| is_affected(game)).map(|game| game.id).collect();
@@ -98,8 +102,8 @@ impl Generator<'_> {
     /// Covers a delegation that starts on an executor during its fault.
     pub(super) fn interrupt_if_faulted(&mut self, id: MatchId) {
         let session = self.matches.get(&id).and_then(|game| game.session.as_ref());
-        if let Some(index) =
-            session.and_then(|session| self.faults.find_active_fault(&session.executor))
+        if let Some((_, index)) =
+            session.and_then(|session| self.faults.find_faulted_executor(session))
         {
             self.begin_interruption(id, self.faults.faults[index].0, Some(index), false);
         }
@@ -137,6 +141,13 @@ impl Generator<'_> {
             return false;
         };
         let Some(session) = &game.session else { return false };
+        let group = &self.run.plan.scenario.match_groups[game.group as usize];
+        let is_faulted = |name: &&Arc<str>| {
+            fault_index.is_some() && self.faults.find_active_fault(name) == fault_index
+        };
+        let executor = session.iterate_executors().find(is_faulted).unwrap_or(&session.executor);
+        // The records of a match that another executor takes over never become writable.
+        let may_sample = may_sample && !group.standby && !group.reassign;
         let is_sampled =
             may_sample && !self.is_stopping && session.is_open() && game.ended_at.is_none();
         if let Some(handle) = session.get_owner_handle() {
@@ -145,7 +156,8 @@ impl Generator<'_> {
                 handle.set_auto_resume(false);
             }
         }
-        let key = InterruptionKey { executor: Arc::clone(&session.executor), began_at };
+        let key = InterruptionKey { executor: executor.clone(), began_at };
+        let is_served = *executor != session.executor;
         self.output.statistics.get_interruption_mut(&key.executor, began_at).match_count += 1;
         let entry = Entry::Interrupted { lineage: session.lineage, key: key.clone(), is_sampled };
         self.output.push(self.now, entry);
@@ -157,9 +169,10 @@ impl Generator<'_> {
             is_probing: is_sampled,
             was_probed: false,
             refused_at: None,
+            is_served,
+            longest_pause: 0,
         });
-        let ticks_per_s = self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s;
-        if is_sampled || ticks_per_s * to_seconds(WATERMARK_INTERVAL) < 1.0 {
+        if is_sampled || group.get_sends_per_s() * to_seconds(WATERMARK_INTERVAL) < 1.0 {
             self.faults.watched_matches.push(id);
         }
         if is_sampled {
@@ -196,7 +209,8 @@ impl Generator<'_> {
             return;
         };
         // A successor's revert belongs to its own executor, not to the fault that preceded it.
-        let is_same = interruption.delegation == session.delegation;
+        let is_same = interruption.delegation == session.delegation
+            && interruption.key.executor == session.executor;
         let began_at =
             if is_same { interruption.key.began_at } else { self.now - self.now % KEY_RESOLUTION };
         let totals = self.output.statistics.get_interruption_mut(&session.executor, began_at);
@@ -204,24 +218,30 @@ impl Generator<'_> {
         totals.latest_revert_at = Some(self.now);
     }
 
-    /// Handles an ack. One from the faulted executor itself counts only once the fault has ended.
+    /// Handles an ack. One from the faulted executor itself counts only once the fault has ended,
+    /// and a delegation that continues stays interrupted until then, also on its standby.
     pub(super) fn continue_match(&mut self, id: MatchId, delegation: u64) {
-        let Some(game) = self.matches.get(&id) else { return };
-        let Some(interruption) = &game.interruption else { return };
-        let is_fault_over =
-            interruption.fault_index.is_none_or(|index| self.faults.faults[index].1);
-        if delegation == interruption.delegation && !is_fault_over {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let (Some(interruption), Some(session)) = (&mut game.interruption, &game.session) else {
             return;
-        }
-        if !interruption.was_probed && !self.is_stopping {
+        };
+        let is_over = delegation != interruption.delegation
+            || interruption.fault_index.is_none_or(|index| self.faults.faults[index].1);
+        if (is_over || session.executor != interruption.key.executor)
+            && !std::mem::replace(&mut interruption.is_served, true)
+            && !interruption.was_probed
+            && !self.is_stopping
+        {
             let latest_resume_at = Some(self.now);
             self.add_to_interruption(
                 id,
                 &Interruption { latest_resume_at, ..Interruption::default() },
             );
         }
-        self.close_interruption(id);
-        self.interrupt_if_faulted(id);
+        if is_over {
+            self.close_interruption(id);
+            self.interrupt_if_faulted(id);
+        }
     }
 
     /// Ends an interruption when the match can apply again, however far away its next tick is.
@@ -246,7 +266,10 @@ impl Generator<'_> {
     fn close_interruption(&mut self, id: MatchId) {
         self.stop_probing(id);
         let Some(game) = self.matches.get_mut(&id) else { return };
-        game.interruption = None;
+        if let Some(MatchInterruption { key, longest_pause, .. }) = game.interruption.take() {
+            let totals = self.output.statistics.get_interruption_mut(&key.executor, key.began_at);
+            totals.samples.record(Metric::Pause, longest_pause);
+        }
         if let Some(session) = &game.session {
             self.output.push(self.now, Entry::Continued { lineage: session.lineage });
         }
@@ -278,7 +301,9 @@ impl Generator<'_> {
             let game = &self.matches[&id];
             let Some(interruption) = &game.interruption else { continue };
             let was_probed = interruption.was_probed;
-            let waiting_since = game.waiting_since.unwrap_or(interruption.key.began_at);
+            let idle_since =
+                if interruption.is_served { self.now } else { interruption.key.began_at };
+            let waiting_since = game.waiting_since.unwrap_or(idle_since);
             let is_waiting = self.now - waiting_since > SECOND && game.ended_at.is_none();
             let never = (is_waiting && !was_probed).then_some(Nanos::MAX);
             let addition = match game.is_sampled() {

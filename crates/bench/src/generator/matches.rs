@@ -8,6 +8,7 @@ use leasehold_client::Delegation;
 use leasehold_protocol::KeyList;
 use smallvec::SmallVec;
 
+use super::programs::TimerProgress;
 use super::ticks::Units;
 use super::visitors::Departure;
 use crate::meter::InterruptionKey;
@@ -39,6 +40,8 @@ pub struct Match {
     pub record_count: u32,
     pub executor: Option<u32>,
     pub attempt_count: u64,
+    /// The fraction of a program's tick that is due and has not been counted as scheduled.
+    pub scheduled_timer_ticks: f32,
     /// `None` until its delegation is requested.
     pub session: Option<Session>,
     /// The scheduled time of the oldest tick since the last ack.
@@ -74,6 +77,9 @@ pub struct MatchInterruption {
     pub was_probed: bool,
     /// The send time of the last such write that `delegation` refused.
     pub refused_at: Option<Nanos>,
+    /// A standby serves the match, or the fault is the standby's. Only its end is awaited.
+    pub is_served: bool,
+    pub longest_pause: Nanos,
 }
 
 #[derive(Default)]
@@ -84,6 +90,8 @@ pub struct Writer {
     pub answered_count: u64,
     /// The delegation on which the handle has a channel, or 0.
     pub open_delegation: u64,
+    /// The sequence of the last snapshot or update.
+    pub observed_sequence: u64,
     pub is_closed: bool,
 }
 
@@ -103,6 +111,8 @@ pub struct Session {
     pub is_established: bool,
     pub is_finishing: bool,
     pub executor: Arc<str>,
+    pub standby: Option<Arc<str>>,
+    pub timer: TimerProgress,
     /// The sequence at which the latest delegation that ended did so.
     pub kept_sequence: Option<u64>,
     pub records: Arc<[RecordId]>,
@@ -131,6 +141,10 @@ impl Session {
     /// Whether the next transaction would be sent at once, and be the only one in flight.
     pub fn is_idle(&self) -> bool {
         self.is_open() && !self.has_unanswered_transactions()
+    }
+
+    pub fn iterate_executors(&self) -> impl Iterator<Item = &Arc<str>> {
+        std::iter::once(&self.executor).chain(&self.standby)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -6,6 +6,7 @@ mod interval;
 mod matches;
 mod output;
 mod population;
+mod programs;
 mod sessions;
 mod ticks;
 mod traffic;
@@ -53,6 +54,8 @@ const HANDBACK_TIMEOUT: Nanos = 90 * SECOND;
 /// What to do with the answer to a request.
 type Completion<'a> = Box<dyn FnOnce(&mut Generator<'a>) + 'a>;
 
+/// Each file owns the state of one mechanism, as one field. Their methods are on this type because
+/// all of them act on `matches`, and an answer's completion may have to reach any mechanism.
 struct Generator<'a> {
     run: &'a Run,
     shard: u32,
@@ -97,6 +100,7 @@ async fn run_shard<'a>(
     let request = RequestOptions { timeout: REQUEST_TIMEOUT, ..RequestOptions::default() };
     let options = ClientOptions { connections_per_executor: 1, request };
     let client = Client::with_options(&run.environment.profile, options)?;
+    programs::deploy_programs(run, &client).await?;
     let mut generator = Generator {
         run,
         shard,

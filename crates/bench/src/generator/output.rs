@@ -8,7 +8,7 @@ use leasehold_client::Error;
 use crate::clock::SECOND;
 use crate::meter::{Batch, Entry};
 use crate::plan::Timeline;
-use crate::report::{Metric, Partial};
+use crate::report::{Bucket, Metric, Partial};
 
 const BATCH_INTERVAL: Nanos = SECOND / 100;
 
@@ -51,11 +51,18 @@ impl Output {
         now: Nanos,
         is_tick: bool,
     ) {
-        if timeline.window.contains(&scheduled_at) {
-            let bucket = self.statistics.get_bucket_mut(timeline.get_bucket(scheduled_at));
+        if let Some(bucket) = self.get_measured_bucket(timeline, scheduled_at) {
             bucket.samples.record(Metric::SchedulingDelay, now - scheduled_at);
             bucket.scheduled_ticks += u64::from(is_tick);
         }
+    }
+
+    #[inline]
+    pub fn get_measured_bucket(&mut self, timeline: &Timeline, time: Nanos) -> Option<&mut Bucket> {
+        timeline
+            .window
+            .contains(&time)
+            .then(|| self.statistics.get_bucket_mut(timeline.get_bucket(time)))
     }
 
     pub fn send_statistics(&mut self, now: Nanos) {

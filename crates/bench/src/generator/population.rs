@@ -144,6 +144,7 @@ impl Generator<'_> {
             record_count,
             executor: self.population.draw_executor(&mut random, scenario.cluster.executor_skew),
             attempt_count: 0,
+            scheduled_timer_ticks: random.random(),
             session: None,
             waiting_since: None,
             has_been_acknowledged: false,
@@ -151,9 +152,9 @@ impl Generator<'_> {
             foreign_request_count: 0,
         };
         self.population.schedule_task(game.end_at, Task::End(id));
-        if settings.ticks_per_s > 0.0 {
+        if settings.get_sends_per_s() > 0.0 {
             self.ticks.schedule_first_tick(
-                at.saturating_add(to_nanos(random.random::<f64>() / settings.ticks_per_s)),
+                at.saturating_add(to_nanos(random.random::<f64>() / settings.get_sends_per_s())),
                 id,
             );
         }

@@ -1,15 +1,15 @@
 //! Requests delegations, and translates their handles' events into the history.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use leasehold_checker::{ClientShape, Event, Grant, LineageId, RecordId, Transactions, Values};
 use leasehold_client::{
-    self as client, Client, Delegation, Error, KeySet, Rule, State, TokenOptions,
+    self as client, Client, Delegation, Error, HandleBuilder, KeySet, Rule, State, TokenOptions,
 };
-use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement};
+use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement, ProgramHash};
 
 use super::Generator;
 use super::matches::{MatchId, Session, Writer, parse_tag, to_tag};
@@ -28,6 +28,17 @@ type Handles = (Delegation, Vec<Result<Delegation, Error>>);
 /// The checker models neither units nor the records of visitors, which follow the original keys.
 fn copy_original_values(state: &State) -> Values {
     Values::new(state.values.iter().take(state.key_table.get_original_keys().len()))
+}
+
+static PROGRAM_HASH: LazyLock<ProgramHash> =
+    LazyLock::new(|| ProgramHash::compute(leasehold_skirmish::MODULE));
+
+fn configure_connection<T>(builder: HandleBuilder<T>, shape: ClientShape) -> HandleBuilder<T> {
+    match shape {
+        ClientShape::PerPlayer => builder.dedicated_connection(),
+        ClientShape::ProgramPlayers => builder.dedicated_connection().subscribe(),
+        _ => builder,
+    }
 }
 
 impl Generator<'_> {
@@ -68,6 +79,8 @@ impl Generator<'_> {
             is_established: false,
             is_finishing: false,
             executor: Arc::default(),
+            standby: None,
+            timer: Default::default(),
             kept_sequence: None,
             records: records.into(),
             keys,
@@ -113,22 +126,29 @@ impl Generator<'_> {
             .weight(group.weight)
             .auto_resume(true)
             .replay(group.replay)
+            .standby(group.standby)
+            .reassign(group.reassign)
             .events(&self.stream, to_tag(lineage, 0));
         if let Some(units) = game.session.as_ref().and_then(|session| session.units.as_ref()) {
             builder = builder.prefix(&units.prefix);
         }
-        if group.client == ClientShape::PerPlayer {
-            builder = builder.dedicated_connection();
+        if group.client.has_program() {
+            let period = Duration::from_secs_f64(1.0 / group.ticks_per_s);
+            builder = builder.program(*PROGRAM_HASH, Some(period));
         }
+        let shape = group.client;
+        let builder = configure_connection(builder, shape);
         let (writer_count, stream) = (group.client.get_writer_count(), self.stream.clone());
         // A scenario chooses the players' rate, so their tokens must not limit it.
         let all = || KeySet::from_prefix("");
         let rules = match (&group.trace, group.transfers_per_tick) {
+            _ if shape.has_program() => Vec::new(),
             (Some(_), _) => vec![Rule::put(all()), Rule::delete(all())],
             (None, 0) => vec![Rule::patch(all())],
             (None, _) => vec![Rule::patch(all()), Rule::transfer(all(), all())],
         };
         let options = TokenOptions {
+            may_call: shape.has_program(),
             max_bytes: u32::MAX,
             validity: duration,
             transactions_per_s: u32::MAX,
@@ -139,7 +159,7 @@ impl Generator<'_> {
             let handle = builder.await?;
             let join = async |client: &Client, slot: usize| {
                 let builder = client.join(handle.issue_token(slot as u8, &options)?);
-                builder.dedicated_connection().events(&stream, to_tag(lineage, slot)).await
+                configure_connection(builder, shape).events(&stream, to_tag(lineage, slot)).await
             };
             let players = join_all((1..writer_count).map(|slot| join(&owner, slot))).await;
             Ok((handle, players))
@@ -281,6 +301,9 @@ impl Generator<'_> {
                     let pause = self.now - waiting_since.unwrap_or(self.now);
                     let longest = &mut self.output.statistics.longest_pause;
                     *longest = pause.max(*longest);
+                    if let Some(interruption) = &mut game.interruption {
+                        interruption.longest_pause = pause.max(interruption.longest_pause);
+                    }
                 }
                 let is_interrupted = game.interruption.is_some();
                 let (transactions, delegation) = (to_transactions(first, last), delegation.0);
@@ -289,6 +312,7 @@ impl Generator<'_> {
                     delegation,
                     first_sequence: first_sequence.map(|sequence| sequence.0),
                 });
+                self.count_ticks_before_ack(id, last_sequence.0, count);
                 if is_interrupted {
                     self.continue_match(id, delegation);
                 }
@@ -335,10 +359,20 @@ impl Generator<'_> {
             }
             client::Event::Started(started) => self.handle_start(id, &started),
             client::Event::Opened(state) => {
-                writer.open_delegation = state.delegation.0;
+                (writer.open_delegation, writer.observed_sequence) =
+                    (state.delegation.0, state.sequence.0);
+                session.timer.restart_at(state.sequence.0);
                 if writer_index == 0 {
                     self.handle_snapshot(id, &state);
                 }
+            }
+            client::Event::Update(update) => self.handle_update(id, writer_index, &update),
+            client::Event::UpdatesDropped => {
+                self.output.statistics.add_failure("a subscriber's updates were dropped")
+            }
+            client::Event::Standby(standby) if writer_index == 0 => {
+                session.standby = standby.map(Into::into);
+                self.interrupt_if_faulted(id);
             }
             client::Event::Ended(info) => self.handle_end(id, &info),
             client::Event::Closed(reason) => {
@@ -379,11 +413,14 @@ impl Generator<'_> {
     /// Every handle reports each delegation. The first report counts.
     fn handle_start(&mut self, id: MatchId, started: &client::Started) {
         let (delegation, height) = (started.assignment.number.0, started.assignment.start_height);
-        let Some(session) =
-            self.get_session_mut(id).filter(|s| !s.is_active && s.delegation < delegation)
-        else {
+        let Some(session) = self.get_session_mut(id) else { return };
+        if session.is_active && session.delegation == delegation {
+            // A failover, or another handle's report of the same start.
+            return session.executor = started.executor.as_str().into();
+        } else if session.is_active || session.delegation >= delegation {
             return;
-        };
+        }
+        session.standby = None;
         (session.delegation, session.is_active) = (delegation, true);
         session.executor = started.executor.as_str().into();
         let lineage = session.lineage;
@@ -413,8 +450,16 @@ impl Generator<'_> {
         if self.run.plan.scenario.match_groups[game.group as usize].transfers_per_tick > 0 {
             session.guarded_value = values.get(records.len() - 1).unwrap_or_default().into();
         }
-        let grant =
-            Grant { lineage, group: game.group, match_id: id, records, delegation, height, values };
+        let grant = Grant {
+            lineage,
+            group: game.group,
+            match_id: id,
+            records,
+            delegation,
+            height,
+            values,
+            sequence: state.sequence.0,
+        };
         self.record_event(Event::Delegated(Box::new(grant)));
         early_events.for_each(|event| self.record_event(event));
         self.output.increment_counter("lineages_granted");

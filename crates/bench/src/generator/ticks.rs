@@ -109,7 +109,7 @@ impl TickSchedule {
         for (index, writer) in session.writers.iter_mut().enumerate() {
             transaction.clear();
             for update in session.source.iterate_updates(tick) {
-                if client != ClientShape::PerPlayer || update.get_player() == index {
+                if !client.has_players() || update.get_player() == index {
                     append_update(transaction, update, guard);
                 }
                 if client == ClientShape::SingleUpdate {
@@ -136,6 +136,7 @@ fn append_update(transaction: &mut TransactionBuffer, update: Update, guard: Ope
     let Update { record_index: record, change, bytes } = update;
     match change {
         Change::Patch { offset } => transaction.patch(record, offset, bytes),
+        Change::Call => transaction.set_call(bytes),
         Change::Put => transaction.put(record, bytes),
         Change::Delete => transaction.push(Operation::Delete { record }),
         Change::Transfer { target, amount } => {
@@ -177,10 +178,15 @@ impl Generator<'_> {
             return;
         };
         let group = game.group as usize;
-        let period = to_nanos(1.0 / self.run.plan.scenario.match_groups[group].ticks_per_s);
+        let settings = &self.run.plan.scenario.match_groups[group];
+        let (period, has_program) =
+            (to_nanos(1.0 / settings.get_sends_per_s()), settings.client.has_program());
         self.ticks.schedule_later_tick(group, scheduled_at.saturating_add(period), id);
         self.now = self.run.clock.read();
-        self.output.record_delay(&self.run.plan.timeline, scheduled_at, self.now, true);
+        self.output.record_delay(&self.run.plan.timeline, scheduled_at, self.now, !has_program);
+        if has_program {
+            self.schedule_timer_ticks(id, scheduled_at);
+        }
         self.send_tick(id, scheduled_at);
     }
 

@@ -133,6 +133,7 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
         executor_cores: local.executor_cores.clone(),
         replica_count: settings.replica_count,
         parameters: settings.to_parameters(),
+        checkpoint_models: settings.checkpoint_models,
         principals,
         import: Some(import),
         use_tls: local.use_tls,

@@ -71,6 +71,7 @@ fn describe_effects(start: Nanos, effects: &Interruption) -> Value {
         "confirmed_probes": effects.confirmed_probes,
         "writable_s": to_delay(effects.latest_writable_at),
         "resume_s": to_delay(effects.latest_resume_at),
+        "pause": effects.samples.0.get(&Metric::Pause).map(describe_histogram),
     })
 }
 

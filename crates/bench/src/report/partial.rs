@@ -23,6 +23,8 @@ pub enum Metric {
     SchedulingDelay,
     Join,
     Leave,
+    /// The longest pause of each match during an interruption.
+    Pause,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

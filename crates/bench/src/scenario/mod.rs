@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 pub use random_faults::RandomFaults;
 
+const INPUTS_PER_S: f64 = 10.0;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
@@ -51,6 +53,7 @@ pub struct ClusterSettings {
     pub max_write_bytes: u32,
     pub max_delegations_per_write: u32,
     pub lease_ttl_blocks: u64,
+    pub checkpoint_models: bool,
 }
 
 impl Default for ClusterSettings {
@@ -66,6 +69,7 @@ impl Default for ClusterSettings {
             max_write_bytes: budget.max_write_bytes,
             max_delegations_per_write: budget.max_delegations_per_write,
             lease_ttl_blocks,
+            checkpoint_models: true,
         }
     }
 }
@@ -96,6 +100,8 @@ pub struct MatchGroup {
     pub client: ClientShape,
     pub overlap_fraction: f64,
     pub replay: bool,
+    pub standby: bool,
+    pub reassign: bool,
     pub transfers_per_tick: u16,
     pub live_unit_count: u32,
     #[serde(rename = "trace")]
@@ -122,6 +128,8 @@ impl Default for MatchGroup {
             client: ClientShape::MatchServer,
             overlap_fraction: 0.0,
             replay: false,
+            standby: false,
+            reassign: false,
             transfers_per_tick: 0,
             live_unit_count: 0,
             trace_path: None,
@@ -165,6 +173,11 @@ impl MatchGroup {
     /// Returns the records that a match has beside `record_count`: the one that guards read.
     pub fn count_guarded_records(&self) -> u32 {
         (self.transfers_per_tick > 0).into()
+    }
+
+    /// Returns the rate at which a match's clients send: its ticks, or its program's inputs.
+    pub fn get_sends_per_s(&self) -> f64 {
+        if self.client.has_program() { INPUTS_PER_S } else { self.ticks_per_s }
     }
 
     /// Returns the rate that sustains `count` live matches.

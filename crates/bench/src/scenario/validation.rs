@@ -7,6 +7,7 @@ use leasehold_checker::ClientShape;
 use leasehold_cluster::{MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT};
 use leasehold_config::InvalidKey;
 use leasehold_protocol::limits::{MAX_RECORD_BYTES, MAX_RECORDS, MAX_WEIGHT};
+use leasehold_skirmish::rules::UNIT_BYTES;
 
 use super::{Action, MatchGroup, Scenario, ScenarioEvent, Target};
 use crate::report::MEASURED_NAMES;
@@ -111,8 +112,23 @@ fn validate_group(
     if group.live_unit_count > 0 && group.client == ClientShape::SingleUpdate {
         return table.refuse("live_unit_count", "units need a client other than \"single_update\"");
     }
-    if group.replay && group.client == ClientShape::PerPlayer {
-        return table.refuse("replay", "replay needs one writer, but client is \"per_player\"");
+    if group.replay && (group.client.has_players() || group.client.has_program()) {
+        return table
+            .refuse("replay", "replay needs one writer, but client has players or a program");
+    }
+    if group.client.has_program() {
+        if group.trace.is_some() || group.transfers_per_tick > 0 || group.live_unit_count > 0 {
+            return table.refuse(
+                "client",
+                "a program replaces trace, transfers_per_tick and live_unit_count",
+            );
+        }
+        table.check_value("ticks_per_s", group.ticks_per_s, 0.1..=100.0)?;
+        table.check_range(
+            "record_bytes",
+            group.record_bytes,
+            UNIT_BYTES as u32..=MAX_RECORD_BYTES as u32,
+        )?;
     }
     if group.transfers_per_tick > 0 {
         if group.trace.is_some() {

@@ -385,7 +385,10 @@ impl Handle {
         let now = context.environment.now;
         let standby =
             standby.map(|address| context.executors.insert_standby(now, assignment.lease, address));
-        self.membership.set_standby(standby);
+        if self.membership.set_standby(standby) {
+            let event = Event::Standby(self.get_standby().map(str::to_owned));
+            self.outcomes.emit_event(&mut context.environment, event);
+        }
     }
 
     fn leave_channel(&mut self, context: &mut Context, next: Channel) {

@@ -406,6 +406,7 @@ impl Workload {
                 return context.checker.revokes.remove_writer(self.process, id);
             }
             Event::Connection(_) => "client.connection_state",
+            Event::Standby(_) => "client.standby_changed",
             Event::Started(_) | Event::UpdatesDropped | Event::Replied { .. } => return,
         };
         context.increment_counter(counter);

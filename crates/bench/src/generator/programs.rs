@@ -1,0 +1,85 @@
+//! Counts the ticks that programs run, from what their clients receive.
+//!
+//! The executor skips a tick that is more than a period late, so each one that ran was on time.
+
+use anyhow::{Context, Result};
+use leasehold_checker::{ClientShape, Nanos, PLAYER_COUNT};
+use leasehold_client::{Client, Update};
+use leasehold_skirmish::MODULE;
+
+use super::Generator;
+use super::matches::MatchId;
+use crate::run::Run;
+
+#[derive(Default)]
+pub struct TimerProgress {
+    /// The sequence of the last ack or snapshot of a match's only writer.
+    sequence: Option<u64>,
+    /// The ticks that players have received, beyond those that were counted.
+    received_count: usize,
+}
+
+impl TimerProgress {
+    pub fn restart_at(&mut self, sequence: u64) {
+        self.sequence = Some(sequence);
+    }
+}
+
+/// Every shard may deploy, since repeating a deployment changes nothing.
+pub(super) async fn deploy_programs(run: &Run, client: &Client) -> Result<()> {
+    let groups = std::iter::zip(&run.plan.scenario.match_groups, &run.environment.signers.owners);
+    let owners = groups.filter(|(group, _)| group.client.has_program()).flat_map(|(_, keys)| keys);
+    let deployments =
+        owners.map(async |key| client.with_key(key.clone()).deploy_program(MODULE).await);
+    futures_util::future::try_join_all(deployments).await.context("cannot deploy the game")?;
+    Ok(())
+}
+
+impl Generator<'_> {
+    /// Counts the ticks that become due in the period of one input.
+    pub(super) fn schedule_timer_ticks(&mut self, id: MatchId, scheduled_at: Nanos) {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let group = &self.run.plan.scenario.match_groups[game.group as usize];
+        let due = game.scheduled_timer_ticks + (group.ticks_per_s / group.get_sends_per_s()) as f32;
+        game.scheduled_timer_ticks = due.fract();
+        if let Some(bucket) = self.output.get_measured_bucket(&self.run.plan.timeline, scheduled_at)
+        {
+            bucket.scheduled_ticks += due as u64;
+        }
+    }
+
+    /// With one writer, the sequences between two acks are ticks.
+    pub(super) fn count_ticks_before_ack(&mut self, id: MatchId, last_sequence: u64, count: u32) {
+        let session = self.matches.get_mut(&id).and_then(|game| game.session.as_mut());
+        let Some(session) = session.filter(|s| s.source.client == ClientShape::Program) else {
+            return;
+        };
+        let previous = session.timer.sequence.replace(last_sequence).unwrap_or(last_sequence);
+        let (tick_count, record_count) =
+            (last_sequence.saturating_sub(previous + u64::from(count)), session.records.len());
+        self.count_timer_ticks(tick_count, record_count);
+    }
+
+    /// A tick counts once every player has received it.
+    pub(super) fn handle_update(&mut self, id: MatchId, writer_index: usize, update: &Update) {
+        let Some(game) = self.matches.get_mut(&id) else { return };
+        let Some(session) = &mut game.session else { return };
+        let observed = &mut session.writers[writer_index].observed_sequence;
+        if update.sequence != std::mem::replace(observed, update.sequence.0) + 1 {
+            self.output.statistics.add_failure("a subscriber's updates skipped a sequence");
+        }
+        let received_count = session.timer.received_count + usize::from(update.writer.is_none());
+        session.timer.received_count = received_count % PLAYER_COUNT;
+        let (is_live, record_count) = (game.ended_at.is_none(), session.records.len());
+        if received_count == PLAYER_COUNT && is_live {
+            self.count_timer_ticks(1, record_count);
+        }
+    }
+
+    fn count_timer_ticks(&mut self, tick_count: u64, record_count: usize) {
+        if let Some(bucket) = self.output.get_measured_bucket(&self.run.plan.timeline, self.now) {
+            bucket.acknowledged_ticks += tick_count;
+            bucket.acknowledged_updates += tick_count * record_count as u64;
+        }
+    }
+}
