@@ -44,3 +44,24 @@ checkpoint changes nothing would fix only the reported case: one changed byte wo
 once a delegation has more than 8 KiB and more than 128 bytes per record. Below that, one buffer is faster, and a copy costs no more than twice what the
 transaction paid for. A finished delegation with such values stays for 40 blocks, so that a new one shares them instead of copying them twice through
 the record map. A snapshot stores each shared allocation once.
+
+## Measurements
+
+One run each, on a shared 32-core machine, with the `dev` profile.
+
+| 100 delegations of 8 x 65,000 bytes, each started 15 times | Backup | Memory of a ledger node |
+|---|---|---|
+| Before (release build) | 52 to 833 MB | 170 to 1,580 MiB |
+| After | 52 to 53 MB | 180 to 260 MiB, and 355 on one node |
+
+`LEASEHOLD_SOAK_SECONDS=600 cargo test -p leasehold --test system quotas::serves -- --nocapture` keeps one principal at a quota of 8 MiB and one executor
+at a capacity of 4 MiB, with 150 attempts per second to grow by 64 KiB. In 10 minutes 66,532 were refused. Other principals finished 745 matches, and
+none of their matches reverted.
+
+| At | The principal's usage | The executor's bytes | Largest ledger process | Executor process | Largest data directory |
+|---|---|---|---|---|---|
+| 1 minute | 9,026,437 | 4,129,208 | 141 MiB | 37 MiB | 25 MiB |
+| 10 minutes | 9,013,741 | 4,129,208 | 143 MiB | 37 MiB | 26 MiB |
+
+The usage is 7.6% above the quota, because direct writes and uncommitted growth used the same free bytes. A quota below 512 MiB can be passed by up to
+64 MiB in this way.

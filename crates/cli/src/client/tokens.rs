@@ -39,6 +39,9 @@ struct ScopeArguments {
     /// Delete these records.
     #[arg(long, value_name = "KEY", num_args = 1..)]
     delete: Vec<String>,
+    /// Release these keys from the delegation.
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    release: Vec<String>,
     /// Add to the integer at offset 0 of these records.
     #[arg(long, value_name = "KEY", num_args = 1..)]
     increase: Vec<String>,
@@ -71,6 +74,7 @@ impl ScopeArguments {
             (self.patch, Rule::patch as fn(KeySet) -> Rule),
             (self.put, Rule::put),
             (self.delete, Rule::delete),
+            (self.release, Rule::release),
             (self.increase, Rule::increase),
             (self.decrease, Rule::decrease),
         ];

@@ -1,9 +1,12 @@
 //! Output commit, promotion, detachment and attachment.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -333,4 +336,123 @@ fn discards_the_replica_of_a_candidate_that_was_never_attached() {
     assert_eq!(count_replicas(&cluster), 1);
     cluster.run_blocks(14);
     assert_eq!(count_replicas(&cluster), 0);
+}
+
+/// A match with an owned prefix, and the keys and values that were acknowledged to its writer.
+struct KeyedMatch {
+    cluster: Cluster,
+    assignment: Assignment,
+    primary: usize,
+    writer: Writer,
+    values: BTreeMap<String, Option<Vec<u8>>>,
+    added_keys: BTreeSet<String>,
+}
+
+impl KeyedMatch {
+    fn start() -> Self {
+        let mut cluster = Cluster::new(4);
+        let prefixes = KeyList::new(["unit/"]).unwrap();
+        let delegate = Delegate { has_standby: true, prefixes, ..create_delegate("m", 1) };
+        let Effect::Delegated { assignment, .. } = cluster.submit(Body::Delegate(delegate)) else {
+            panic!("expected Delegated");
+        };
+        cluster.run_blocks(2);
+        let primary = cluster.find_executor(assignment.lease);
+        let writer = cluster.open_channel(primary, create_open(assignment)).unwrap().0;
+        let (values, added_keys) = Default::default();
+        Self { cluster, assignment, primary, writer, values, added_keys }
+    }
+
+    fn is_locked(&self, key: &str) -> bool {
+        let query = Query::Records(KeyList::new([key]).unwrap());
+        match self.cluster.executors[0].state.answer_query(&query).unwrap() {
+            Answer::Records(records) => records.metadata[0].delegation.is_some(),
+            answer => panic!("expected Records, not {answer:?}"),
+        }
+    }
+
+    fn add_key(&mut self, key: String) {
+        if !self.is_locked(&key) {
+            let (keys, delegation) = (KeyList::new([&key]).unwrap(), self.assignment.number);
+            let (unlocked_keys, operations, refunds) = Default::default();
+            let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds };
+            // No time passes, so that a primary whose stream is held does not detach its standby.
+            let transaction = self.cluster.executors[0].sign_as_owner(Body::AddKeys(request));
+            self.cluster.seal_block(Some(&transaction)).unwrap().unwrap().result.unwrap();
+            self.added_keys.insert(key);
+        }
+    }
+
+    fn write_key(&mut self, key: String, value: Option<Vec<u8>>, is_released: bool) {
+        let (mut preamble, mut operations) = (KeyPreamble::default(), Vec::new());
+        let record = preamble.push_name(&key).unwrap();
+        preamble.releases.extend(is_released.then_some(record));
+        preamble.encode(&mut operations);
+        let put = value.as_deref().map(|value| Operation::Put { record, value });
+        put.unwrap_or(Operation::Delete { record }).encode(&mut operations);
+        drop(preamble);
+        let (number, operations) = (self.writer.count + 1, &operations);
+        let request = ExecutorRequest::Apply { channel: 0, number, operations };
+        self.cluster.executors[self.primary].send_requests(self.writer.connection, &[request]);
+        self.cluster.exchange_messages();
+        let responses =
+            self.cluster.executors[self.primary].receive_responses(self.writer.connection);
+        let is_held = key.starts_with("unit/") || self.added_keys.contains(&key);
+        assert_eq!(responses.iter().any(is_applied), is_held, "{key}: {responses:?}");
+        if is_held {
+            self.writer.count = number;
+            self.added_keys.retain(|added| !is_released || *added != key);
+            self.values.insert(key, value);
+        }
+    }
+
+    /// `missed_key` is added when the standby no longer receives the primary's entries.
+    fn replace_primary(&mut self, missed_key: Option<String>, is_killed_first: bool) {
+        self.cluster.holds_streams = true;
+        if is_killed_first {
+            self.cluster.kill_executor(self.primary);
+        }
+        missed_key.into_iter().for_each(|key| self.add_key(key));
+        self.cluster.kill_executor(self.primary);
+        self.cluster.holds_streams = false;
+        self.cluster.run_blocks(6);
+        assert!(self.cluster.get_group(self.assignment).standby.is_some());
+        let assignment = self.cluster.executors[0].get_info(self.assignment).assignment;
+        let claim = create_claim(1, self.cluster.executors[0].state.get_height().0 as u32);
+        let open = Open { writer: Some(claim), ..create_open(assignment) };
+        self.primary = self.cluster.find_executor(assignment.lease);
+        let writer = self.cluster.open_channel(self.primary, open).unwrap().0;
+        assert_eq!(writer.count, self.writer.count);
+        self.writer = writer;
+    }
+}
+
+#[test]
+fn keeps_additions_releases_and_created_keys_through_failovers() {
+    for seed in 0..200 {
+        println!("seed {seed}");
+        let (mut random, mut game) = (SmallRng::seed_from_u64(seed), KeyedMatch::start());
+        for step in 1..=45_u8 {
+            let index = random.random_range(0..3);
+            let (player, unit) = (format!("player/{index}"), format!("unit/{index}"));
+            let value = random.random_bool(0.7).then(|| vec![step]);
+            match random.random_range(0..7) {
+                _ if step % 20 == 0 => {
+                    game.replace_primary(random.random_bool(0.7).then_some(player), random.random())
+                }
+                0 | 1 => game.add_key(player),
+                2 | 3 => game.write_key(player, value, random.random()),
+                4 | 5 => game.write_key(unit, value, false),
+                _ => game.cluster.run_blocks(1),
+            }
+        }
+        game.cluster.run_blocks(3);
+        for (key, value) in &game.values {
+            assert_eq!(game.cluster.executors[0].read_value(key), *value, "{key}");
+        }
+        for key in (0..3).map(|index| format!("player/{index}")) {
+            assert_eq!(game.is_locked(&key), game.added_keys.contains(&key), "{key}");
+        }
+        assert_eq!(game.cluster.executors[0].get_info(game.assignment).end, None);
+    }
 }
