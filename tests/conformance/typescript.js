@@ -38,6 +38,10 @@ const CLIENT_COMMANDS = {
   write: async (...operations) => [await client.write(buildTransaction(operations))],
   read: async (...keys) => (await client.read(keys)).values.map(formatValue),
   held: async (key) => [(await client.read([key])).getHeldCredit(key)],
+  async placement(name) {
+    const { assignment, executor, standby } = await client.getDelegation(name);
+    return [assignment.number, executor, standby ?? "-"];
+  },
   async outcome(expectedName) {
     for await (const { name, outcome } of client.followOutcomes()) {
       if (name !== expectedName) continue;
@@ -54,6 +58,8 @@ const CLIENT_COMMANDS = {
       executor: options.executor,
       checkpointIntervalMs: Number(options.interval_ms ?? 1000),
       autoResume: "auto_resume" in options || undefined,
+      standby: "standby" in options,
+      reassign: "reassign" in options,
       replay: "replay" in options,
       subscribe: "subscribe" in options,
     });

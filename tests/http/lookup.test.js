@@ -1,6 +1,7 @@
 // The dashboard as someone in support uses it.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { Transaction } from "@leasehold/client";
 import { startFixture } from "./fixture.js";
@@ -50,6 +51,15 @@ test("shows a held credit and an integer", async () => {
   await game.finish();
   await page.waitForText("#lookup-result", "No delegation locks this record.");
   await page.waitForText('td[data-label="Value"]', "1,284");
+});
+
+test("shows the program, and the prefix that locks an absent record", async () => {
+  const module = await readFile(new URL("../../crates/skirmish/skirmish.wasm", import.meta.url));
+  const program = await client.deployProgram(module);
+  await client.delegate("program", { prefixes: ["unit/"], program, tickMs: 250 });
+  await page.lookUp("record", "unit/absent");
+  assert.equal(await getProperty("Program"), `${program}, with a tick every 250 ms`);
+  assert.equal(await getProperty("Owned prefixes"), "unit/ ");
 });
 
 test("pages through a prefix", async () => {

@@ -101,6 +101,9 @@ enum LeaseholdOperationKind
   LEASEHOLD_OPERATION_KIND_CREDIT,
   // Takes the key out of the delegation after the last operation.
   LEASEHOLD_OPERATION_KIND_RELEASE,
+  // The input for the delegation's program. The key is empty, and the transaction has no other
+  // operation. The notice `replied` carries the program's reply.
+  LEASEHOLD_OPERATION_KIND_CALL = 126,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -266,6 +269,12 @@ void leasehold_append_expect_version(struct LeaseholdValue *transaction,
                                      const char *version);
 
 void leasehold_append_expect_absent(struct LeaseholdValue *transaction, const char *key);
+
+// Takes `key` out of the delegation after the last operation. The commit unlocks it.
+void leasehold_append_release(struct LeaseholdValue *transaction, const char *key);
+
+// Passes `input` to the delegation's program. It must be the transaction's only operation.
+void leasehold_append_call(struct LeaseholdValue *transaction, const uint8_t *input, size_t length);
 
 struct LeaseholdValue *leasehold_create_boolean(bool boolean);
 

@@ -67,6 +67,14 @@ public sealed class Client(ClientOptions options) : IDisposable
     public async Task<IReadOnlyList<DelegationInfo>> ListDelegationsAsync(CancellationToken cancellation = default) =>
         Array.ConvertAll(await CallAsync<object[]>("list_delegations", null, cancellation).ConfigureAwait(false), item => new DelegationInfo((Fields)item));
 
+    /// <summary>Stores a WebAssembly program on the ledger, unless it is there already. Returns its hash.</summary>
+    public Task<string> DeployProgramAsync(byte[] module, CancellationToken cancellation = default) =>
+        CallAsync<string>("deploy_program", new() { ["module"] = module }, cancellation);
+
+    /// <summary>Removes a program that no delegation uses, which frees its quota.</summary>
+    public Task RemoveProgramAsync(string hash, CancellationToken cancellation = default) =>
+        CallAsync<object?>("remove_program", new() { ["hash"] = hash }, cancellation);
+
     /// <summary>Refuses every new name of this key's principal with the prefix, for good, which frees quota.</summary>
     public Task RetireNamesAsync(string prefix, CancellationToken cancellation = default) =>
         CallAsync<object?>("retire_names", new() { ["prefix"] = prefix }, cancellation);

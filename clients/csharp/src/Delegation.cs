@@ -41,12 +41,29 @@ public sealed class Delegation : IDisposable
     public Task<Applied> ApplyAsync(Transaction transaction, CancellationToken cancellation = default) =>
         SubmitAsync(transaction, null, cancellation);
 
+    /// <summary>Passes the input to the delegation's program, as a transaction. The result has its reply.</summary>
+    public Task<Applied> CallAsync(ReadOnlySpan<byte> input, CancellationToken cancellation = default) =>
+        ApplyAsync(Transaction.Call(input), cancellation);
+
+    /// <summary>Locks more keys in one ledger transaction, and completes once the executor has them.</summary>
+    public Task AddKeysAsync(
+        IEnumerable<string> keys, Transaction? transaction = null, IEnumerable<Payment>? fees = null, IEnumerable<Payment>? refunds = null,
+        CancellationToken cancellation = default) =>
+        driver.CallAsync<object?>(Id, "add_keys", new()
+        {
+            ["keys"] = keys,
+            ["transaction"] = transaction,
+            ["fees"] = fees?.Select(fee => fee.ToFields()),
+            ["refunds"] = refunds?.Select(refund => refund.ToFields()),
+        }, cancellation);
+
+    /// <summary>Takes the keys out of the delegation, and completes once they are writable on the ledger.</summary>
+    public Task<Committed> ReleaseKeysAsync(IEnumerable<string> keys, CancellationToken cancellation = default) =>
+        CommitAsync(keys.Aggregate(new Transaction(), (transaction, key) => transaction.Release(key)), null, cancellation);
+
     /// <summary>Applies a last transaction, stores the result in the outcome and hands the records back.</summary>
-    public async Task<Committed> FinishAsync(Transaction? transaction = null, byte[]? result = null, CancellationToken cancellation = default)
-    {
-        var applied = await SubmitAsync(transaction ?? new(), result ?? [], cancellation).ConfigureAwait(false);
-        return await WaitAsync(applied.Committed, cancellation).ConfigureAwait(false);
-    }
+    public Task<Committed> FinishAsync(Transaction? transaction = null, byte[]? result = null, CancellationToken cancellation = default) =>
+        CommitAsync(transaction ?? new(), result ?? [], cancellation);
 
     /// <summary>Requests a checkpoint of the submitted transactions ahead of the interval.</summary>
     public void RequestCheckpoint() => driver.Call(Id, "request_checkpoint");
@@ -113,6 +130,7 @@ public sealed class Delegation : IDisposable
     private HandleEvent? ApplyNotice(Fields notice)
     {
         var type = notice.Get<string>("type");
+        if (type == "replied") pending.SetReply(notice.Get<ulong>("number"), notice.Get<byte[]>("value"));
         if (notice.Get<Fields?>("state") is { } state) State = new State(state);
         return type switch
         {
@@ -129,6 +147,12 @@ public sealed class Delegation : IDisposable
 
     private async Task<State> CallForStateAsync(string method, CancellationToken cancellation) =>
         new(await driver.CallAsync<Fields>(Id, method, null, cancellation).ConfigureAwait(false));
+
+    private async Task<Committed> CommitAsync(Transaction transaction, byte[]? result, CancellationToken cancellation)
+    {
+        var applied = await SubmitAsync(transaction, result, cancellation).ConfigureAwait(false);
+        return await WaitAsync(applied.Committed, cancellation).ConfigureAwait(false);
+    }
 
     private Task<Applied> SubmitAsync(Transaction transaction, byte[]? result, CancellationToken cancellation)
     {

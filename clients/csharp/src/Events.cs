@@ -19,7 +19,7 @@ public sealed class UpdateEvent(State state, IReadOnlyList<string> changedKeys, 
 
     public IReadOnlyList<string> ChangedKeys { get; } = changedKeys;
 
-    /// <summary>The slot that submitted the transaction.</summary>
+    /// <summary>The slot that submitted the transaction, or null for a tick or added keys.</summary>
     public int? Writer { get; } = writer;
 }
 

@@ -88,6 +88,15 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>The keys to lock, absent ones too.</summary>
     public IReadOnlyList<string> Keys { get; set; } = [];
 
+    /// <summary>Locks every key under these, so that transactions can create and delete such records.</summary>
+    public IReadOnlyList<string> Prefixes { get; set; } = [];
+
+    /// <summary>The hash that <see cref="Client.DeployProgramAsync"/> returned.</summary>
+    public string? Program { get; set; }
+
+    /// <summary>The period of the program's timer. It has none by default.</summary>
+    public TimeSpan? TickPeriod { get; set; }
+
     /// <summary>Runs atomically with the lock. It may also name undelegated records, without locking them.</summary>
     public Transaction? Transaction { get; set; }
 
@@ -99,6 +108,12 @@ public sealed class DelegateOptions : HandleOptions
 
     /// <summary>The executor that must take the delegation. The least loaded by default.</summary>
     public string? Executor { get; set; }
+
+    /// <summary>Replicates the delegation to a second executor, so that the failure of one loses nothing.</summary>
+    public bool Standby { get; set; }
+
+    /// <summary>Has the ledger start a successor when the executor's lease expires, with no writer between.</summary>
+    public bool Reassign { get; set; }
 
     /// <summary>30 minutes by default.</summary>
     public TimeSpan? Duration { get; set; }
@@ -113,10 +128,15 @@ public sealed class DelegateOptions : HandleOptions
     {
         var fields = base.ToFields();
         fields["keys"] = Keys;
+        fields["prefixes"] = Prefixes;
+        fields["program"] = Program;
+        fields["tick_ms"] = TickPeriod;
         fields["transaction"] = Transaction;
         fields["fees"] = Fees.Select(fee => fee.ToFields());
         fields["refunds"] = Refunds.Select(refund => refund.ToFields());
         fields["executor"] = Executor;
+        fields["standby"] = Standby;
+        fields["reassign"] = Reassign;
         fields["duration_ms"] = Duration;
         fields["checkpoint_interval_ms"] = CheckpointInterval;
         fields["weight"] = Weight;

@@ -7,6 +7,7 @@ internal sealed class PendingTransactions
     {
         public readonly TaskCompletionSource<Applied> Applied = Driver.CreateSource<Applied>();
         public readonly TaskCompletionSource<Committed> Committed = Driver.CreateSource<Committed>();
+        public byte[]? Reply;
     }
 
     private readonly Dictionary<ulong, Entry> entries = [];
@@ -15,6 +16,11 @@ internal sealed class PendingTransactions
 
     public Task<Applied> AddTransaction(ulong number) => (entries[number] = new Entry()).Applied.Task;
 
+    public void SetReply(ulong number, byte[] reply)
+    {
+        if (entries.TryGetValue(number, out var entry)) entry.Reply = reply;
+    }
+
     public void MarkApplied(in NativeEvent applied)
     {
         var isExact = applied.IsSequenceExact != 0;
@@ -22,7 +28,7 @@ internal sealed class PendingTransactions
         {
             var sequence = applied.Sequence - (isExact ? applied.Last - number : 0);
             if (entries.TryGetValue(number, out var entry))
-                entry.Applied.TrySetResult(new Applied(applied.Delegation, sequence, isExact, entry.Committed.Task));
+                entry.Applied.TrySetResult(new Applied(applied.Delegation, sequence, isExact, entry.Reply, entry.Committed.Task));
         }
     }
 

@@ -7,6 +7,7 @@ namespace Leasehold;
 public abstract class RecordTable
 {
     private readonly Dictionary<string, int> indexes;
+    private readonly string[] prefixes;
     private readonly byte[]?[] values;
     private readonly string?[] versions;
 
@@ -17,27 +18,35 @@ public abstract class RecordTable
         versions = fields.GetList<string?>("versions");
         // A ledger checkpoint has no versions.
         Array.Resize(ref versions, values.Length);
-        indexes = [];
-        for (var index = 0; index < Keys.Count; index++) indexes[Keys[index]] = index;
+        indexes = CreateIndexes(Keys);
+        prefixes = fields.GetList<string>("prefixes");
     }
 
     /// <summary>Copies <paramref name="previous"/> with the changes of an update.</summary>
     private protected RecordTable(RecordTable previous, Fields update)
     {
-        (Keys, indexes, values, versions) = (previous.Keys, previous.indexes, [.. previous.values], [.. previous.versions]);
+        (Keys, indexes, prefixes, values, versions) = (previous.Keys, previous.indexes, previous.prefixes, [.. previous.values], [.. previous.versions]);
+        if (update.Get<object?>("keys") != null)
+        {
+            Keys = update.GetList<string>("keys");
+            indexes = CreateIndexes(Keys);
+            values = [.. Keys.Select(key => previous.indexes.TryGetValue(key, out var index) ? previous.values[index] : null)];
+            versions = [.. Keys.Select(key => previous.indexes.TryGetValue(key, out var index) ? previous.versions[index] : null)];
+        }
         var (changedKeys, changedValues) = (update.GetList<string>("changed_keys"), update.GetList<byte[]?>("values"));
         for (var position = 0; position < changedKeys.Length; position++)
         {
-            var index = GetIndex(changedKeys[position]);
+            if (!indexes.TryGetValue(changedKeys[position], out var index)) continue;
             values[index] = changedValues[position];
             versions[index] = values[index] == null ? null : update.Get<string>("version");
         }
     }
 
+    /// <summary>Of the keys under a delegation's prefixes, it has only those of present records.</summary>
     public IReadOnlyList<string> Keys { get; }
 
     /// <summary>Other states share the array, so do not change it.</summary>
-    public byte[]? GetValue(string key) => values[GetIndex(key)];
+    public byte[]? GetValue(string key) => IsAbsentUnderPrefix(key) ? null : values[GetIndex(key)];
 
     public string? GetText(string key) => GetValue(key) is { } value ? Encoding.UTF8.GetString(value) : null;
 
@@ -45,10 +54,20 @@ public abstract class RecordTable
     public ulong GetInteger(string key, int offset = 0) =>
         GetValue(key) is { } value ? BinaryPrimitives.ReadUInt64LittleEndian(value.AsSpan(offset)) : 0;
 
-    public string? GetVersion(string key) => versions[GetIndex(key)];
+    public string? GetVersion(string key) => IsAbsentUnderPrefix(key) ? null : versions[GetIndex(key)];
 
     private protected int GetIndex(string key) =>
         indexes.TryGetValue(key, out var index) ? index : throw new KeyNotFoundException($"Key \"{key}\" is not one of these records' keys.");
+
+    private static Dictionary<string, int> CreateIndexes(IReadOnlyList<string> keys)
+    {
+        var indexes = new Dictionary<string, int>(keys.Count);
+        for (var index = 0; index < keys.Count; index++) indexes[keys[index]] = index;
+        return indexes;
+    }
+
+    private bool IsAbsentUnderPrefix(string key) =>
+        !indexes.ContainsKey(key) && prefixes.Any(prefix => key.StartsWith(prefix, StringComparison.Ordinal));
 }
 
 /// <summary>Ledger records at one height.</summary>

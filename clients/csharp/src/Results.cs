@@ -1,7 +1,7 @@
 namespace Leasehold;
 
 /// <summary>A transaction that the executor applied. A revert can still roll it back.</summary>
-public readonly struct Applied(ulong delegation, ulong sequence, bool isSequenceExact, Task<Committed> committed)
+public readonly struct Applied(ulong delegation, ulong sequence, bool isSequenceExact, byte[]? reply, Task<Committed> committed)
 {
     public ulong Delegation { get; } = delegation;
 
@@ -9,6 +9,9 @@ public readonly struct Applied(ulong delegation, ulong sequence, bool isSequence
 
     /// <summary>False if the acknowledgement was lost, so that the sequence is only an upper bound.</summary>
     public bool IsSequenceExact { get; } = isSequenceExact;
+
+    /// <summary>What the program replied to a call. Null without a reply, or if the acknowledgement was lost.</summary>
+    public byte[]? Reply { get; } = reply;
 
     /// <summary>Completes when the ledger has the transaction, or fails with <c>rolled_back</c>.</summary>
     public Task<Committed> Committed { get; } = committed;
@@ -36,6 +39,9 @@ public sealed class DelegationInfo(Fields details)
 
     public string Executor => Details.Get<string>("executor");
 
+    /// <summary>The attached standby. While it is null, a failure of the executor rolls back.</summary>
+    public string? Standby => Details.Get<string?>("standby");
+
     public ulong CommittedSequence => Details.Get<ulong>("committed_sequence");
 
     public bool IsActive => End == null;
@@ -43,7 +49,7 @@ public sealed class DelegationInfo(Fields details)
     /// <summary>True if no final checkpoint arrived, so that uncommitted transactions were rolled back.</summary>
     public bool IsReverted => End?.Get<bool>("is_reverted") ?? false;
 
-    /// <summary><c>finished</c>, <c>timed_out</c>, <c>moved</c>, <c>revoked</c>, <c>lease_expired</c>, or null while active.</summary>
+    /// <summary><c>finished</c>, <c>timed_out</c>, <c>moved</c>, <c>revoked</c>, <c>lease_expired</c>, <c>program_failed</c>, or null while active.</summary>
     public string? EndReason => End?.Get<string>("reason");
 
     private Fields? End => Details.Get<Fields?>("end");

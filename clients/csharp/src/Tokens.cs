@@ -31,6 +31,8 @@ public sealed class TokenRule
 
     public static TokenRule Delete(KeySet keys) => new("delete", keys);
 
+    public static TokenRule Release(KeySet keys) => new("release", keys);
+
     public static TokenRule Increase(KeySet keys, int offset = 0) => new("increase", keys, ("offset", offset));
 
     public static TokenRule Decrease(KeySet keys, int offset = 0) => new("decrease", keys, ("offset", offset));
@@ -44,6 +46,9 @@ public sealed class TokenRule
 public sealed class TokenOptions(params TokenRule[] rules)
 {
     public bool MayFinish { get; set; }
+
+    /// <summary>Allows inputs to the delegation's program.</summary>
+    public bool MayCall { get; set; }
 
     /// <summary>The total size to which the holder may grow its records. 16 KiB by default.</summary>
     public int? MaxBytes { get; set; }
@@ -62,6 +67,7 @@ public sealed class TokenOptions(params TokenRule[] rules)
         ["slot"] = slot,
         ["rules"] = rules.Select(rule => rule.Fields),
         ["may_finish"] = MayFinish,
+        ["may_call"] = MayCall,
         ["max_bytes"] = MaxBytes,
         ["transactions_per_second"] = TransactionsPerSecond,
         ["bytes_per_second"] = BytesPerSecond,

@@ -10,7 +10,7 @@ namespace Leasehold;
 public sealed class Transaction
 {
     /// <summary><c>LeaseholdOperationKind</c>.</summary>
-    private enum Kind : byte { Patch, Put, Delete, Add, Transfer, ExpectValue, ExpectVersion, ExpectAbsent, Credit }
+    private enum Kind : byte { Patch, Put, Delete, Add, Transfer, ExpectValue, ExpectVersion, ExpectAbsent, Credit, Release, Call = 0x7e }
 
     /// <summary>The kind, the offset, the value's length and the key's length.</summary>
     private const int HeaderBytes = 13;
@@ -18,6 +18,9 @@ public sealed class Transaction
     private readonly ArrayBufferWriter<byte> buffer = new();
 
     internal ReadOnlySpan<byte> Encoding => buffer.WrittenSpan;
+
+    /// <summary>An input for the delegation's program. It takes no other operation.</summary>
+    public static Transaction Call(ReadOnlySpan<byte> input) => new Transaction().Append(Kind.Call, "", 0, input);
 
     /// <summary>Removes the operations and keeps the allocation. A submitted transaction was copied.</summary>
     public Transaction Clear()
@@ -64,6 +67,9 @@ public sealed class Transaction
         Values.StrictUtf8.GetBytes(target, value[8..]);
         return Append(Kind.Credit, source, 0, value);
     }
+
+    /// <summary>Takes the key out of the delegation after the last operation. The commit unlocks it.</summary>
+    public Transaction Release(string key) => Append(Kind.Release, key, 0, default);
 
     public Transaction ExpectValue(string key, ReadOnlySpan<byte> value) => Append(Kind.ExpectValue, key, 0, value);
 

@@ -7,7 +7,7 @@ import { RefusedError } from "./errors.js";
 import { Handle } from "./handle.js";
 import type { ClientOptions, DelegateOptions, HandleOptions } from "./options.js";
 import { Records, type RecordsFields } from "./records.js";
-import { Transaction } from "./transaction.js";
+import { toBytes, Transaction } from "./transaction.js";
 import type { DelegationInfo, LeaseInfo, OutcomeEntry, Receipt } from "./types.js";
 
 /** Conflicting updates spread their next attempts over about one block. */
@@ -159,6 +159,16 @@ export class Client {
 
   listLeases(): Promise<readonly LeaseInfo[]> {
     return this.#call("list_leases");
+  }
+
+  /** Stores a WebAssembly program on the ledger, unless it is there already. Returns its hash. */
+  async deployProgram(module: Uint8Array): Promise<string> {
+    return this.#call("deploy_program", { module: toBytes(module) });
+  }
+
+  /** Removes a program that no delegation uses, which frees its quota. */
+  async removeProgram(hash: string): Promise<void> {
+    await this.#call("remove_program", { hash });
   }
 
   /** Refuses every new name of this key's principal with `prefix`, for good, which frees quota. */

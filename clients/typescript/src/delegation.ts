@@ -1,7 +1,7 @@
 /** The application's view of a delegation. */
 
 import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
-import type { TokenOptions } from "./options.js";
+import type { LockOptions, TokenOptions } from "./options.js";
 import { State, type StateFields } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
 import type { Applied, Assignment, Committed } from "./types.js";
@@ -50,6 +50,26 @@ export class Delegation {
    */
   async apply(transaction: Transaction): Promise<Applied> {
     return this.#handle.submit(transaction.getEncoding());
+  }
+
+  /** Passes `input` to the delegation's program, as a transaction. The result has its `reply`. */
+  async call(input: Value): Promise<Applied> {
+    return this.apply(Transaction.call(input));
+  }
+
+  /** Locks more keys in one ledger transaction, and resolves once the executor has them. */
+  async addKeys(keys: readonly string[], options: LockOptions = {}): Promise<void> {
+    await this.#call("add_keys", {
+      ...options,
+      keys,
+      transaction: options.transaction?.getEncoding(),
+    });
+  }
+
+  /** Takes `keys` out of the delegation, and resolves once they are writable on the ledger. */
+  async releaseKeys(keys: readonly string[]): Promise<Committed> {
+    const transaction = keys.reduce((partial, key) => partial.release(key), new Transaction());
+    return (await this.apply(transaction)).committed;
   }
 
   /** Applies a last transaction, stores `result` in the outcome and hands the records back. */

@@ -16,7 +16,7 @@ export type HandleEvent =
   | { type: "connection"; connectionState: ConnectionState }
   /** The executor granted a channel: the first, on a successor, or after a lost connection. */
   | { type: "opened"; state: State }
-  /** A transaction of any writer, for a subscribed handle. `writer` is that writer's slot. */
+  /** A transaction of any writer, for a subscribed handle. `writer` is its slot, or null for a tick or added keys. */
   | { type: "update"; state: State; changedKeys: readonly string[]; writer: number | null }
   /** The handle refuses transactions until `acknowledgeRollback`. */
   | { type: "rolled_back"; state: State }
@@ -31,12 +31,14 @@ type Notice =
   | { type: "opened" | "rolled_back" | "state_replaced"; state: StateFields }
   | { type: "connection"; connectionState: ConnectionState }
   | ({ type: "update"; writer: number | null } & Changes)
+  | { type: "replied"; number: number; value: Uint8Array }
   | { type: "replayed"; first: number; last: number; delegation: number }
   | { type: "closed"; reason: ErrorFields };
 
 interface PendingTransaction {
   applied: Deferred<Applied>;
   committed: Deferred<Committed>;
+  reply: Uint8Array | null;
 }
 
 /** A closed handle still answers calls, so the core keeps it until the application drops it. */
@@ -62,7 +64,7 @@ export class Handle implements HandleListener {
   submit(operations: Uint8Array, result?: Uint8Array): Promise<Applied> {
     const number = this.driver.submit(this.id, operations, result);
     const applied = createDeferred<Applied>();
-    this.#pending.set(number, { applied, committed: createDeferred() });
+    this.#pending.set(number, { applied, committed: createDeferred(), reply: null });
     return applied.promise;
   }
 
@@ -79,6 +81,7 @@ export class Handle implements HandleListener {
         delegation,
         sequence: lastSequence - (isSequenceExact ? last - number : 0),
         isSequenceExact,
+        reply: pending.reply,
         committed: pending.committed.promise,
       });
     }
@@ -119,6 +122,11 @@ export class Handle implements HandleListener {
         const { changedKeys, writer } = notice;
         this.state = this.state.applyChanges(notice);
         this.#emitEvent({ type: "update", state: this.state, changedKeys, writer });
+        break;
+      }
+      case "replied": {
+        const pending = this.#pending.get(notice.number);
+        if (pending) pending.reply = notice.value;
         break;
       }
       case "replayed": {

@@ -37,16 +37,30 @@ export interface Payment {
   amount: bigint | number;
 }
 
-export interface DelegateOptions extends HandleOptions {
-  keys: readonly string[];
+/** What happens on the ledger together with the locking of keys. */
+export interface LockOptions {
   /** Runs atomically with the lock. It may also name undelegated records, without locking them. */
   transaction?: Transaction;
   /** Paid with the lock, and returned if the delegation times out or is abandoned. */
   fees?: readonly Payment[];
   /** Paid from locked records, once, if the delegation times out or is abandoned. */
   refunds?: readonly Payment[];
+}
+
+export interface DelegateOptions extends HandleOptions, LockOptions {
+  keys?: readonly string[];
+  /** Locks every key under these, so that transactions can create and delete such records. */
+  prefixes?: readonly string[];
+  /** The hash that `deployProgram` returned. */
+  program?: string;
+  /** The period of the program's timer. It has none by default. */
+  tickMs?: number;
   /** The executor that must take the delegation. The least loaded by default. */
   executor?: string;
+  /** Replicates the delegation to a second executor, so that the failure of one loses nothing. */
+  standby?: boolean;
+  /** Has the ledger start a successor when the executor's lease expires, with no writer between. */
+  reassign?: boolean;
   /** 30 minutes by default. */
   durationMs?: number;
   /** 1 s by default. */
@@ -64,7 +78,7 @@ export interface KeySet {
 /** One kind of change that a token allows on some records. An offset is 0 by default. */
 export type TokenRule = KeySet &
   (
-    | { allow: "put" | "delete" }
+    | { allow: "put" | "delete" | "release" }
     /** The bytes from `start` to before `end`. All of them by default. */
     | { allow: "patch"; start?: number; end?: number }
     /** An `add` in one direction. */
@@ -80,6 +94,8 @@ export interface TokenOptions {
   keys?: readonly string[];
   operations?: readonly ("patch" | "put" | "delete" | "add")[];
   mayFinish?: boolean;
+  /** Allows inputs to the delegation's program. */
+  mayCall?: boolean;
   /** The total size to which the holder may grow its records. 16 KiB by default. */
   maxBytes?: number;
   /** 250 by default. Transactions beyond a rate wait in the holder's handle. */

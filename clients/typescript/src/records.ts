@@ -18,6 +18,7 @@ export interface RecordsFields extends TableFields {
 export interface StateFields extends TableFields {
   delegation: number;
   sequence: number;
+  prefixes: readonly string[];
 }
 
 /** Successive states share their array of keys, and so one index. */
@@ -37,15 +38,19 @@ abstract class RecordTable {
 
   /** Throws if `key` is not one of `keys`. */
   getIndex(key: string): number {
+    const index = this.findIndex(key);
+    if (index === undefined)
+      throw createInvalidError(`key ${JSON.stringify(key)} is not one of these records' keys`);
+    return index;
+  }
+
+  findIndex(key: string): number | undefined {
     let indexes = keyIndexes.get(this.keys);
     if (!indexes) {
       indexes = new Map(this.keys.map((candidate, index) => [candidate, index]));
       keyIndexes.set(this.keys, indexes);
     }
-    const index = indexes.get(key);
-    if (index === undefined)
-      throw createInvalidError(`key ${JSON.stringify(key)} is not one of these records' keys`);
-    return index;
+    return indexes.get(key);
   }
 
   getValue(key: string): Uint8Array | null {
@@ -93,34 +98,51 @@ export class Records extends RecordTable {
   }
 }
 
-/** The records that one transaction changed, with their new values. */
+/** The records that one update changed, with their new values. */
 export interface Changes {
   sequence: number;
   /** The version that all of them have now. */
   version: string;
   changedKeys: readonly string[];
   values: readonly (Uint8Array | null)[];
+  /** The keys of the new state, or null if they are the same. */
+  keys: readonly string[] | null;
 }
 
 /** All records of a delegation at one sequence. A ledger checkpoint has no versions. */
 export class State extends RecordTable {
   readonly delegation: number;
   readonly sequence: number;
+  /** The prefixes that the delegation owns. `keys` has only the present records under them. */
+  readonly prefixes: readonly string[];
 
   constructor(fields: StateFields) {
     super(fields);
     this.delegation = fields.delegation;
     this.sequence = fields.sequence;
+    this.prefixes = fields.prefixes;
+  }
+
+  override getValue(key: string): Uint8Array | null {
+    const isOwned = this.prefixes.some((prefix) => key.startsWith(prefix));
+    return isOwned && this.findIndex(key) === undefined ? null : super.getValue(key);
   }
 
   /** Returns the next state. This one stays as it is. */
-  applyChanges({ sequence, version, changedKeys, values: changedValues }: Changes): State {
-    const [values, versions] = [[...this.values], [...this.versions]];
-    changedKeys.forEach((key, position) => {
-      const index = this.getIndex(key);
-      values[index] = changedValues[position] ?? null;
-      versions[index] = values[index] && version;
+  applyChanges(changes: Changes): State {
+    const keys = changes.keys ?? this.keys;
+    const copyColumn = <T>(column: readonly (T | null)[]): (T | null)[] =>
+      changes.keys?.map((key) => column[this.findIndex(key) ?? -1] ?? null) ?? [...column];
+    const [values, versions] = [copyColumn(this.values), copyColumn(this.versions)];
+    const { delegation, prefixes } = this;
+    const { sequence } = changes;
+    const next = new State({ delegation, prefixes, sequence, keys, values, versions });
+    changes.changedKeys.forEach((key, position) => {
+      const index = next.findIndex(key);
+      if (index === undefined) return;
+      values[index] = changes.values[position] ?? null;
+      versions[index] = values[index] && changes.version;
     });
-    return new State({ delegation: this.delegation, sequence, keys: this.keys, values, versions });
+    return next;
   }
 }

@@ -18,6 +18,8 @@ const enum OperationKind {
   ExpectVersion,
   ExpectAbsent,
   Credit,
+  Release,
+  Call = 0x7e,
 }
 
 /** The kind, the offset, the value's length and the key's length. */
@@ -84,6 +86,11 @@ export class Transaction {
   /** Stays set if an operation's arguments were refused, so that the rest is never sent without it. */
   #isIncomplete = false;
 
+  /** An input for the delegation's program. It takes no other operation. */
+  static call(input: Value): Transaction {
+    return new Transaction().#append(OperationKind.Call, "", 0, toBytes(input));
+  }
+
   put(key: string, value: Value): this {
     return this.#beginOperation().#append(OperationKind.Put, key, 0, toBytes(value));
   }
@@ -132,6 +139,11 @@ export class Transaction {
     const value = encodeInteger(amount, false, targetKey.length);
     value.set(targetKey, 8);
     return this.#append(OperationKind.Credit, source, 0, value);
+  }
+
+  /** Takes `key` out of the delegation after the last operation. The commit unlocks it. */
+  release(key: string): this {
+    return this.#beginOperation().#append(OperationKind.Release, key, 0, NO_BYTES);
   }
 
   expectValue(key: string, value: Value): this {

@@ -31,6 +31,8 @@ export type Refusal = Variants<{
   quota_exceeded: { subject: string; size: number; limit: number };
   chain_mismatch: string;
   height_not_reached: { position: number; end: number };
+  program_rejected: string;
+  program_trapped: string;
   name_used: { name: string; reason: string };
 }>;
 
@@ -61,6 +63,7 @@ export type Outcome = Variants<{
     closed: null;
     not_resumed: null;
     reclaimed: null;
+    program_failed: string;
     keys_changed: readonly string[];
   }>;
 }>;
@@ -69,7 +72,7 @@ export interface DelegationEnd {
   height: number;
   /** True if no final checkpoint arrived, so that uncommitted transactions were rolled back. */
   isReverted: boolean;
-  reason: "finished" | "timed_out" | "moved" | "revoked" | "lease_expired";
+  reason: "finished" | "timed_out" | "moved" | "revoked" | "lease_expired" | "program_failed";
   continuation: Variants<{ resumable: null; successor: Assignment; terminal: Outcome }>;
 }
 
@@ -77,8 +80,19 @@ export interface DelegationInfo {
   assignment: Assignment;
   name: string;
   owner: number;
+  /** After a failover, the former standby. */
   executor: string;
-  terms: { endHeight: number; checkpointIntervalMs: number; weight: number; closedSlots: bigint };
+  /** The attached standby. While it is null, a failure of the executor rolls back. */
+  standby: string | null;
+  /** It has reverted, and its records stay locked while the ledger reassigns it. */
+  isReserved: boolean;
+  terms: {
+    endHeight: number;
+    checkpointIntervalMs: number;
+    weight: number;
+    closedSlots: bigint;
+    program: { hash: string; tickMs: number | null } | null;
+  };
   revokeHeight: number | null;
   committedSequence: number;
   committedHeight: number;
@@ -92,6 +106,7 @@ export interface DelegationInfo {
   end: DelegationEnd | null;
   /** Null if they were not requested, or are no longer retained. */
   keys: readonly string[] | null;
+  prefixes: readonly string[] | null;
 }
 
 export interface OutcomeEntry {
@@ -144,6 +159,8 @@ export interface Applied {
   sequence: number;
   /** False if the acknowledgement was lost, so that `sequence` is only an upper bound. */
   isSequenceExact: boolean;
+  /** What the program replied to a call. Null without a reply, or if the acknowledgement was lost. */
+  reply: Uint8Array | null;
   /** Resolves when the ledger has the transaction, or rejects with `RolledBackError`. */
   committed: Promise<Committed>;
 }

@@ -53,6 +53,11 @@ impl Adapter {
                 .map(|record| record.held_credit)
                 .sum::<u64>()
                 .to_string()),
+            ["placement", name] => {
+                let info = client.get_delegation_by_name(name).await?;
+                let standby = info.standby.as_deref().unwrap_or("-");
+                Ok(format!("{} {} {standby}", info.assignment.number, info.executor))
+            }
             ["outcome", name] => {
                 let mut feed = client.follow_outcomes(None, None);
                 loop {
@@ -82,6 +87,8 @@ impl Adapter {
                             builder.fee(words[0], words[1], parse_word(words[2]))
                         }
                         ("auto_resume", _) => builder.auto_resume(true),
+                        ("standby", _) => builder.standby(true),
+                        ("reassign", _) => builder.reassign(true),
                         ("replay", _) => builder.replay(true),
                         ("subscribe", _) => builder.subscribe(),
                         _ => panic!("the option {option} is unknown"),

@@ -29,6 +29,9 @@ async Task<object> RunCommandAsync(string[] words)
             return FormatValues(await client.ReadAsync(keys));
         case ["held", var key]:
             return (await client.ReadAsync([key])).GetHeldCredit(key);
+        case ["placement", var name]:
+            var info = await client.GetDelegationAsync(name);
+            return $"{info.Number} {info.Executor} {info.Standby ?? "-"}";
         case ["outcome", var name]:
             await foreach (var entry in client.FollowOutcomesAsync())
                 if (entry.Name == name) return $"{entry.Outcome} {(entry.Result is { } result ? FormatValue(result) : "")}";
@@ -43,6 +46,8 @@ async Task<object> RunCommandAsync(string[] words)
                 Executor = options.GetValueOrDefault("executor"),
                 CheckpointInterval = TimeSpan.FromMilliseconds(int.Parse(options.GetValueOrDefault("interval_ms", "1000"))),
                 AutoResume = options.ContainsKey("auto_resume") ? true : null,
+                Standby = options.ContainsKey("standby"),
+                Reassign = options.ContainsKey("reassign"),
                 Replay = options.ContainsKey("replay"),
                 Subscribe = options.ContainsKey("subscribe"),
             })).Number;

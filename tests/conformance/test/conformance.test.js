@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { DevCluster } from "@leasehold/client/node";
 import { BINARY, SDKS, startAdapter } from "../adapters.js";
 
@@ -157,6 +158,34 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
       assert.equal(await run(`apply game add:${key}:5`), "2");
       assert.equal(await guest("event spectator rolled_back"), kept);
       assert.equal(await guest("state spectator"), `2 ${toInteger(6)}`);
+    });
+
+    addCase(
+      `${sdk} fails over to a standby with its player, and loses nothing`,
+      async (context) => {
+        const [run, guest] = [await startOwner(context, sdk), await startGuest(context, sdk)];
+        const [key, board] = [`${sdk}/failover`, `${sdk}/failover/board`];
+        const options = `executor=executor-1,${NO_CHECKPOINTS},standby`;
+        const number = await run(`delegate game ${key} ${key},${board} ${options}`);
+        while ((await run(`placement ${key}`)) !== `${number} executor-1 executor-2`)
+          await sleep(100);
+        await guest(`join player ${await run(`token game 1 ${board}`)}`);
+        await run(`apply game add:${key}:1`);
+        await waitForKill();
+        assert.equal(await guest(`apply player put:${board}:moved`), "2");
+        await run("commit game");
+        assert.equal(await run("state game"), `2 ${toInteger(1)} ${toHex("moved")}`);
+        assert.equal(await run(`placement ${key}`), `${number} executor-2 -`);
+      },
+    );
+
+    addCase(`${sdk} follows the successor that the ledger assigns`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/reassign`];
+      await startMatch(run, key, "reassign");
+      await waitForKill();
+      assert.equal(await run("event game rolled_back"), `1 ${toInteger(1)}`);
+      await run("acknowledge game");
+      assert.equal(await run(`apply game add:${key}:1`), "2");
     });
 
     addCase(`${sdk} replays what was not committed`, async (context) => {

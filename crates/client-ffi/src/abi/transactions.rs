@@ -150,3 +150,24 @@ pub unsafe extern "C" fn leasehold_append_expect_absent(
     // SAFETY: the contract of the `abi` module.
     unsafe { append(transaction, OperationKind::ExpectAbsent, key, 0, &[]) }
 }
+
+/// Takes `key` out of the delegation after the last operation. The commit unlocks it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn leasehold_append_release(
+    transaction: Option<&mut Value>,
+    key: *const c_char,
+) {
+    // SAFETY: the contract of the `abi` module.
+    unsafe { append(transaction, OperationKind::Release, key, 0, &[]) }
+}
+
+/// Passes `input` to the delegation's program. It must be the transaction's only operation.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn leasehold_append_call(
+    transaction: Option<&mut Value>,
+    input: *const u8,
+    length: usize,
+) {
+    // SAFETY: the contract of the `abi` module.
+    unsafe { append(transaction, OperationKind::Call, c"".as_ptr(), 0, to_slice(input, length)) }
+}

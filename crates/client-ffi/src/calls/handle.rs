@@ -2,6 +2,7 @@
 
 use leasehold_client::{Delegation, Result, TokenOptions};
 
+use super::open::Payment;
 use super::token::read_token_options;
 use super::{Call, to_call};
 use crate::arguments::Arguments;
@@ -26,6 +27,12 @@ pub fn create_handle_call(
             let mut builder = handle.add_keys(arguments.take::<Vec<String>>("keys")?);
             if let Some(transaction) = arguments.take("transaction")? {
                 builder = builder.transaction(transaction);
+            }
+            for Payment { source, target, amount } in arguments.take_or("fees", Vec::new())? {
+                builder = builder.fee(source, target, amount);
+            }
+            for Payment { source, target, amount } in arguments.take_or("refunds", Vec::new())? {
+                builder = builder.refund(source, target, amount);
             }
             to_call(builder.into_future())
         }

@@ -43,6 +43,8 @@ impl ToValue for protocol::Error {
             | Self::Invalid(text)
             | Self::Unauthorized(text)
             | Self::NotFound(text)
+            | Self::ProgramRejected(text)
+            | Self::ProgramTrapped(text)
             | Self::Unavailable(text) => text.to_value(),
             Self::TooLarge { subject, size, limit } => map! { subject, size, limit },
             Self::Delegated { key, delegation } => map! { key, delegation },

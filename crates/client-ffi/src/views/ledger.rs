@@ -39,7 +39,11 @@ convert_structs! {
 impl ToValue for Terms {
     fn to_value(&self) -> Value {
         let Self { end_height, checkpoint_interval_ms, weight, closed_slots, .. } = self;
-        map! { end_height, checkpoint_interval_ms, weight, closed_slots: Value::Amount(*closed_slots) }
+        let closed_slots = Value::Amount(*closed_slots);
+        let program = (self.program).map(
+            |program| map! { hash: program.hash.to_string(), tick_ms: program.tick_period_ms },
+        );
+        map! { end_height, checkpoint_interval_ms, weight, closed_slots, program }
     }
 }
 

@@ -89,6 +89,13 @@ function describeDelegation(context, delegation) {
     ["State", describeState(delegation)],
     ["Executor", delegation.executor],
     ["Standby", describeStandby(delegation)],
+    delegation.program !== undefined && [
+      "Program",
+      [
+        createElement("code", {}, delegation.program),
+        delegation.tick_period_ms ? `, with a tick every ${delegation.tick_period_ms} ms` : "",
+      ],
+    ],
     delegation.reassign && ["After a failure", "the ledger reassigns it"],
     ["Started", formatHeight(delegation.start_height)],
     endedHeight === null
@@ -103,7 +110,13 @@ function describeDelegation(context, delegation) {
     successor !== null && ["Successor", createDelegationLink(successor)],
     outcome !== null && [
       "Outcome",
-      [outcome.kind, outcome.cause].filter(Boolean).map(formatName).join(": "),
+      [formatName(outcome.kind), outcome.cause && formatName(outcome.cause), outcome.message]
+        .filter(Boolean)
+        .join(": "),
+    ],
+    delegation.prefixes?.length > 0 && [
+      "Owned prefixes",
+      delegation.prefixes.map((prefix) => [createLink({ prefix }, createKey(prefix)), " "]),
     ],
     keys !== null && [
       "Keys",
