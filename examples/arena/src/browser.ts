@@ -1,169 +1,161 @@
-/** The page. It has no key: it plays with a token and reads the ledger like any spectator. */
+/** The page. It has no key: it reads the ledger, and sends commands to the executor with a token. */
 
 import {
   Client,
   EndedError,
   LeaseholdError,
-  RolledBackError,
-  Transaction,
   type ClientOptions,
   type Delegation,
   type HandleEvent,
-  type Records,
-  type State,
 } from "@leasehold/client";
-import { COLUMN_COUNT, KEYS, MATCH_KEYS, movePosition, ROW_COUNT } from "./rules.js";
+import {
+  Command,
+  decodeWorld,
+  describeOutcome,
+  getMatchPrefix,
+  getWalletKey,
+  SWORD_KEY,
+  type Session,
+} from "./records.js";
+import {
+  EMPTY_WORLD,
+  findElement,
+  formatTicks,
+  liveBoard,
+  renderPage,
+  showNotice,
+  type Model,
+} from "./view.js";
 
-const MAX_NOTICES = 50;
-const RETRY_DELAY_MS = 1000;
-const STEPS = new Map<string, [number, number]>([
-  ["ArrowLeft", [-1, 0]],
-  ["ArrowRight", [1, 0]],
-  ["ArrowUp", [0, -1]],
-  ["ArrowDown", [0, 1]],
-]);
+const LEDGER_POLL_INTERVAL_MS = 400;
 
-function findElement(selector: string): HTMLElement {
-  const element = document.querySelector<HTMLElement>(selector);
-  if (!element) throw new Error(`the page has no ${selector}`);
-  return element;
+/** Each tab is its own player, and stays that player across a reload. */
+async function requestAction(action: string): Promise<Session> {
+  const headers = { authorization: sessionStorage.getItem("secret") ?? "" };
+  const response = await fetch(action, { method: "POST", headers });
+  const body = (await response.json()) as Session & { error: string };
+  if (!response.ok) throw new Error(body.error);
+  sessionStorage.setItem("secret", body.secret);
+  return body;
 }
 
-function addNotice(text: string, kind = "info"): void {
-  const list = findElement("#notices");
-  list.prepend(Object.assign(document.createElement("li"), { textContent: text, className: kind }));
-  list.children[MAX_NOTICES]?.remove();
-}
+const client = new Client((await (await fetch("settings")).json()) as ClientOptions);
+const model: Model = {
+  session: await requestAction("session"),
+  live: EMPTY_WORLD,
+  committed: EMPTY_WORLD,
+  isConnected: false,
+  pendingActions: new Set(),
+};
+let handle: Delegation | undefined;
+/** The match on the boards, which stays there after its end. */
+let matchName: string | undefined;
 
-function showError(error: unknown): void {
-  const hadNoEffect = error instanceof LeaseholdError && error.code !== "outcome_unknown";
-  addNotice(`${hadNoEffect ? "Refused" : "Error"}: ${(error as Error).message}`, "warning");
-}
-
-async function callServer<T>(path: string): Promise<T> {
-  const { result, error, code } = (await (await fetch(path, { method: "POST" })).json()) as {
-    result: T;
-    error?: string;
-    code?: string;
-  };
-  if (error !== undefined)
-    throw code === undefined ? new Error(error) : new LeaseholdError(code, error);
-  return result;
-}
-
-function renderPanel(panel: string, records: Records | State, caption: string): void {
-  for (const name of ["player", "bot", "coin"] as const) {
-    const position = records.getValue(KEYS[name]);
-    const piece = findElement(`${panel} .${name}`);
-    const [column = 0, row = 0] = position ?? [];
-    piece.hidden = !position;
-    piece.dataset.position = [column, row].join();
-    piece.style.left = `${String((100 * column) / COLUMN_COUNT)}%`;
-    piece.style.top = `${String((100 * row) / ROW_COUNT)}%`;
+async function joinMatch({ name, token }: NonNullable<Session["match"]>): Promise<void> {
+  matchName = name;
+  Object.assign(model, {
+    live: EMPTY_WORLD,
+    committed: EMPTY_WORLD,
+    executor: undefined,
+    isConnected: false,
+  });
+  showNotice("");
+  try {
+    handle = await client.join(token, { subscribe: true });
+  } catch (error) {
+    handleEvent({ type: "closed", reason: error as Error });
+    return;
   }
-  for (const name of ["playerScore", "botScore", "playerWallet", "botWallet", "pool"] as const) {
-    findElement(`${panel} .${name}`).textContent = String(records.getInteger(KEYS[name]));
-  }
-  findElement(`${panel} .sword`).textContent = records.getText(KEYS.sword);
-  findElement(`${panel} .caption`).textContent = caption;
+  handle.addListener(handleEvent);
+  model.isConnected = true;
+  handleEvent({ type: "opened", state: handle.state });
 }
-
-for (const panel of ["#live", "#ledger"])
-  findElement(panel).append((findElement("#panel") as HTMLTemplateElement).content.cloneNode(true));
-const client = new Client(await callServer<ClientOptions>("/settings"));
-let match: Delegation | undefined;
 
 function handleEvent(event: HandleEvent): void {
-  if ("state" in event) {
-    renderPanel(
-      "#live",
-      event.state,
-      `delegation ${String(event.state.delegation)}, sequence ${String(event.state.sequence)}`,
-    );
-  }
+  const previousTick = model.live.tick;
+  if ("state" in event) model.live = decodeWorld(event.state);
+  if (event.type === "connection") model.isConnected = event.connectionState === "connected";
   if (event.type === "rolled_back") {
-    addNotice(
-      `Rolled back to the checkpoint at sequence ${String(event.state.sequence)}.`,
-      "warning",
+    handle?.acknowledgeRollback();
+    const loss = formatTicks(Math.max(previousTick - model.live.tick, 0));
+    showNotice(
+      `The match went back to its last checkpoint, which lost ${loss} of play and no coins.`,
     );
-  } else if (event.type === "opened") {
-    // Moves that were made on the lost state stay refused until the new state is on the screen.
-    match?.acknowledgeRollback();
-    addNotice(`Playing on delegation ${String(event.state.delegation)}.`);
-  } else if (event.type === "closed") {
-    match = undefined;
-    if (!(event.reason instanceof EndedError)) showError(event.reason);
   }
+  if (event.type === "closed") {
+    const { reason } = event;
+    if (reason instanceof EndedError)
+      showNotice(describeOutcome(reason.delegation, model.session.name));
+    else showNotice(`This tab has left the match: ${reason.message}. Reload to return to it.`);
+    handle = model.session.match = undefined;
+  }
+  renderPage(model);
 }
 
-async function joinMatch(): Promise<void> {
-  match?.close();
-  match = undefined;
-  const joined = (match = await client.join(await callServer<string>("/join"), {
-    subscribe: true,
-  }));
-  joined.addListener((event) => {
-    if (match === joined) handleEvent(event);
+function sendCommand(...bytes: number[]): void {
+  handle?.call(Uint8Array.of(...bytes)).catch((error: unknown) => {
+    // The handle's events explain the other failures.
+    if (error instanceof LeaseholdError && error.code === "overloaded") showNotice(error.message);
   });
-  handleEvent({ type: "opened", state: joined.state });
 }
 
-async function showLedger(): Promise<void> {
-  const render = (records: Records): void => {
-    const lock = records.getDelegation(KEYS.pool);
-    const status = lock
-      ? `checkpoint ${String(lock.sequence)} of delegation ${String(lock.number)}`
-      : "not delegated";
-    renderPanel("#ledger", records, `block ${String(records.height)}, ${status}`);
-  };
-  // A watch ends with `gap` after the tab was suspended, and a read fails during a long outage.
-  for (;;) {
-    try {
-      render(await client.read(MATCH_KEYS));
-      for await (const { height } of client.watch({ prefix: "" }))
-        render(await client.read(MATCH_KEYS, { minHeight: height }));
-    } catch (error) {
-      showError(error);
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-    }
-  }
-}
-
-async function showOutcomes(): Promise<void> {
-  for await (const { name, outcome } of client.followOutcomes()) {
-    const winner =
-      outcome.type === "finished" ? new TextDecoder().decode(outcome.value) : undefined;
-    addNotice(
-      winner ? `${name} paid its pool to the ${winner}.` : `${name} ended: ${outcome.type}.`,
-      "outcome",
+async function runAction(action: string): Promise<void> {
+  model.pendingActions.add(action);
+  renderPage(model);
+  try {
+    const { match } = await requestAction(action);
+    // The game server may not have seen yet that the match on the boards has ended.
+    if (match && match.name !== matchName) await joinMatch((model.session.match = match));
+  } catch (error) {
+    showNotice(
+      error instanceof TypeError ? "The game server does not answer." : (error as Error).message,
     );
   }
+  model.pendingActions.delete(action);
+  renderPage(model);
 }
 
-const BUTTONS: Record<string, () => Promise<string | undefined>> = {
-  "#play": () => joinMatch().then(() => undefined),
-  "#sell": () => callServer("/sell").then(() => "Sold the sword."),
-  "#buy": () => callServer("/buy").then(() => "Bought the sword."),
-  "#kill": () =>
-    callServer<string>("/kill").then((name) => `Killed ${name}. Its lease expires within 6 s.`),
-};
-for (const [selector, action] of Object.entries(BUTTONS)) {
-  findElement(selector).onclick = () =>
-    action().then((notice) => {
-      if (notice) addNotice(notice);
-    }, showError);
+async function readLedger(): Promise<void> {
+  const [wallet, name, game] = [getWalletKey(model.session.name), matchName, handle];
+  const records = await client.read([wallet, SWORD_KEY]);
+  model.balance = records.getInteger(wallet);
+  model.swordOwner = records.getText(SWORD_KEY) ?? undefined;
+  model.isSwordLocked = records.getDelegation(SWORD_KEY) !== null;
+  if (name === undefined) return;
+  for await (const page of client.listRecords(getMatchPrefix(name))) {
+    if (name === matchName) model.committed = decodeWorld(page);
+  }
+  // Without an executor, the ledger's records are the only ones.
+  if (!model.session.match) model.live = model.committed;
+  if (!game) return;
+  const { executor, standby, end } = await client.getDelegation(game.number);
+  if (!end && executor === model.standby)
+    showNotice(`${executor}, the standby, took over. Nothing was lost.`);
+  Object.assign(model, { executor, standby: end ? null : standby });
 }
 
-document.onkeydown = (event) => {
-  const step = STEPS.get(event.key);
-  const position = match?.state.getValue(KEYS.player);
-  if (!step || !position) return;
-  event.preventDefault();
-  match
-    ?.apply(new Transaction().patch(KEYS.player, 0, movePosition(position, ...step)))
-    .catch((error: unknown) => {
-      if (!(error instanceof RolledBackError || error instanceof EndedError)) showError(error);
-    });
-};
+for (const action of ["play", "start", "cancel", "buy", "sell", "refill", "kill", "kill-both"])
+  findElement(action).addEventListener("click", () => void runAction(action));
+for (const kind of [0, 1]) {
+  findElement(`train-${String(kind)}`).addEventListener("click", () => {
+    sendCommand(Command.Train, kind);
+  });
+}
+findElement("surrender").addEventListener("click", () => {
+  sendCommand(Command.Surrender);
+});
+findElement("live").addEventListener("pointerdown", (event) => {
+  const { x, y } = liveBoard.toFieldPoint(event);
+  sendCommand(Command.Move, x, x >> 8, y, y >> 8);
+});
 
-await Promise.all([showLedger(), showOutcomes()]).catch(showError);
+showNotice(model.session.result ?? "");
+if (model.session.match) void joinMatch(model.session.match);
+for (;;) {
+  renderPage(model);
+  await readLedger().catch(() => {
+    showNotice("The ledger does not answer.");
+  });
+  renderPage(model);
+  await new Promise((resolve) => setTimeout(resolve, LEDGER_POLL_INTERVAL_MS));
+}

@@ -1,155 +1,217 @@
-/** The game server: it owns the delegation, moves the bot, keeps the score and pays the winner. */
+/**
+ * The game server: accounts, the shop, and the seats of each match. It has the owner's key. The
+ * program plays the match and pays the winner, and the ledger refunds a match that never finishes.
+ */
 
-import { setTimeout as sleep } from "node:timers/promises";
+import { randomUUID } from "node:crypto";
 import {
-  ConflictError,
   EndedError,
-  LeaseholdError,
-  RefusedError,
-  RolledBackError,
   Transaction,
   type Client,
   type Delegation,
-  type State,
+  type LockOptions,
 } from "@leasehold/client";
 import {
-  COLUMN_COUNT,
+  Command,
+  describeOutcome,
+  encodeEmptySeat,
   ENTRY_FEE,
-  KEYS,
-  MATCH_KEYS,
-  MERCHANT_WALLET,
-  movePosition,
-  ROW_COUNT,
+  getMatchPrefix,
+  getWalletKey,
+  HOUSE,
+  SWORD_KEY,
   SWORD_PRICE,
-  WINNING_SCORE,
-} from "./rules.js";
+  TICK_MS,
+  type Session,
+} from "./records.js";
 
-const TICK_MS = 50;
-const BOT_STEP_MS = 900;
-const PLAYER_SLOT = 1;
-const TRANSIENT_CODES = ["unavailable", "overloaded"];
-const CONTESTANTS = [
-  { name: "player", position: KEYS.player, score: KEYS.playerScore, wallet: KEYS.playerWallet },
-  { name: "bot", position: KEYS.bot, score: KEYS.botScore, wallet: KEYS.botWallet },
-];
+const NAMES = ["Ada", "Bo", "Cy", "Di", "Eli", "Fay", "Gus", "Hal"];
+const MAX_SEATS = 4;
+const GIFT = 100;
+const HOUSE_FUNDS = 1_000_000_000;
+/** A lobby that nobody starts times out after this long, which returns its fees. */
+const MATCH_DURATION_MS = 10 * 60_000;
+
+/** A refusal whose message is for the player. */
+export class GameError extends Error {}
+
+export interface Player {
+  secret: string;
+  name: string;
+  match?: Match;
+  result?: string;
+}
+
+interface Match {
+  name: string;
+  handle: Delegation;
+  /** By slot, from 1. */
+  playerNames: string[];
+  hasSword: boolean;
+}
 
 export class Game {
-  /** Advances only when a match has ended, so a start that is repeated charges no second fee. */
-  #matchNumber = 1;
-  #match?: Promise<Delegation>;
+  readonly #players = new Map<string, Player>();
+  /** The match that new players join. */
+  #lobby?: Match;
+  /** The lobby's changes run one at a time, so nobody pays into a match that has started. */
+  #lobbyChange: Promise<unknown> = Promise.resolve();
 
-  constructor(private readonly client: Client) {}
+  private constructor(
+    private readonly client: Client,
+    private readonly program: string,
+  ) {}
 
-  async createAccounts(): Promise<void> {
-    const transaction = new Transaction().put(KEYS.sword, "player");
-    for (const wallet of [KEYS.playerWallet, KEYS.botWallet, MERCHANT_WALLET])
-      transaction.add(wallet, 100);
-    await this.client.write(transaction);
+  static async start(client: Client, module: Uint8Array): Promise<Game> {
+    await client.write(
+      new Transaction().put(SWORD_KEY, HOUSE).add(getWalletKey(HOUSE), HOUSE_FUNDS),
+    );
+    return new Game(client, await client.deployProgram(module));
   }
 
-  /** Starts a match unless one is running, and returns a token that can only move the player. */
-  async joinMatch(): Promise<string> {
-    const match = await (this.#match ??= this.#startMatch());
-    return match.issueToken(PLAYER_SLOT, { keys: [KEYS.player], operations: ["patch"] });
+  /** Returns the player with `secret`, or a new one. */
+  async findPlayer(secret: string): Promise<Player> {
+    const known = this.#players.get(secret);
+    if (known) return known;
+    const { size } = this.#players;
+    const suffix = size < NAMES.length ? "" : String(Math.floor(size / NAMES.length) + 1);
+    const player = { secret: randomUUID(), name: `${NAMES[size % NAMES.length] ?? ""}${suffix}` };
+    this.#players.set(player.secret, player);
+    await this.client.write(new Transaction().add(getWalletKey(player.name), GIFT));
+    return player;
   }
 
-  /** The version guards of `update` keep two concurrent sales from both being paid. */
-  async tradeSword(seller: "player" | "merchant"): Promise<void> {
-    const buyer = seller === "player" ? "merchant" : "player";
-    await this.client.update([KEYS.sword], (records, transaction) => {
-      if (records.getText(KEYS.sword) !== seller)
-        throw new LeaseholdError("not_owner", `the ${seller} does not own the sword`);
-      transaction
-        .put(KEYS.sword, buyer)
-        .transfer(`wallet/${buyer}`, `wallet/${seller}`, SWORD_PRICE);
+  /** The token allows only inputs to the program, on the player's own slot. */
+  describeSession({ secret, name, match, result }: Player): Session {
+    if (!match) return { secret, name, result };
+    const slot = match.playerNames.indexOf(name) + 1;
+    const token = match.handle.issueToken(slot, { mayCall: true });
+    return { secret, name, match: { name: match.name, slot, token } };
+  }
+
+  joinMatch(player: Player): Promise<void> {
+    return this.#changeLobby(async () => {
+      if (player.match) return;
+      const lobby = this.#lobby?.playerNames.length === MAX_SEATS ? undefined : this.#lobby;
+      player.match = lobby
+        ? await this.#addSeat(lobby, player.name)
+        : await this.#createMatch(player.name);
     });
   }
 
-  async getExecutor(): Promise<string> {
-    if (!this.#match) throw new LeaseholdError("not_found", "no match is running");
-    return (await this.client.getDelegation((await this.#match).number)).executor;
+  /** A player who is alone plays against the house. */
+  startMatch({ match }: Player): Promise<void> {
+    return this.#changeLobby(async () => {
+      if (!match) throw new GameError("You are in no match.");
+      if (match.playerNames.length === 1) await this.#addSeat(match, HOUSE);
+      await match.handle.extend(MATCH_DURATION_MS);
+      const { committed } = await match.handle.call(Uint8Array.of(Command.Start));
+      if (this.#lobby === match) this.#lobby = undefined;
+      match.handle.requestCheckpoint();
+      await committed;
+    });
   }
 
-  async #startMatch(): Promise<Delegation> {
-    const transaction = new Transaction()
-      .put(KEYS.player, Uint8Array.of(0, 0))
-      .put(KEYS.bot, Uint8Array.of(COLUMN_COUNT - 1, ROW_COUNT - 1))
-      .put(KEYS.coin, choosePosition());
-    for (const { wallet, score } of CONTESTANTS)
-      transaction.transfer(wallet, KEYS.pool, ENTRY_FEE).delete(score);
-    try {
-      const match = await this.client.delegate(`match/${String(this.#matchNumber)}`, {
-        keys: MATCH_KEYS,
-        transaction,
-        subscribe: true,
-        autoResume: true,
-      });
-      void this.#playMatch(match).then(
-        () => {
-          this.#clearMatch(true);
-        },
-        (error: unknown) => {
-          if (!hasEnded(error)) console.error(error);
-          match.close();
-          this.#clearMatch(hasEnded(error));
-        },
-      );
-      return match;
-    } catch (error) {
-      this.#clearMatch(hasEnded(error));
-      throw error;
+  cancelMatch({ match }: Player): Promise<void> {
+    return this.#changeLobby(async () => {
+      // The program creates this record when the battle starts.
+      if (!match || (await match.handle.read()).getValue(`${getMatchPrefix(match.name)}game`))
+        throw new GameError("Only a match that has not started can be cancelled.");
+      await match.handle.abandon();
+      await match.handle.closed;
+    });
+  }
+
+  /** Buys from the house or sells to it. The guards of `update` keep a trade from being paid twice. */
+  async tradeSword(player: Player, isBuying: boolean): Promise<void> {
+    // A delegation that has reverted no longer locks the sword, and a write would abandon it.
+    if (player.match?.hasSword)
+      throw new GameError("The sword stays in your match until that ends.");
+    const [seller, buyer] = isBuying ? [HOUSE, player.name] : [player.name, HOUSE];
+    await this.client.update([SWORD_KEY], (records, transaction) => {
+      const owner = records.getText(SWORD_KEY);
+      if (owner !== seller) throw new GameError(`The sword belongs to ${owner ?? "nobody"}.`);
+      transaction
+        .put(SWORD_KEY, buyer)
+        .transfer(getWalletKey(buyer), getWalletKey(seller), SWORD_PRICE);
+    });
+  }
+
+  async refillWallet({ name }: Player): Promise<void> {
+    const wallet = getWalletKey(name);
+    await this.client.update([wallet], (records, transaction) => {
+      if (records.getInteger(wallet) >= ENTRY_FEE)
+        throw new GameError("You can still pay the fee.");
+      transaction.add(wallet, GIFT);
+    });
+  }
+
+  #changeLobby(change: () => Promise<void>): Promise<void> {
+    const result = this.#lobbyChange.then(change);
+    this.#lobbyChange = result.catch(() => undefined);
+    return result;
+  }
+
+  /** The seat's record holds the fee. The wallet stays unlocked, and the player's sword does not. */
+  async #describeSeat(
+    matchName: string,
+    slot: number,
+    name: string,
+  ): Promise<LockOptions & { keys: string[] }> {
+    const seat = `${getMatchPrefix(matchName)}seat/${String(slot)}`;
+    const transaction = new Transaction().put(seat, encodeEmptySeat(name));
+    const fees = [{ source: getWalletKey(name), target: seat, amount: ENTRY_FEE }];
+    const hasSword =
+      name !== HOUSE && (await this.client.read([SWORD_KEY])).getText(SWORD_KEY) === name;
+    if (hasSword) transaction.expectValue(SWORD_KEY, name);
+    return { keys: hasSword ? [seat, SWORD_KEY] : [seat], transaction, fees };
+  }
+
+  async #addSeat(match: Match, name: string): Promise<Match> {
+    const { keys, ...options } = await this.#describeSeat(
+      match.name,
+      match.playerNames.length + 1,
+      name,
+    );
+    await match.handle.addKeys(keys, options);
+    match.playerNames.push(name);
+    match.hasSword ||= keys.includes(SWORD_KEY);
+    return match;
+  }
+
+  async #createMatch(playerName: string): Promise<Match> {
+    const name = `match/${randomUUID().slice(0, 8)}`;
+    const prefix = getMatchPrefix(name);
+    const { keys, ...options } = await this.#describeSeat(name, 1, playerName);
+    const handle = await this.client.delegate(name, {
+      ...options,
+      keys: [`${prefix}game`, ...keys],
+      prefixes: [`${prefix}unit/`],
+      program: this.program,
+      tickMs: TICK_MS,
+      durationMs: MATCH_DURATION_MS,
+      standby: true, // One executor's failure loses nothing.
+      reassign: true, // After the failure of both, the match continues from its last checkpoint.
+      autoResume: true,
+    });
+    const match = { name, handle, playerNames: [playerName], hasSword: keys.includes(SWORD_KEY) };
+    // The server keeps no state of the battle, so a rollback needs no repair.
+    handle.addListener((event) => {
+      if (event.type === "rolled_back") handle.acknowledgeRollback();
+      if (event.type === "closed") this.#removeMatch(match, event.reason);
+    });
+    return (this.#lobby = match);
+  }
+
+  #removeMatch(match: Match, reason: Error): void {
+    if (this.#lobby === match) this.#lobby = undefined;
+    for (const player of this.#players.values()) {
+      if (player.match !== match) continue;
+      player.match = undefined;
+      player.result =
+        reason instanceof EndedError
+          ? describeOutcome(reason.delegation, player.name)
+          : reason.message;
     }
   }
-
-  #clearMatch(isEnded: boolean): void {
-    this.#match = undefined;
-    if (isEnded) this.#matchNumber++;
-  }
-
-  /** Each tick is computed from the delegation's state alone, so a rollback needs no repair. */
-  async #playMatch(match: Delegation): Promise<void> {
-    for (let tickIndex = 1; ; tickIndex++) {
-      await sleep(TICK_MS);
-      try {
-        const state = await match.read();
-        const winner = CONTESTANTS.find(({ score }) => state.getInteger(score) >= WINNING_SCORE);
-        if (winner) {
-          await match.finish(
-            new Transaction().transfer(KEYS.pool, winner.wallet, state.getInteger(KEYS.pool)),
-            winner.name,
-          );
-          return;
-        }
-        await match.apply(createTick(state, tickIndex % (BOT_STEP_MS / TICK_MS) === 0));
-      } catch (error) {
-        if (error instanceof RolledBackError) match.acknowledgeRollback();
-        else if (!(error instanceof RefusedError && TRANSIENT_CODES.includes(error.code)))
-          throw error;
-      }
-    }
-  }
-}
-
-function hasEnded(error: unknown): boolean {
-  return error instanceof EndedError || error instanceof ConflictError;
-}
-
-function choosePosition(): Uint8Array {
-  return Uint8Array.of(Math.random() * COLUMN_COUNT, Math.random() * ROW_COUNT);
-}
-
-function createTick(state: State, movesBot: boolean): Transaction {
-  const getPosition = (key: string): Uint8Array => state.getValue(key) ?? new Uint8Array(2);
-  const coin = getPosition(KEYS.coin);
-  const tick = new Transaction();
-  const collector = CONTESTANTS.find(
-    ({ position }) => getPosition(position).join() === coin.join(),
-  );
-  if (collector) return tick.add(collector.score, 1).put(KEYS.coin, choosePosition());
-  if (!movesBot) return tick;
-  const bot = getPosition(KEYS.bot);
-  const [columnStep = 0, rowStep = 0] = [...coin].map((target, axis) =>
-    Math.sign(target - (bot[axis] ?? 0)),
-  );
-  return tick.put(KEYS.bot, movePosition(bot, columnStep, columnStep === 0 ? rowStep : 0));
 }

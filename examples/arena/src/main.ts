@@ -6,49 +6,80 @@ import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { Client, LeaseholdError } from "@leasehold/client";
+import { Client, RefusedError } from "@leasehold/client";
 import { DevCluster, loadProfile } from "@leasehold/client/node";
-import { Game } from "./game.js";
+import { Game, GameError, type Player } from "./game.js";
 
-const EXECUTOR_RESTART_DELAY_MS = 1000;
+const EXECUTOR_RESTART_DELAY_MS = 2000;
 const FILES = new Map([
   ["/", { path: "../public/index.html", type: "text/html; charset=utf-8" }],
+  ["/arena.css", { path: "../public/arena.css", type: "text/css" }],
   ["/bundle.js", { path: "bundle.js", type: "text/javascript" }],
 ]);
+/** The SDK compiles WebAssembly, and connects to the nodes over WebSocket. */
+const SECURITY_POLICY =
+  "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' ws://127.0.0.1:*; img-src data:";
+
+interface Reply {
+  status: number;
+  type: string;
+  body: Buffer | string;
+}
 
 const binary =
   process.env.LEASEHOLD_BINARY ??
   fileURLToPath(new URL("../../../target/release/leasehold", import.meta.url));
-const cluster = await DevCluster.start(binary);
+// The third executor takes over when the two of a match are killed.
+const cluster = await DevCluster.start(binary, ["--executors", "3"]);
 const profile = await loadProfile(cluster.profilePath);
 const client = new Client(profile);
-const game = new Game(client);
+let game: Game;
+let isKilling = false;
 
-const ACTIONS = new Map<string, () => Promise<unknown>>([
-  [
-    "/settings",
-    () => Promise.resolve({ chainId: profile.chainId, ledgerUrls: profile.ledgerUrls }),
-  ],
-  ["/join", () => game.joinMatch()],
-  ["/sell", () => game.tradeSword("player")],
-  ["/buy", () => game.tradeSword("merchant")],
-  ["/kill", killExecutor],
+/** Each is followed by the player's session. */
+const ACTIONS = new Map<string, (player: Player) => Promise<void>>([
+  ["/session", () => Promise.resolve()],
+  ["/play", (player) => game.joinMatch(player)],
+  ["/start", (player) => game.startMatch(player)],
+  ["/cancel", (player) => game.cancelMatch(player)],
+  ["/buy", (player) => game.tradeSword(player, true)],
+  ["/sell", (player) => game.tradeSword(player, false)],
+  ["/refill", (player) => game.refillWallet(player)],
+  ["/kill", (player) => killExecutors(player, false)],
+  ["/kill-both", (player) => killExecutors(player, true)],
 ]);
 
-async function killExecutor(): Promise<string> {
-  const name = await game.getExecutor();
-  cluster.signalNode(name, "SIGKILL");
-  await sleep(EXECUTOR_RESTART_DELAY_MS);
-  await cluster.restartNode(name);
-  return name;
+async function killExecutors({ match }: Player, includesStandby: boolean): Promise<void> {
+  if (!match) throw new GameError("You are in no match.");
+  if (isKilling) throw new GameError("An executor is still restarting.");
+  isKilling = true;
+  try {
+    const { executor, standby } = await client.getDelegation(match.name);
+    if (standby === null) throw new GameError("Wait until the match has a standby again.");
+    const names = includesStandby ? [standby, executor] : [executor];
+    for (const name of names) cluster.signalNode(name, "SIGKILL");
+    await sleep(EXECUTOR_RESTART_DELAY_MS);
+    for (const name of names) await cluster.restartNode(name);
+  } finally {
+    isKilling = false;
+  }
 }
 
-async function handleRequest({
-  url = "",
-  method,
-  headers,
-}: IncomingMessage): Promise<{ status: number; type: string; body: Buffer | string }> {
-  const createJson = (status: number, value: object) => ({
+/** Returns a sentence for the player. */
+function describeError(error: unknown): string {
+  if (error instanceof GameError) return error.message;
+  const refusal = error instanceof RefusedError ? error.refusal : undefined;
+  if (refusal?.type === "operation_failed" && refusal.value.cause.type === "insufficient_balance") {
+    const { balance, amount } = refusal.value.cause.value;
+    return `That costs ${String(amount)} coins, and you have ${String(balance)}.`;
+  }
+  if (refusal?.type === "program_rejected") return "The match has already started.";
+  console.error(error);
+  return "That did not work. Try again in a moment.";
+}
+
+async function handleRequest({ url = "", method, headers }: IncomingMessage): Promise<Reply> {
+  const createJson = (status: number, value: object): Reply => ({
     status,
     type: "application/json",
     body: JSON.stringify(value),
@@ -60,29 +91,38 @@ async function handleRequest({
       type: file.type,
       body: await readFile(new URL(file.path, import.meta.url)),
     };
+  if (url === "/settings")
+    return createJson(200, { chainId: profile.chainId, ledgerUrls: profile.ledgerUrls });
   const action = ACTIONS.get(url);
   // Only the page itself may act, not another site that the browser has open.
-  if (!action || method !== "POST" || headers.origin !== origin)
-    return createJson(404, { error: `open ${origin}` });
+  if (!action || method !== "POST" || !listOrigins().includes(headers.origin ?? ""))
+    return createJson(404, { error: `Open ${listOrigins().join(" or ")}.` });
   try {
-    return createJson(200, { result: await action() });
+    const player = await game.findPlayer(headers.authorization ?? "");
+    await action(player);
+    return createJson(200, game.describeSession(player));
   } catch (error) {
-    const code = error instanceof LeaseholdError ? error.code : undefined;
-    return createJson(code === undefined ? 500 : 409, { error: (error as Error).message, code });
+    return createJson(409, { error: describeError(error) });
   }
 }
 
 const server = createServer((request, response) => {
   void handleRequest(request).then(({ status, type, body }) =>
-    response.writeHead(status, { "content-type": type }).end(body),
+    response
+      .writeHead(status, { "content-type": type, "content-security-policy": SECURITY_POLICY })
+      .end(body),
   );
 });
-let origin = "";
+
+function listOrigins(): [string, string] {
+  const port = String((server.address() as AddressInfo).port);
+  return [`http://127.0.0.1:${port}`, `http://localhost:${port}`];
+}
+
 try {
-  await game.createAccounts();
+  game = await Game.start(client, await readFile(new URL("program.wasm", import.meta.url)));
   await once(server.listen(Number(process.env.PORT ?? 0), "127.0.0.1"), "listening");
-  origin = `http://127.0.0.1:${String((server.address() as AddressInfo).port)}`;
-  console.log(`Play at ${origin}\nDashboard: ${profile.ledgerUrls[0] ?? ""}`);
+  console.log(`Play at ${listOrigins()[0]}\nDashboard: ${profile.ledgerUrls[0] ?? ""}`);
   await Promise.race([once(process, "SIGINT"), once(process, "SIGTERM")]);
 } finally {
   await cluster.stop();
