@@ -48,6 +48,10 @@ fn create_state() -> State {
         duration_blocks: 5,
         checkpoint_interval_ms: 1000,
         weight: 1,
+        has_standby: false,
+        reassigns: false,
+        prefixes: Default::default(),
+        program: None,
     });
     let state =
         apply_body(&apply_body(&State::from_genesis(&genesis, None).unwrap(), register), delegate);

@@ -26,7 +26,7 @@ const PHASES: [(&str, usize, bool); 4] = [
 ];
 
 /// A client with its own connection, which does I/O only while its runtime is driven.
-struct Participant {
+pub(crate) struct Participant {
     runtime: Runtime,
     handle: Delegation,
 }
@@ -41,7 +41,7 @@ impl Participant {
         Ok(Self { handle: runtime.block_on(open)?, runtime })
     }
 
-    fn start_match(cluster: &Cluster, name: &str) -> Result<Self> {
+    pub(crate) fn start_match(cluster: &Cluster, name: &str) -> Result<Self> {
         let keys = (0..RECORD_COUNT).map(|index| format!("{name}/{index}"));
         let values = keys.clone().fold(Transaction::new(), |t, key| t.put(key, [0; RECORD_BYTES]));
         Self::start(cluster, async |client| {
@@ -56,7 +56,7 @@ impl Participant {
     }
 
     /// Returns the sorted acknowledgement times in milliseconds.
-    fn measure_latencies(&self) -> Result<Vec<f64>> {
+    pub(crate) fn measure_latencies(&self) -> Result<Vec<f64>> {
         let (end, mut latencies) = (Instant::now() + PHASE_DURATION, Vec::new());
         while Instant::now() < end {
             let (transaction, start) = (self.create_patches(RECORD_COUNT), Instant::now());

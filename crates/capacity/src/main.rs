@@ -6,6 +6,7 @@ mod isolation;
 mod load;
 mod operations;
 mod probe;
+mod program_isolation;
 mod workload;
 
 use std::net::SocketAddr;
@@ -61,6 +62,8 @@ enum Command {
     Operations,
     /// Time a quiet match beside a hot one, and beside a client that stops reading, instead.
     Isolation,
+    /// Time a quiet match beside programs that exhaust each limit, instead.
+    ProgramIsolation,
     /// Run the bare server.
     BareServer { address: SocketAddr, match_count: usize },
 }
@@ -133,6 +136,13 @@ fn main() -> Result<()> {
         }
         Some(Command::Operations) => {
             operations::time_operations(&arguments.probe.leasehold.canonicalize()?)
+        }
+        Some(Command::ProgramIsolation) => {
+            reserve_cores(&[arguments.probe.core])?;
+            program_isolation::measure_isolation(
+                &arguments.probe.leasehold.canonicalize()?,
+                arguments.probe.core,
+            )
         }
         Some(Command::Isolation) => {
             reserve_cores(&[arguments.probe.core])?;

@@ -14,6 +14,7 @@ mod http_api;
 mod key_encoding;
 mod keys;
 mod overload;
+mod programs;
 mod quotas;
 mod slow_links;
 mod stale_messages;

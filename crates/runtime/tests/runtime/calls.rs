@@ -93,3 +93,16 @@ fn shows_the_same_frame_whatever_the_history_of_the_record_set() {
     fragmented.send_input(&mut program, b"x").unwrap();
     assert_eq!(compact.output, fragmented.output);
 }
+
+#[test]
+fn runs_a_program_in_assemblyscript() {
+    let module = include_bytes!("../../../../examples/assemblyscript/tally.wasm");
+    let (mut program, mut game) =
+        (Program::compile(module).unwrap(), Match::new([None::<[u8; 0]>]));
+    for vote in [b"a", b"b", b"a"] {
+        game.send_input(&mut program, vote).unwrap();
+    }
+    assert_eq!(game.output.reply.as_deref(), Some(&b"2 of 3 votes"[..]));
+    assert_eq!(game.records.get_value(0), Some(&b"aba"[..]));
+    assert_error(game.send_input(&mut program, b""), "a vote has one byte");
+}

@@ -1,0 +1,42 @@
+//! The tutorial of `docs/programs.md`.
+
+use crate::command_line::Cli;
+use crate::support::*;
+
+const EXAMPLE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../program/examples/race");
+
+#[test]
+fn the_tutorial_quotes_the_example() {
+    let source = std::fs::read_to_string(format!("{EXAMPLE_PATH}.rs")).unwrap();
+    assert!(include_str!("../../../../docs/programs.md").contains(&source));
+}
+
+#[test]
+fn deploys_and_calls_a_program_on_the_command_line() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        cli.assert_fails(&format!("program deploy {EXAMPLE_PATH}.rs"), "invalid", "WebAssembly");
+        let hash = cli.run_text(&format!("program deploy {EXAMPLE_PATH}.wasm")).trim().to_owned();
+        assert_eq!(cli.run_json("program list")["programs"][0]["hash"], *hash);
+        let delegation = cli.run_json(&format!("delegate ann bob --program {hash} --tick 1h"));
+        assert_eq!(delegation["tick_period_ms"], 3_600_000);
+        let number = &delegation["number"];
+        assert!(cli.run_text(&format!("call {number} roll --slot 0")).contains("\"rolled "));
+        cli.assert_fails(&format!("call {number} teleport --slot 0"), "program_rejected", "roll");
+
+        let token = cli.run_text(&format!("token {number} --slot 1 --call"));
+        let token = token.trim();
+        cli.assert_fails(
+            &format!("apply {number} --put bob=z --token {token}"),
+            "unauthorized",
+            "bob",
+        );
+        let get_position = |text: String| text.split(['"', ' ']).nth_back(1).unwrap().parse::<u8>();
+        while get_position(cli.run_text(&format!("call {number} roll --token {token}")))? < 20 {}
+        system.wait_for_end(number.to_string().parse()?).await?;
+        assert!(cli.run_text(&format!("delegation {number}")).contains("finished: \"bob\""));
+        cli.run_json(&format!("program remove {hash}"));
+        cli.assert_fails(&format!("delegate ann --program {hash}"), "not_found", &hash);
+        Ok(())
+    });
+}
