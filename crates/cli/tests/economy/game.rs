@@ -1,5 +1,6 @@
 //! A game server that plays one match after another from its own memory.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,9 @@ use crate::Run;
 use crate::accounts::{Account, TREASURY, get_account_key, get_wallet_key};
 
 const PLAYER_COUNT: usize = 3;
+const MAX_PLAYER_COUNT: usize = 5;
+const UNIT_COUNT: usize = 5;
+const PURCHASE_PRICE: u64 = 2;
 const ENTRY_FEE: u64 = 10;
 pub const RAKE: u64 = 1;
 /// A server that resumes by itself waits this long, so that the marketplace gets to trade first.
@@ -35,6 +39,8 @@ struct Match {
     accounts: Vec<(String, Account)>,
     pool_key: String,
     pool: u64,
+    /// The keys of the live units, each of which holds one gold.
+    units: VecDeque<String>,
 }
 
 pub async fn run_game_server(
@@ -54,6 +60,7 @@ pub async fn run_game_server(
             wallets: sample(&mut random, run.population.wallet_count, PLAYER_COUNT).into_vec(),
             accounts: Vec::new(),
             pool: 0,
+            units: VecDeque::new(),
         };
         let committed_count = match game.start_match(&run, &client, &mut random).await {
             Ok(handle) => {
@@ -86,12 +93,16 @@ impl Match {
         for &wallet in &self.wallets {
             builder = builder.fee(get_wallet_key(wallet), &self.pool_key, ENTRY_FEE);
         }
+        let builder = builder.prefix(format!("{}/unit/", self.name));
+        let builder = builder.standby(random.random_bool(0.3)).reassign(random.random_bool(0.3));
         builder.auto_resume(true).replay(self.recovery == Recovery::Replay).await
     }
 
     fn load_state(&mut self, state: &State) {
         let accounts = state.iter().filter(|(key, _)| key.contains("/account/"));
         self.accounts = accounts.map(|(key, it)| (key.to_owned(), Account::decode(it))).collect();
+        let units = state.keys.iter().filter(|key| key.contains("/unit/"));
+        self.units = units.map(str::to_owned).collect();
         self.pool = state.get_integer(&self.pool_key).expect("the pool is an integer");
     }
 
@@ -108,7 +119,10 @@ impl Match {
         let is_finished = loop {
             let result = if applied.len() < tick_count && run.is_running() {
                 tokio::time::sleep(run.tick_interval).await;
-                handle.apply(self.play_tick(random)).await.map(|tick| applied.push(tick))
+                if self.accounts.len() < MAX_PLAYER_COUNT && random.random_bool(0.01) {
+                    self.add_player(run, handle, random).await?;
+                }
+                handle.apply(self.play_tick(run, random)).await.map(|tick| applied.push(tick))
             } else {
                 match self.finish_match(run, handle, random).await {
                     Ok(()) => break true,
@@ -146,17 +160,59 @@ impl Match {
         Ok(committed_count)
     }
 
-    fn play_tick(&mut self, random: &mut StdRng) -> Transaction {
+    /// A player joins, and one of the match's wallets buys from another in the same transaction.
+    async fn add_player(
+        &mut self,
+        run: &Run,
+        handle: &Delegation,
+        random: &mut StdRng,
+    ) -> Result<()> {
+        let key = get_account_key(random.random_range(0..run.population.account_count));
+        let (buyer, seller) =
+            (self.wallets[1], random.random_range(0..run.population.wallet_count));
+        let purchase = Transaction::new().credit(
+            get_wallet_key(buyer),
+            get_wallet_key(seller),
+            PURCHASE_PRICE,
+        );
+        match handle.add_keys([&key]).transaction(purchase).await {
+            Ok(state) => self.accounts.push((key.clone(), Account::decode(state.get_value(&key)))),
+            // The purchase took effect. The player is in the state that follows the rollback.
+            Err(Error::Incomplete { .. }) => run.count_event("incomplete joins"),
+            Err(Error::Refused(
+                Refusal::Delegated { .. } | Refusal::StaleDelegation(_) | Refusal::Ending(_),
+            )) => return Ok(()),
+            Err(error) => bail!("{key} did not join {}: {error}", self.name),
+        }
+        run.record_payments([(buyer, -(PURCHASE_PRICE as i64)), (seller, PURCHASE_PRICE as i64)]);
+        run.count_event("joins");
+        Ok(())
+    }
+
+    fn play_tick(&mut self, run: &Run, random: &mut StdRng) -> Transaction {
         let indexes = sample(random, self.accounts.len(), 2);
         let [(giver_key, giver), (receiver_key, receiver)] = (self.accounts)
             .get_disjoint_mut([indexes.index(0), indexes.index(1)])
             .expect("the indexes differ");
         giver.give_item(receiver, random);
         // Overwrites alone would converge on the memory's totals, even from stale memory. The stake
-        // is added to the pool instead, so one stale, lost or repeated tick changes the total.
-        (giver.gold, self.pool) = (giver.gold - 1, self.pool + 1);
-        let stake = Transaction::new().add(&self.pool_key, 1);
-        stake.put(giver_key, giver.encode()).put(receiver_key, receiver.encode())
+        // goes through a unit into the pool, so one stale, lost or repeated tick changes the total.
+        giver.gold -= 1;
+        let unit = format!("{}/unit/{:x}", self.name, random.random::<u64>());
+        let mut tick = Transaction::new().add(&unit, 1);
+        tick = tick.put(giver_key, giver.encode()).put(receiver_key, receiver.encode());
+        self.units.push_back(unit);
+        if self.units.len() > UNIT_COUNT
+            && let Some(oldest) = self.units.pop_front()
+        {
+            self.pool += 1;
+            tick = tick.transfer(&oldest, &self.pool_key, 1).delete(oldest);
+        }
+        if self.accounts.len() > 2 && random.random_bool(0.01) {
+            run.count_event("leaves");
+            tick = tick.release(self.accounts.swap_remove(indexes.index(1)).0);
+        }
+        tick
     }
 
     /// Pays the rake. The prize is paid with it, or else by the payout service.

@@ -1,4 +1,4 @@
-//! An application with entry fees, prizes, a rake, a marketplace and a payout service that crashes,
+//! An application with joins and leaves, entry fees, prizes, a rake, a marketplace and a payout service that crashes,
 //! under random faults. Every block must keep the gold total and hold each item once, and in the end
 //! each wallet must have exactly what its payers were told.
 //!
@@ -127,6 +127,8 @@ async fn pays_each_match_once_and_duplicates_nothing_under_random_faults() -> Re
     println!("{statistics:#?}");
     for name in [
         "successors",
+        "joins",
+        "leaves",
         "trades",
         "audited blocks",
         "blocks with held credits",
