@@ -38,3 +38,4 @@ One run each, in the test profile, on 32 cores at a load average of about 50.
 | The payout example, 8,000 matches at 200 a second, two copies that crash every 0.05 to 1.5 s, a quarter of the wallets locked | The last match ended at 41.2 s, and was settled at 42.0 s. |
 | 8,000 matches finish at once, each with a credit to a locked winner and to one treasury | All paid in 0.71 s |
 | The economy test with 5,000 live matches and a saturated ledger, 60 s, 17 faults | 12,137 matches, 273 of them refunded. All 149 blocks and 10,000 wallets were right. |
+| The same for 90 s with 23 faults, once matches also had joins, leaves, purchases, prefixes, standbys and reassignment | 8,569 matches, 7,035 joins and 7,015 leaves. All 118 audited blocks and 10,000 wallets were right. |
