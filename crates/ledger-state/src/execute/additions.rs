@@ -56,6 +56,9 @@ impl PendingBlock {
         let (lease, additions) = (row.assignment.lease, row.to_addition_notice());
         self.update_lease(lease, |info| info.byte_count += value_bytes);
         self.log.push_event(lease, LeaseEvent::KeysAdded { number, additions });
+        if !change.written.is_empty() {
+            self.record_name_writes(owner, &row.lineage.name);
+        }
         self.declare_refunds(owner, origin, refunds);
         self.store_change(&change, &evaluation);
         Ok(Effect::KeysAdded { delegation: number, addition_count: additions.count })

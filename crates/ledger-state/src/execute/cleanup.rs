@@ -106,10 +106,13 @@ impl PendingBlock {
         };
         match task {
             Task::Abandon => {
+                let write_count = self.log.writes.len();
                 if self.get_row(get_number()).is_resumable() {
                     self.abandon_delegation(get_number(), AbandonCause::NotResumed);
                 }
                 self.schedule_task(Task::Archive, self.get_height(), subject);
+                // Those of its refunds and held credits.
+                return self.log.writes.len() - write_count;
             }
             Task::Archive => return self.archive_delegation(get_number()),
             Task::ForgetReceipt => self.state.remove_charged(&ChargedMap::RECEIPTS, subject),

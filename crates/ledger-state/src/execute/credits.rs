@@ -18,6 +18,9 @@ use crate::state::{HeldCredit, Refund, encode_owner};
 use crate::store::encode_tuple;
 use crate::usage::ChargedMap;
 
+/// The cleanup work of a refund: it logs its debit, its credit and the landing.
+const WRITES_PER_REFUND: usize = 3;
+
 fn encode_refund_key(owner: PrincipalId, origin: DelegationNumber) -> Vec<u8> {
     [&encode_owner(owner)[..], &origin.0.to_be_bytes()].concat()
 }
@@ -76,6 +79,7 @@ impl PendingBlock {
         refunds: Vec<Refund>,
     ) {
         if !refunds.is_empty() {
+            self.created_work += WRITES_PER_REFUND * refunds.len();
             let mut all = self.state.list_refunds(owner, origin);
             all.extend(refunds);
             let key = encode_refund_key(owner, origin);
@@ -162,6 +166,7 @@ impl PendingBlock {
             held.amount += u128::from(amount);
             self.land_or_hold(key, held);
             self.log.push_write(key);
+            self.created_work += 1;
         }
     }
 

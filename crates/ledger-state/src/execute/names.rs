@@ -20,7 +20,8 @@ impl State {
     /// Checks a name that has no delegation.
     pub(super) fn check_unused_name(&self, owner: PrincipalId, name: &str) -> Result<(), Error> {
         let reason = if self.maps.used_names.get_value(&encode_name(owner, name)).is_some() {
-            "its delegation wrote records at the start, and has ended".to_owned()
+            "its delegation charged a fee or wrote other records with a lock, and has ended"
+                .to_owned()
         } else if let Some(prefix) = self.find_retired_prefix(owner, name) {
             format!("its owner has retired the prefix {prefix:?}")
         } else {
@@ -46,6 +47,14 @@ impl PendingBlock {
             self.schedule_task(Task::ForgetUsedNames, self.get_height(), &key);
         }
         Effect::Done
+    }
+
+    /// Notes that keys were added with writes, which a server that repeats the match would repeat.
+    pub(super) fn record_name_writes(&mut self, owner: PrincipalId, name: &str) {
+        if let Some(entry) = self.state.find_name(owner, name).filter(|entry| !entry.has_writes) {
+            let entry = NameEntry { has_writes: true, ..entry };
+            self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, name), &entry);
+        }
     }
 
     /// Follows the removal of the last delegation with `name`.

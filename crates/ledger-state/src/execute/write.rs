@@ -122,7 +122,13 @@ impl PendingBlock {
         if !conflicts.is_empty() {
             let mut trial = Self::new(self.state.clone(), 0);
             trial.abandon_conflicts(conflicts.clone());
-            trial.apply_delegate(owner, request)?;
+            // As in `take_records`, operations that only the abandonment breaks do not prevent it.
+            let views = self.state.read_views(all_keys.iter());
+            match trial.apply_delegate(owner, request) {
+                Err(Error::OperationFailed { .. })
+                    if change.run_operations(&self.state, &views).is_ok() => {}
+                result => drop(result?),
+            }
             self.abandon_conflicts(conflicts);
             return self.apply_delegate(owner, request);
         }

@@ -228,3 +228,24 @@ fn guard_that_a_held_credit_breaks_holds_on_the_next_attempt() {
     spend_one(&mut ledger).unwrap();
     assert_eq!(read_balance(&ledger, "ann"), (104, 0));
 }
+
+#[test]
+fn guard_that_a_held_credit_breaks_does_not_keep_a_prefix_from_being_delegated() {
+    let mut ledger = create_ledger();
+    let game = ledger.delegate_keys("match", &["ann"]);
+    pay_credit(&mut ledger, "ann", 5);
+    revert_delegations(&mut ledger, game.lease);
+    let delegate_zone = |ledger: &mut Ledger| {
+        let version = ledger.read_records(&["ann"]).metadata[0].version.unwrap();
+        let operations = encode_operations(&[Operation::ExpectVersion { record: 0, version }]);
+        let prefixes = KeyList::new(["zone/"]).unwrap();
+        ledger.submit_delegate(Delegate {
+            operations,
+            prefixes,
+            ..create_delegate("zone", &["ann"])
+        })
+    };
+    assert_matches!(delegate_zone(&mut ledger), Err(Error::OperationFailed { .. }));
+    delegate_zone(&mut ledger).unwrap();
+    assert_eq!(read_balance(&ledger, "ann"), (105, 0));
+}

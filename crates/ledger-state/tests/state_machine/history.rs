@@ -163,6 +163,17 @@ fn forgotten_name_never_charges_its_fee_again() {
         finish_request(&mut ledger, OWNER, create_request_with_fee(name));
     }
     finish_match(&mut ledger, OWNER, "without a fee");
+    let late = ledger.delegate_keys("late fee", &["other/score"]);
+    let last_checkpoint = ledger.create_update(late.number, "1", create_finish(""));
+    let addition = AddKeys {
+        delegation: late.number,
+        keys: KeyList::new(["late/pool"]).unwrap(),
+        unlocked_keys: KeyList::default(),
+        operations: encode_operations(&[Operation::Add { record: 0, offset: 0, delta: 10 }]),
+        refunds: Default::default(),
+    };
+    ledger.submit(OWNER, Body::AddKeys(addition)).unwrap();
+    ledger.commit_checkpoint(late.lease, last_checkpoint).unwrap();
     ledger.skip_blocks(OUTCOME_RETENTION_BLOCKS + 1);
     ledger.advance_blocks(1);
     let assert_refused = |ledger: &mut Ledger, name: &str, cause: &str| {
@@ -172,7 +183,9 @@ fn forgotten_name_never_charges_its_fee_again() {
         assert_eq!(ledger.read_record("other/pool"), pool);
     };
     assert_refused(&mut ledger, &names[0], "has ended");
+    assert_refused(&mut ledger, "late fee", "has ended");
 
+    ledger.advance_blocks(1);
     let byte_count = count_bytes(&ledger);
     ledger.submit(OWNER, Body::RetireNames { prefix: "season-1/".to_owned() }).unwrap();
     assert!(count_bytes(&ledger) + names.len() * names[0].len() < byte_count);
