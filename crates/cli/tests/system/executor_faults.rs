@@ -226,8 +226,7 @@ fn restart_expires_the_dead_lease_in_the_block_of_the_new_one() {
     });
 }
 
-#[test]
-fn reassigns_every_match_although_a_write_is_retried_on_each() {
+fn check_reassignment(match_count: usize) {
     run_system(keep_defaults, async |system| {
         let client = &system.client;
         let start_match = async |index: usize| {
@@ -237,10 +236,10 @@ fn reassigns_every_match_although_a_write_is_retried_on_each() {
             handle.apply(Transaction::new().add(&key, 1)).await?.committed().await?;
             anyhow::Ok((key, handle))
         };
-        let matches = futures_util::future::try_join_all((0..100).map(start_match)).await?;
+        let matches = futures_util::future::try_join_all((0..match_count).map(start_match)).await?;
         let retry_write = async |key: &String| {
             while let Err(error) = client.write(Transaction::new().put(key, "sold")).await {
-                assert_eq!(error.get_code(), "delegated");
+                assert!(["delegated", "overloaded"].contains(&error.get_code()), "{error}");
             }
         };
         let writes = matches.iter().map(|(key, _)| Box::pin(retry_write(key)));
@@ -258,8 +257,22 @@ fn reassigns_every_match_although_a_write_is_retried_on_each() {
             result = continue_matches => result?,
         };
         let http = system.create_http(system.find_leader(TIMEOUT)?);
-        assert_eq!(http.get_metric("leasehold_ledger_reassignments_total")?, 100.0);
-        assert_eq!(http.get_metric("leasehold_ledger_writes_total{class=\"resume\"}")?, 2.0);
+        assert_eq!(http.get_metric("leasehold_ledger_reassignments_total")?, match_count as f64);
+        assert_eq!(
+            http.get_metric("leasehold_ledger_writes_total{class=\"resume\"}")?,
+            match_count.div_ceil(64) as f64
+        );
         Ok(())
     });
+}
+
+#[test]
+fn reassigns_every_match_although_a_write_is_retried_on_each() {
+    check_reassignment(100);
+}
+
+#[test]
+#[ignore = "needs a release build"]
+fn reassigns_5000_matches() {
+    check_reassignment(5000);
 }

@@ -7,7 +7,7 @@ use futures_util::future::{join_all, try_join_all};
 use leasehold_api::Block;
 use leasehold_client::{Delegation, Transaction};
 use leasehold_cluster::ClusterOptions;
-use leasehold_protocol::{Budget, Permission, Sequence};
+use leasehold_protocol::{Budget, Parameters, Permission, Sequence};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
@@ -149,26 +149,30 @@ fn reverts_nothing_during_ten_lease_durations_at_twenty_times_the_budget() {
     );
 }
 
-#[test]
-fn keeps_small_matches_current_and_refuses_new_names_after_empty_delegations_grow() {
+/// `large_count` delegations grow from nothing to `record_count` records of 64 KiB.
+fn check_growth(parameters: Parameters, large_count: usize, record_count: usize) {
     let configure = |options: &mut leasehold_cluster::ClusterOptions| {
-        options.parameters.budget.writes_per_s = 100;
-        options.parameters.max_checkpoint_interval_s = 20;
+        options.parameters = parameters;
     };
     run_system(configure, async |system| {
         let delegate = |name: String, executor| {
-            let builder = system.client.delegate(&name).keys([&name]);
+            let builder = system
+                .client
+                .delegate(&name)
+                .keys((0..record_count).map(|index| format!("{name}/{index}")));
             builder.placement(require_executor(executor)).into_future()
         };
-        let large = (0..250).map(|index| delegate(format!("large/{index}"), EXECUTORS[0]));
+        let large = (0..large_count).map(|index| delegate(format!("large/{index}"), EXECUTORS[0]));
         let large = futures_util::future::try_join_all(large).await?;
         let small = EXECUTORS.map(|executor| delegate(format!("small/{executor}"), executor));
         let small = futures_util::future::try_join_all(small).await?;
-        // One round of these checkpoints takes 40 s, or 100 blocks.
         let mut value = vec![0; 64 * 1024];
         for handle in &large {
-            rand::fill(&mut value[..]);
-            handle.apply(Transaction::new().put(handle.get_keys().get_key(0), &value)).await?;
+            let growth = handle.get_keys().iter().fold(Transaction::new(), |growth, key| {
+                rand::fill(&mut value[..]);
+                growth.put(key, &value)
+            });
+            handle.apply(growth).await?;
         }
         system.wait_for_blocks(5).await?;
         let refused = system.client.without_overload_retry().delegate("new").keys(["new"]).await;
@@ -181,7 +185,26 @@ fn keeps_small_matches_current_and_refuses_new_names_after_empty_delegations_gro
             handle.finish(write).await?;
         }
         let block_count = system.client.get_height().await?.count_since(start_height);
+        println!("four small checkpoints took {block_count} blocks");
         assert!(block_count < 30, "four small checkpoints took {block_count} blocks");
         Ok(())
     });
+}
+
+#[test]
+fn keeps_small_matches_current_and_refuses_new_names_after_empty_delegations_grow() {
+    // One round of the large checkpoints takes 40 s, or 100 blocks.
+    let budget = Budget { writes_per_s: 100, ..Budget::default() };
+    check_growth(
+        Parameters { budget, max_checkpoint_interval_s: 20, ..Parameters::default() },
+        250,
+        1,
+    );
+}
+
+#[test]
+#[ignore = "needs a release build and several GB of memory"]
+fn keeps_small_matches_current_beside_1000_large_ones() {
+    // One round takes 65 s.
+    check_growth(Parameters { max_checkpoint_interval_s: 30, ..Parameters::default() }, 1000, 8);
 }

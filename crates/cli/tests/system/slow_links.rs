@@ -84,6 +84,14 @@ async fn commit_transactions(handles: &[Delegation]) -> Result<()> {
     Ok(stream::iter(handles).map(commit).buffer_unordered(usize::MAX).try_collect().await?)
 }
 
+fn create_rewrite(keys: &[String]) -> Transaction {
+    let mut value = vec![0; 64 * 1024];
+    keys.iter().fold(Transaction::new(), |transaction, key| {
+        rand::rng().fill_bytes(&mut value);
+        transaction.put(key, &value)
+    })
+}
+
 fn check_transfer(cause: Cause, load: Load, bytes_per_s: Option<u64>) {
     let import = tempfile::NamedTempFile::new().unwrap();
     write_import(load, import.as_file()).unwrap();
@@ -165,12 +173,24 @@ fn renews_the_lease_while_a_checkpoint_takes_longer_to_upload_than_the_lease_las
         let builder = system.client.delegate("large").keys(&keys);
         let handle = builder.placement(require_executor(TARGET)).await?;
         interceptor.set_bandwidth(Some(MBIT_PER_S / 2));
-        let mut value = vec![0; 64 * 1024];
-        let rewrite = keys.iter().fold(Transaction::new(), |transaction, key| {
-            rand::rng().fill_bytes(&mut value);
-            transaction.put(key, &value)
-        });
-        handle.apply(rewrite).await?.committed().await?;
+        handle.apply(create_rewrite(&keys)).await?.committed().await?;
+        bystanders.stop_without_reverts().await
+    });
+}
+
+#[test]
+fn keeps_the_lease_on_a_slow_link_to_a_follower() {
+    run_system(keep_defaults, async |system| {
+        let interceptor = Interceptor::install(system, TARGET).await?;
+        let options = MatchOptions { count: 3, executor: Some(TARGET), ..MatchOptions::default() };
+        let bystanders = Matches::start(&system.client, options).await?;
+        interceptor.set_bandwidth(Some(MBIT_PER_S / 2));
+        interceptor.block_voter(system.find_leader(TIMEOUT)?);
+        let keys: Vec<_> = (0..8).map(|record| get_key(0, record)).collect();
+        let builder =
+            system.client.delegate("large").keys(&keys).transaction(create_rewrite(&keys));
+        let handle = builder.placement(require_executor(TARGET)).await?;
+        handle.apply(create_rewrite(&keys)).await?.committed().await?;
         bystanders.stop_without_reverts().await
     });
 }

@@ -72,6 +72,7 @@ pub struct Interceptor {
     /// To the ledger, and from it.
     shapers: Arc<[Mutex<Shaper>; 2]>,
     policy: watch::Sender<Policy>,
+    blocked_voter: watch::Sender<Option<NodeId>>,
     /// The commits that a policy acted on.
     commits: Arc<Mutex<Vec<SignedTransaction>>>,
 }
@@ -80,16 +81,25 @@ impl Interceptor {
     /// Restarts `executor` behind the proxy.
     pub async fn install(system: &System, executor: NodeId) -> Result<Self> {
         let policy = watch::Sender::new(Policy::Forward);
-        let interceptor = Self { shapers: Arc::default(), policy, commits: Arc::default() };
+        let interceptor = Self {
+            shapers: Arc::default(),
+            policy,
+            blocked_voter: watch::Sender::new(None),
+            commits: Arc::default(),
+        };
         let path = &system.get_node(executor).config;
         let mut config = ExecutorConfig::load(path)?;
-        for voter in &mut config.voters {
+        for (node, voter) in system.list_ledgers().zip(&mut config.voters) {
             let listener = TcpListener::bind("127.0.0.1:0").await?;
             let target = std::mem::replace(voter, listener.local_addr()?.to_string());
             let interceptor = interceptor.clone();
             tokio::spawn(async move {
                 while let Ok((source, _)) = listener.accept().await {
-                    tokio::spawn(interceptor.clone().forward_connection(source, target.clone()));
+                    tokio::spawn(interceptor.clone().forward_connection(
+                        source,
+                        node,
+                        target.clone(),
+                    ));
                 }
             });
         }
@@ -111,16 +121,29 @@ impl Interceptor {
         self.shapers.iter().for_each(|shaper| shaper.lock().unwrap().bytes_per_s = bytes_per_s);
     }
 
+    /// Closes the executor's present and future connections to `voter`.
+    pub fn block_voter(&self, voter: NodeId) {
+        self.blocked_voter.send_replace(Some(voter));
+    }
+
     pub fn list_commits(&self) -> Vec<SignedTransaction> {
         self.commits.lock().unwrap().clone()
     }
 
-    async fn forward_connection(self, mut source: TcpStream, target: String) -> Result<()> {
+    async fn forward_connection(
+        self,
+        mut source: TcpStream,
+        voter: NodeId,
+        target: String,
+    ) -> Result<()> {
         let mut target = TcpStream::connect(target).await?;
         source.set_nodelay(true)?;
         target.set_nodelay(true)?;
         let ((requests, to_executor), (responses, to_ledger)) = (source.split(), target.split());
+        let mut blocked_voter = self.blocked_voter.subscribe();
         tokio::select! {
+            biased;
+            _ = blocked_voter.wait_for(|blocked| *blocked == Some(voter)) => Ok(()),
             result = self.forward_requests(requests, to_ledger) => result,
             result = self.forward_responses(responses, to_executor) => result,
         }
