@@ -13,7 +13,7 @@ use crate::{
 
 const TOKEN_VERSION: u8 = 2;
 
-/// Every token allows reading all records of its delegation, as the ledger's are public too.
+/// Unless its scope limits that, a token allows reading all records of its delegation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
     pub chain_id: ChainId,

@@ -51,6 +51,12 @@ struct ScopeArguments {
     /// Transfer between the integers at offset 0, in this direction only.
     #[arg(long, value_names = ["SOURCE", "TARGET"], num_args = 2)]
     transfer: Vec<String>,
+    /// Read only these records on the executor. The default is all.
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    read: Vec<String>,
+    /// Read only the records under these prefixes, and those of --read.
+    #[arg(long, value_name = "PREFIX", num_args = 1..)]
+    read_prefix: Vec<String>,
     /// Finish the delegation.
     #[arg(long)]
     finish: bool,
@@ -83,13 +89,16 @@ impl ScopeArguments {
         let options = TokenOptions::from_rules(
             rules.map(|(keys, create_rule)| create_rule(keys.into())).chain(transfers),
         );
-        if options.rules.is_empty() && !self.finish && !self.call {
+        let readable = Some(KeySet { keys: self.read, prefixes: self.read_prefix })
+            .filter(|set| *set != KeySet::default());
+        if options.rules.is_empty() && readable.is_none() && !self.finish && !self.call {
             return Err(Failure::invalid(
                 "a token allows only what it lists: pass --patch KEY, --put KEY or another right",
             ));
         }
         let Self { finish: may_finish, max_bytes, transactions_per_s, bytes_per_s, .. } = self;
         Ok(TokenOptions {
+            readable,
             may_finish,
             may_call: self.call,
             max_bytes,

@@ -114,6 +114,59 @@ fn token_holder_follows_and_writes_the_keys_that_come_and_go() {
 }
 
 #[test]
+fn token_holder_sees_only_its_readable_records() {
+    run_system(keep_defaults, async |system| {
+        let keys = ["ann/hand", "cy/hand"];
+        let game = system.client.delegate("match").keys(keys).prefix("unit/").await?;
+        let put_all = |keys: &[&str], value: &str| {
+            keys.iter().fold(Transaction::new(), |all, key| all.put(key, value))
+        };
+        game.apply(put_all(&["ann/hand", "cy/hand", "unit/ann/1", "unit/cy/1"], "first")).await?;
+        let prefixes = vec!["cy/".to_owned(), "unit/cy/".to_owned()];
+        let readable = Some(KeySet { keys: Vec::new(), prefixes });
+        let options = TokenOptions { readable, ..TokenOptions::from_rules([Rule::put("cy/hand")]) };
+        let events = system.client.create_event_stream();
+        let token = game.issue_token(1, &options)?;
+        let player = system.client.join(&token).subscribe().events(&events, 0).await?;
+        let mut state = player.get_snapshot().clone();
+        assert!(state.keys.iter().eq(["ann/hand", "cy/hand", "unit/cy/1"]));
+        assert!(state.values.iter().eq([None, Some(&b"first"[..]), Some(b"first")]));
+
+        let items = ["ann/item", "cy/item", "ann/coin"];
+        game.add_keys(items).transaction(put_all(&items, "added")).await?;
+        game.release_keys(["ann/hand", "ann/coin"]).await?;
+        game.add_keys(["ann/hand"]).await?;
+        let spawn = put_all(&["unit/ann/2", "ann/hand", "unit/cy/2", "ann/item"], "second");
+        game.apply(spawn.delete("unit/ann/1").delete("unit/cy/1").add("unit/cy/3", 1)).await?;
+        for guard in [
+            Transaction::new().expect_value("ann/hand", "second"),
+            Transaction::new().expect_absent("unit/ann/2"),
+        ] {
+            assert_eq!(get_error_code(player.apply(guard).await), "unauthorized");
+        }
+        player.apply(put_all(&["cy/hand"], "own").expect_value("cy/item", "added")).await?;
+        let expected = player.read().await?;
+        while state.sequence != expected.sequence {
+            if let (_, Event::Update(update)) = timeout(TIMEOUT, events.next_event()).await? {
+                state.apply_update(&update)?;
+            }
+        }
+        for state in [&state, &expected] {
+            assert!(state.keys.iter().eq([
+                "ann/hand",
+                "cy/hand",
+                "cy/item",
+                "unit/cy/2",
+                "unit/cy/3"
+            ]));
+            let values = [None, Some(&b"own"[..]), Some(b"added"), Some(b"second")];
+            assert!(state.values.iter().take(4).eq(values));
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn replays_onto_added_keys_after_a_crash_and_keeps_them_in_a_drain() {
     run_system(keep_defaults, async |system| {
         let builder = system.client.delegate("match").keys(["ann"]).prefix("unit/").replay(true);

@@ -11,6 +11,7 @@ pub fn read_token_options(arguments: &mut Arguments) -> Result<TokenOptions> {
     let mut options = TokenOptions {
         keys: arguments.take("keys")?,
         operations: arguments.take("operations")?,
+        readable: arguments.take("readable")?,
         ..TokenOptions::default()
     };
     arguments.take_into("rules", &mut options.rules)?;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_protocol::wire::SlotClaim;
+use leasehold_protocol::wire::{SlotClaim, Snapshot};
 use leasehold_protocol::{
-    Access, Assignment, ChainId, Error, Height, KeyList, KeyTable, PublicKey, RecordSet,
-    ResolvedScope, Terms, Time, Token, check_limit,
+    Access, Assignment, ChainId, Error, Height, KeyList, KeyTable, PublicKey, ReadFilter,
+    RecordSet, ResolvedScope, Terms, Time, Token, check_limit,
 };
 
 use super::rate_limit::{Holder, RateLimiter};
@@ -102,6 +102,16 @@ impl Authorization {
 
     pub fn is_owner(&self) -> bool {
         self.restriction.is_none()
+    }
+
+    #[inline]
+    pub fn get_read_filter(&self) -> Option<&ReadFilter> {
+        self.restriction.as_ref()?.scope.as_ref()?.get_read_filter()
+    }
+
+    /// Returns the part of `snapshot` that the channel may read.
+    pub fn filter_snapshot(&self, snapshot: Snapshot) -> Snapshot {
+        self.get_read_filter().map(|filter| filter.filter_snapshot(&snapshot)).unwrap_or(snapshot)
     }
 
     pub fn may_request_checkpoint(&self) -> bool {

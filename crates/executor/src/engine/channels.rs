@@ -3,6 +3,8 @@
 //! A delegation lists a channel exactly while its connection has it. Every message that reveals
 //! a delegation's state leaves through [`Channels::send_through_gate`].
 
+use std::borrow::Cow;
+
 use leasehold_protocol::wire::{
     CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, append_value, get_update_cost,
 };
@@ -183,7 +185,8 @@ impl Channels {
     ) -> usize {
         let &TransactionEntry { sequence, origin, writes, .. } = entry;
         for &address in &delegation.subscribers {
-            let channel = address.channel;
+            let (channel, writes) =
+                (address.channel, &*self.filter_writes(delegation, address, writes));
             self.send_message(
                 address,
                 &ExecutorResponse::Update { channel, sequence, origin, writes },
@@ -198,15 +201,31 @@ impl Channels {
         index: DelegationIndex,
         entry: &AdditionEntry<'_>,
     ) {
-        let Delegation { subscribers, machine, .. } = &delegations[index];
+        let delegation @ Delegation { subscribers, machine, .. } = &delegations[index];
         let (sequence, &AdditionEntry { id, writes, .. }) = (machine.get_sequence(), entry);
         for &address @ ChannelAddress { channel, .. } in subscribers {
+            let writes = &*self.filter_writes(delegation, address, writes);
             self.send_message(
                 address,
                 &ExecutorResponse::Addition { channel, sequence, id, writes },
             );
         }
         self.close_slow_consumers(delegations);
+    }
+
+    /// Returns the part of `writes` that the channel's token may read.
+    #[inline]
+    fn filter_writes<'a>(
+        &self,
+        delegation: &Delegation,
+        address: ChannelAddress,
+        writes: &'a [u8],
+    ) -> Cow<'a, [u8]> {
+        let filter = self.connections.get_channel(address).authorization.get_read_filter();
+        filter.map_or(writes.into(), |filter| {
+            let filtered = filter.filter_writes(delegation.machine.get_keys(), writes);
+            filtered.expect("an applied write set is valid").into()
+        })
     }
 
     pub fn announce_watermark(&mut self, delegations: &mut Delegations, index: DelegationIndex) {

@@ -106,7 +106,11 @@ impl Opening<'_> {
         let delegation = &self.delegations[index];
         let (keys, claim) =
             (delegation.machine.get_keys().get_original_keys(), self.open.writer.as_ref());
-        let rule_count = verified.token.access.get_scope().map_or(0, |scope| scope.rules.len());
+        let rule_count = verified
+            .token
+            .access
+            .get_scope()
+            .map_or(0, |scope| scope.rules.len() + usize::from(scope.readable.is_some()));
         let snapshot_bytes = delegation.count_snapshot_bytes();
         *work_bytes += snapshot_bytes + rule_count * keys.len() * RULE_KEY_BYTES;
         let authorization =
@@ -136,11 +140,12 @@ impl Opening<'_> {
         let delegation = &mut self.delegations[index];
         let address = ChannelAddress { connection: self.connection, channel: id };
         let gate = delegation.get_gate();
+        let snapshot = authorization.filter_snapshot(delegation.machine.take_snapshot());
         let channel =
             Channel { delegation: index, slot, authorization, window: Window::default(), gate };
         self.channels.bind_channel(delegation, address, channel, is_subscribed);
         let opened = Box::new(Opened {
-            snapshot: delegation.machine.take_snapshot(),
+            snapshot,
             watermark: delegation.committed.get_watermark(slot),
             writer,
             standby: gate.and_then(|gate| self.channels.gates[gate.into()].standby.clone()),

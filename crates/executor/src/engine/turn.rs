@@ -270,7 +270,8 @@ impl Turn<'_> {
             self.close_channel(channel, CloseReason::Error(error));
             return 0;
         }
-        let snapshot = Box::new(delegation.machine.take_snapshot());
+        let snapshot =
+            Box::new(state.authorization.filter_snapshot(delegation.machine.take_snapshot()));
         let response = ExecutorResponse::Snapshot { channel, snapshot };
         self.channels.send_message(self.get_address(channel), &response);
         byte_count

@@ -4,22 +4,26 @@
 //! delegation. [`ResolvedScope`] is the form that an executor checks transactions against.
 
 mod options;
+mod read_filter;
 mod resolved;
 
 use std::ops::Range;
 
 pub use options::TokenOptions;
+pub use read_filter::ReadFilter;
 pub use resolved::ResolvedScope;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_RECORD_BYTES, MAX_SCOPE_PREFIXES, MAX_SCOPE_RULES};
 use crate::{Error, check_limit};
 
-/// Guards change nothing, so every scope allows them.
+/// Guards change nothing, so every scope allows them on the records that it may read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
     /// An operation needs one rule that allows all of it.
     pub rules: Vec<Rule>,
+    /// `None` allows reading every record.
+    pub readable: Option<KeySet>,
     pub may_finish: bool,
     /// Allows calls of the delegation's program, which the rules do not limit.
     pub may_call: bool,
@@ -35,7 +39,7 @@ impl Scope {
     /// Bounds the work that the scope causes an executor.
     pub fn check_limits(&self) -> Result<(), Error> {
         check_limit("the number of rules in the token", self.rules.len(), MAX_SCOPE_RULES)?;
-        let sets = self.rules.iter().flat_map(Rule::iterate_key_sets);
+        let sets = self.rules.iter().flat_map(Rule::iterate_key_sets).chain(&self.readable);
         let prefix_count = sets.map(|set| set.prefixes.len()).sum();
         check_limit("the number of prefixes in the token", prefix_count, MAX_SCOPE_PREFIXES)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Rule, Scope};
+use super::{Action, KeySet, Rule, Scope};
 use crate::{Error, KeyList, OperationKind, check_key};
 
 /// What the holder of a writer's token may do. The default allows nothing.
@@ -15,6 +15,9 @@ pub struct TokenOptions {
     /// `Add` means the integer at offset 0, in both directions. `Transfer` needs a rule.
     pub operations: Option<Vec<OperationKind>>,
     pub rules: Vec<Rule>,
+    /// The records that the executor shows to the holder. `None` means all. The ledger's
+    /// committed values stay public.
+    pub readable: Option<KeySet>,
     pub may_finish: bool,
     /// Allows calls of the delegation's program, whatever the program then writes.
     pub may_call: bool,
@@ -32,6 +35,7 @@ impl Default for TokenOptions {
             keys: None,
             operations: None,
             rules: Vec::new(),
+            readable: None,
             may_finish: false,
             may_call: false,
             max_bytes: 16 * 1024,
@@ -56,7 +60,7 @@ impl TokenOptions {
     /// The keys need not be in the delegation yet.
     pub fn to_scope(&self) -> Result<Scope, Error> {
         let rules = merge_rules(self.expand_operations()?.into_iter().chain(self.rules.clone()));
-        if rules.is_empty() && !self.may_finish && !self.may_call {
+        if rules.is_empty() && self.readable.is_none() && !self.may_finish && !self.may_call {
             return Err(Error::Invalid(
                 "a token allows only what it lists, and this one lists nothing: pass `rules`, or \
                  `keys` with `operations`, such as the player's key with the operation patch"
@@ -71,8 +75,17 @@ impl TokenOptions {
                  {bytes_per_s} bytes per second"
             )));
         }
-        let scope =
-            Scope { rules, may_finish, may_call, max_bytes, transactions_per_s, bytes_per_s };
+        let readable = self.readable.clone();
+        readable.iter().flat_map(|set| &set.keys).try_for_each(|key| check_key(key))?;
+        let scope = Scope {
+            rules,
+            readable,
+            may_finish,
+            may_call,
+            max_bytes,
+            transactions_per_s,
+            bytes_per_s,
+        };
         scope.check_limits()?;
         scope.resolve_keys(&KeyList::default()).check_integer_fields()?;
         Ok(scope)

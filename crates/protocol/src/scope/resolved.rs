@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{Action, KeySet, Scope};
+use super::{Action, KeySet, ReadFilter, Scope};
 use crate::limits::MAX_RECORDS;
 use crate::{
     Error, FIRST_NAMED_ID, KeyBinding, KeyIdentity, KeyList, KeyTable, Operation, RecordId,
@@ -24,6 +24,7 @@ const CREATED_RECORD_BYTES: usize = 64;
 pub struct ResolvedScope {
     rules: SmallVec<[(Members, ResolvedAction); 1]>,
     max_bytes: usize,
+    read_filter: Option<Box<ReadFilter>>,
 }
 
 #[derive(Clone, Debug)]
@@ -38,7 +39,7 @@ enum ResolvedAction {
 
 /// A [`KeySet`] that answers for an original key without comparing text.
 #[derive(Clone, Debug)]
-struct Members {
+pub(super) struct Members {
     /// One bit per ID.
     original: SmallVec<[u64; 2]>,
     /// Its keys ascend.
@@ -59,7 +60,7 @@ impl Members {
     }
 
     #[inline]
-    fn contains(&self, key: KeyIdentity<'_>) -> bool {
+    pub(super) fn contains(&self, key: KeyIdentity<'_>) -> bool {
         match key {
             KeyIdentity::Original(id) => self
                 .original
@@ -94,11 +95,18 @@ impl Scope {
             };
             (Members::new(&rule.keys, keys), action)
         });
-        ResolvedScope { rules: rules.collect(), max_bytes: self.max_bytes as usize }
+        let read_filter =
+            self.readable.as_ref().map(|set| ReadFilter(Members::new(set, keys)).into());
+        ResolvedScope { rules: rules.collect(), max_bytes: self.max_bytes as usize, read_filter }
     }
 }
 
 impl ResolvedScope {
+    #[inline]
+    pub fn get_read_filter(&self) -> Option<&ReadFilter> {
+        self.read_filter.as_deref()
+    }
+
     /// Checks that the scope allows all of `transaction`, and the size that it would give to
     /// `records`. `max_bytes` is the delegation's limit.
     pub fn check_transaction(
@@ -112,7 +120,13 @@ impl ResolvedScope {
         let mut pending = PendingRecords { records, table, binding, lengths: BTreeMap::new() };
         for operation in decode_operations(binding.operations) {
             let operation = operation?;
-            if !operation.is_guard() && !self.allows_operation(&operation, &pending) {
+            let is_allowed = match operation.is_guard() {
+                true => self.get_read_filter().is_none_or(|ReadFilter(readable)| {
+                    readable.contains(pending.identify_id(operation.get_header().1))
+                }),
+                false => self.allows_operation(&operation, &pending),
+            };
+            if !is_allowed {
                 return Err(create_scope_error(&operation, &pending));
             }
             pending.record_operation(&operation)?;
