@@ -7,15 +7,20 @@ use std::sync::LazyLock;
 use leasehold_model::{Model, ModelEncoder, Sample, train_model};
 use leasehold_protocol::RecordSet;
 
-/// Structs and text, so that the input only has to change a valid model, and not find one.
+/// Each kind of record, so that the input only has to change a valid model, and not find one.
 static SEED: LazyLock<(Vec<u8>, Sample)> = LazyLock::new(|| {
     let create_records = |time: u32| -> RecordSet {
         let create_value = |index: u32| {
             let (count, position) = (time * index % 7, (time * index) as f32 * 0.37);
-            match index % 4 {
+            match index % 6 {
                 0 => Some([count, position.to_bits()].map(u32::to_le_bytes).concat()),
                 1 => Some(format!(r#"{{"x":{position:?},"n":{count},"s":"a{count}"}}"#).into()),
                 2 => Some("ab".repeat((40 + time + index) as usize).into()),
+                3 => Some([&[0x92, count as u8, 0xca][..], &position.to_be_bytes()].concat()),
+                4 => Some(
+                    [&[0x08, 1 + count as u8, 0x12, 1, 0xff, 0x1d][..], &position.to_le_bytes()]
+                        .concat(),
+                ),
                 _ => (count > 2).then(|| (f64::from(position) / 3.0).to_le_bytes().into()),
             }
         };

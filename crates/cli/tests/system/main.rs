@@ -13,6 +13,7 @@ mod history;
 mod http_api;
 mod key_encoding;
 mod keys;
+mod models;
 mod overload;
 mod programs;
 mod quotas;

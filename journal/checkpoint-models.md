@@ -1,0 +1,85 @@
+# Checkpoint models
+
+## Problem
+
+On random bytes the commit lag is within 13% of the budget's floor, so only fewer bytes can lower it. On recorded matches of SMAX, a
+strategy game, a delta 30 ticks after its base took 485 B as structs and 4,153 B as JSON.
+
+All figures are mean bytes of a delta on held-out matches, from `measure_traces`. Times are from a shared machine at a load of 30 to 90
+on 32 cores, and vary by half between runs.
+
+## Design
+
+A template splits a record into tokens. Each field has an alphabet (unchanged, constants, ranges of differences, a literal) and a decision
+tree whose leaves are static tables for a range coder. An earlier prototype of such trees needed 229 B on the SMAX structs without a
+declared layout, and 168 B with one. This needs 175 B without, so there is no way to declare one.
+
+One mechanism covers integers, decimals and floats. A symbol is a range of fixed-point differences, and the value is then uniform among the
+floats in that range. Ranges come from merging neighbors bottom-up, so a frequent exact difference gets a range of one float.
+
+Each idea by itself, 30 ticks after the base:
+
+| Encoder | SMAX structs | SMAX JSON | microRTS structs | microRTS JSON |
+|---|---|---|---|---|
+| Plain delta | 485 | 4,153 | 140 | 928 |
+| No templates: zstd 5 with the base as prefix, and a tree for which records changed | 428 | 737 | 120 | 186 |
+| Everything | 175 | 182 | 19 | 23 |
+| Without trees | 215 | 218 | 49 | 51 |
+| Without constants | 189 | 313 | 20 | 23 |
+| Without rates | 178 | 186 | 20 | 22 |
+| Without references other than the field's old value | 175 | 183 | 22 | 26 |
+
+More samples gain little. At 8 ticks, 2, 4, 8 and 16 MB of SMAX structs gave 94.8, 93.0, 91.4 and 91.1 B, in 0.3 to 1.2 s.
+
+## What failed
+
+**The first version was only good at the lag that it was trained at.** Offline it needed 93 B at 8 ticks, but a cluster used about 290 B per
+checkpoint. A cooldown falls by exactly 0.0625 per tick, so its ranges were exact for 7 to 9 ticks and useless for any other count. And
+the samples all came from one block, whose checkpoints have nearly one age.
+
+| Trained at 8 ticks, tested at | 4 | 8 | 14 | 30 |
+|---|---|---|---|---|
+| Ranges of differences only | 322 | 93 | 372 | 399 |
+| With rates: ranges that are multiplied by the transaction count | 74 | 94 | 170 | 262 |
+
+Rates look worthless in the first table, which tests at the training lag. Samples now span 12 blocks.
+
+**Choosing a struct's fields by the lowest estimate** found, on one sample of microRTS, an unaligned double across three integers. That
+model needed 49 B instead of 9. Aligned words now win unless a packed division is 15% better. Forcing plausible floats to be floats was
+wrong too: SMAX's positions are 8% cheaper as integers, because their exponent rarely changes.
+
+**A game and encodings that were not developed on.** Forty bodies that collide in Chipmunk2D (through pymunk), 10 and 30 ticks after the base:
+
+| Encoding | Plain | As first measured | With tokens for that encoding |
+|---|---|---|---|
+| Structs | 505, 681 | 293, 387 | |
+| JSON, rounded | 2,986, 3,930 | 154, 212 | |
+| MessagePack | 1,204, 1,941 | 526, 652 | 295, 415 |
+| Protocol Buffers | 790, 1,090 | 522, 798 | not repeated, 385 |
+
+The binary encodings had received one struct template per record length, after up to 8 s of training. The last column is not held out in
+the same sense, since the tokens were added after seeing the first.
+
+## Time
+
+| Change | Effect on SMAX at 8 ticks |
+|---|---|
+| Inline comparisons in place of `memcmp` | Encoding JSON 54 to 40 µs, structs 27 to 22 µs |
+| A split must save 0.05 bits per row | Decoding structs 18 to 15 µs, for 1% more bytes. At 0.1: 12 µs and 5%. |
+| Multiplications in place of the decoder's division; a conditional move in the tree walk | Within the noise |
+
+The plan was to encode each checkpoint both ways, on the guess that the plain delta takes 2 µs. On this data its search for shapes takes
+14 µs. So an executor counts the changed bytes, and runs the plain encoder only if the model did not halve them. That also removed the need
+for a controller that would have turned the model off on a saturated core.
+
+## Whose model
+
+| Option | Against it |
+|---|---|
+| One per owner | 1,000 owners on 8 executors would each need 25 minutes of traffic to pay for a model. It also needs reference counts and a quota. |
+| One per shape of delegation | No cheap signature survives records of varying length. |
+| One per lease (chosen) | Owners share 32 templates, and two games with structs of one length share a template. |
+
+A lease's models end with it, which bounds their number. A lease without one inherits the latest, so a restart needs no training.
+
+Not tried: a shorter checksum or header. They are 13 B of about 110.
