@@ -83,3 +83,8 @@ for a controller that would have turned the model off on a saturated core.
 A lease's models end with it, which bounds their number. A lease without one inherits the latest, so a restart needs no training.
 
 Not tried: a shorter checksum or header. They are 13 B of about 110.
+
+## Checks
+
+The fuzz target `model` corrupts a trained model, decodes arbitrary deltas, round-trips arbitrary records and trains on them. Three runs with
+overflow checks, 465,000 inputs in 13 minutes, found nothing. Only the last run had the tokens of MessagePack and Protocol Buffers.

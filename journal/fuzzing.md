@@ -1,6 +1,6 @@
 # Fuzzing
 
-`fuzz/` has six libFuzzer targets. A checksum or a signature stops random input before the decoder behind it, so
+`fuzz/` has these libFuzzer targets, and `model`, which `checkpoint-models.md` covers. A checksum or a signature stops random input before the decoder behind it, so
 `state_files` wraps its input in a frame with a valid checksum, and `transactions` applies bodies without signatures,
 on a state that has a lease and a delegation. `data_directory` does not pass the log's checksums: it covers the repair.
 
