@@ -64,3 +64,33 @@ drives those futures, so they are still written once.
 | Waiting for a revoke | Times out | The revoke continues, and the caller can tell its user. |
 | Waiting until keys are writable | A timeout is a parameter | A marketplace waits for a whole match. |
 | A named executor | A `Placement` says whether it is required | Each SDK's short form keeps its documented meaning. Changing either would break programs for no gain. |
+
+## A deferred open looked like a stall
+
+An executor that is still loading a delegation answers its `Open` late. Its first heartbeat already counted the bytes of that `Open`,
+so no later one showed progress, and the client replaced a healthy connection every 1.4 s. A client now pings after two equal counts.
+It does not ping after the first heartbeat: on a path that drops only large packets, that would count as contact on every reconnect.
+
+## Learning of a failover
+
+| Option | Why not |
+|---|---|
+| Poll the ledger when the primary is late | A threshold of 150 ms would keep every distant player connected to the ledger, and 25,000 of them would connect at once. |
+| Each handle sends a speculative `Open` to the standby, and retries | 5,000 opens per hiccup and group, and two channels per handle. |
+| A standing connection to the standby | It doubles the connections and heartbeats of players. |
+| **One `AwaitPromotion` per connection and group, when the primary is late** | Chosen. The lateness decides nothing, and ends before the standby's own 250 ms. |
+
+The first version counted an unconfirmed ping as lateness. A ping is confirmed only by the next heartbeat, so every idle client connected to
+its standby. Only transactions and reads count now.
+
+## A client that cannot reach the leader
+
+Two fault runs took 16.7 and 19.7 s until the records were usable. In both, the clients were cut off from the leader alone, and
+could submit nothing. The HTTP API already forwarded, over a new connection per request, which the simulator could not cover.
+
+Messages between nodes may be duplicated and delayed, so a relayed refusal could be followed by a copy that succeeds. Treating every relayed
+copy as unanswered would be safe, but would delay each refusal until the transaction's validity ends. Instead a relayed request names one term,
+and that term's leader executes it once and repeats its response. The HTTP API now uses this too.
+
+A client relays only after the other nodes have shown two more blocks. Otherwise it would relay to a dead leader during each election, and
+create the doubt that it avoids by waiting for a handshake.

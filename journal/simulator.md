@@ -225,3 +225,11 @@ the higher term is a safety rule, and to postpone the poll while a peer campaign
 Seeds 7000000 to 7100099 all passed, in 10 to 16 minutes on each of seven 8-core machines. They had 18.3 million blocks,
 404,164 power losses on all voters and 51,420 torn writes. Every required path was reached, and `executor.checkpoint_failed` again was not.
 Disks are simulated, so these runs do not cover the log files or `sync-mark`.
+
+## Standbys
+
+Half of the matches now ask for a standby. The first 1,000 seeds found two bugs in the executor, and the next 800 a third:
+
+- A lease's groups end before its `LeaseExpired`, which removed an output gate that still had members.
+- A gate released a snapshot after it had dropped the updates before it, because their channel had closed meanwhile.
+- A drained candidate exited while its `Attach` could still commit.

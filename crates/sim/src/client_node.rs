@@ -10,7 +10,7 @@ use leasehold_protocol::wire::{
 use rand::Rng;
 
 use crate::context::{Context, LEDGER_NODES, ProcessIndex};
-use crate::genesis::CHAIN_ID;
+use crate::genesis::{CHAIN_ID, parse_address};
 use crate::network::{ConnectionId, Payload, Side};
 use crate::workload::Workload;
 
@@ -138,9 +138,4 @@ impl ClientNode {
             }
         }
     }
-}
-
-fn parse_address(address: &str) -> ProcessIndex {
-    let process = address.split_once(':').and_then(|(host, _)| host.parse().ok());
-    process.expect("an executor's host is its process index")
 }

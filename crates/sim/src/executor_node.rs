@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leasehold_executor::engine::{self, Engine, EngineConfig, LedgerAction};
+use leasehold_executor::engine::{
+    self, Engine, EngineConfig, LedgerAction, StreamAction, StreamId,
+};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{Body, NodeIndex, SignedTransaction, Time};
 use rand::Rng;
 
 use crate::context::{Context, ProcessIndex};
-use crate::genesis::{CHAIN_ID, get_executor_name, get_key};
+use crate::genesis::{CHAIN_ID, get_executor_name, get_key, parse_address};
 use crate::network::{ConnectionId, Payload, Side};
 
 /// Small, so that short runs publish, replace and inherit models.
@@ -21,6 +23,8 @@ pub struct ExecutorNode {
     pub engine: Engine,
     voter_connections: [Option<ConnectionId>; VOTER_COUNT],
     clients: BTreeMap<ConnectionId, engine::ConnectionId>,
+    /// The connections to standbys, and whether each has completed its handshake.
+    streams: BTreeMap<ConnectionId, (StreamId, bool)>,
     applied_count: u64,
     pub is_suspended: bool,
 }
@@ -49,6 +53,7 @@ impl ExecutorNode {
             engine: Engine::new(config),
             voter_connections: [None; VOTER_COUNT],
             clients: BTreeMap::new(),
+            streams: BTreeMap::new(),
             applied_count: 0,
             is_suspended: true,
         }
@@ -58,6 +63,8 @@ impl ExecutorNode {
         let counters = self.engine.get_status(Time::ZERO).counters;
         for (name, count) in [
             ("executor.modeled_checkpoint", counters.modeled_checkpoints),
+            ("executor.promoted", counters.promotions),
+            ("executor.standby_detached", counters.standby_detachments),
             ("executor.suspended", counters.suspensions),
             ("executor.lease_lost", counters.lost_leases),
             ("executor.commit_expired", counters.expired_commits),
@@ -74,6 +81,21 @@ impl ExecutorNode {
         connection: ConnectionId,
         payload: Payload,
     ) {
+        if let Some((id, is_connected)) = self.streams.get_mut(&connection) {
+            match payload {
+                Payload::Accept(_) => {
+                    *is_connected = true;
+                    self.engine.handle_stream_connected(*id, now);
+                }
+                Payload::Frame(frame) => self.engine.handle_stream_payload(*id, &frame, now),
+                Payload::Close => {
+                    self.engine.handle_stream_closed(*id, now);
+                    self.streams.remove(&connection);
+                }
+                _ => {}
+            }
+            return;
+        }
         let voter = self.voter_connections.iter().position(|id| *id == Some(connection));
         let client = self.clients.get(&connection).copied();
         match (payload, voter.map(|voter| voter as NodeIndex), client) {
@@ -151,6 +173,7 @@ impl ExecutorNode {
                 }
             }
         }
+        self.flush_streams(context);
         while let Some(client) =
             self.engine.poll_response_connection().or_else(|| self.engine.poll_notice_connection())
         {
@@ -185,6 +208,33 @@ impl ExecutorNode {
         context.increment_counter("executor.stale_commit");
         let transaction = transaction.sign(&get_key(self.process)).encoding;
         Some(LedgerRequest::Commit { id: RequestId::MAX, transaction, is_renewal: false })
+    }
+
+    fn flush_streams(&mut self, context: &mut Context) {
+        while let Some(action) = self.engine.poll_stream_action() {
+            context.write_trace(self.process, format_args!("{action:?}"));
+            match action {
+                StreamAction::Connect { id, address } => {
+                    let connection = context.open_connection(self.process, parse_address(&address));
+                    self.streams.insert(connection, (id, false));
+                }
+                StreamAction::Close(id) => {
+                    for (connection, _) in self.streams.extract_if(.., |_, stream| stream.0 == id) {
+                        context.close_connection(connection, Side::Client);
+                    }
+                }
+            }
+        }
+        for (&connection, &(id, _)) in self.streams.iter().filter(|(_, stream)| stream.1) {
+            loop {
+                let mut frame = Vec::new();
+                self.engine.take_stream_output(id, &mut frame);
+                if frame.is_empty() {
+                    break;
+                }
+                context.send_payload(connection, Side::Client, Payload::Frame(frame));
+            }
+        }
     }
 
     fn flush_client(&mut self, context: &mut Context, now: Time, client: engine::ConnectionId) {

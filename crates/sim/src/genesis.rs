@@ -83,3 +83,8 @@ pub fn create_genesis_state(rng: &mut SmallRng) -> State {
 pub fn get_principal_id(client: ProcessIndex) -> leasehold_protocol::PrincipalId {
     leasehold_protocol::PrincipalId((client - CLIENTS.start) as u32)
 }
+
+pub fn parse_address(address: &str) -> ProcessIndex {
+    let process = address.split_once(':').and_then(|(host, _)| host.parse().ok());
+    process.expect("an executor's host is its process index")
+}

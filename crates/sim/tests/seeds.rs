@@ -26,7 +26,7 @@ fn applies_every_injected_bug() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR"));
     let is_outdated = |path: &PathBuf| {
         let mut command = Command::new("patch");
-        command.args(["--dry-run", "--forward", "-p1", "-i"]).arg(path);
+        command.args(["--dry-run", "--forward", "--fuzz=0", "-p1", "-i"]).arg(path);
         !command
             .current_dir(directory.join("../.."))
             .output()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_client::{ConnectionState, Delegation, Event, EventStream, Transaction};
-use leasehold_cluster::{LinkFaults, NodeId};
+use leasehold_cluster::{Endpoint, LinkFaults, NodeId};
 use leasehold_protocol::{EndReason, UNREACHABLE_REPORT_INTERVAL};
 use rand::RngCore;
 
@@ -128,5 +128,43 @@ async fn tells_a_spectator_of_a_dead_executor_before_the_delegation_ends() -> Re
     assert_eq!(first_state.await, Some(ConnectionState::Reconnecting));
     assert_eq!(wait_for_connection_state(&stream).await, ConnectionState::Connected);
     assert_ne!(spectator.get_number(), spectator.get_placement().assignment.origin);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn moves_a_match_with_reassign_off_an_unreachable_executor() -> Result<()> {
+    let fixture = Fixture::start(|options| options.proxies.client_to_executor = true)?;
+    let builder = fixture.client.delegate("match").keys(["count"]).reassign(true);
+    let game = builder.checkpoint_interval(LONG_INTERVAL).await?;
+    let (applied, first) = (game.apply(create_increment("count")).await?, game.get_number());
+    let _partition = fixture.cluster.isolate_from_clients(fixture.find_executor(&game))?;
+    assert_eq!(with_timeout(game.apply(create_increment("count"))).await?.sequence, 2);
+    with_timeout(applied.committed()).await?;
+    let end = fixture.client.get_delegation(first).await?.end.expect("it has ended");
+    assert_eq!((end.reason, end.is_reverted), (EndReason::Moved, false));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follows_a_promotion_without_reaching_the_ledger() -> Result<()> {
+    let fixture = Fixture::start(|options| options.proxies.client_to_ledger = true)?;
+    let game = fixture.client.delegate("match").keys(["count"]).standby(true).await?;
+    let standby = with_timeout(async {
+        loop {
+            match game.get_standby() {
+                Some(standby) => return standby,
+                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    })
+    .await;
+    let ledgers: Vec<_> = fixture.cluster.list_ledgers().map(Endpoint::from).collect();
+    let _partition = fixture.cluster.partition(&ledgers, &[Endpoint::Clients])?;
+    let first = game.apply(create_increment("count")).await?;
+    fixture.cluster.pause_node(fixture.find_executor(&game))?;
+    let second = with_timeout(game.apply(create_increment("count"))).await?;
+    assert_eq!((second.delegation, second.sequence), (first.delegation, first.sequence + 1));
+    assert_eq!(game.get_placement().executor, standby);
+    with_timeout(first.committed()).await?;
     Ok(())
 }

@@ -265,7 +265,7 @@ impl Engine {
             tracing::warn!(owner = %revoke.owner, numbers = ?revoke.numbers, "no writer reaches these delegations");
             let (id, transaction) =
                 (voters.allocate_request_id(), sign_revoke(config, revoke).encoding);
-            voters.send_to_leader(LedgerRequest::Submit { id, transaction });
+            voters.send_to_leader(LedgerRequest::Relay { id, transaction });
         }
     }
 

@@ -1,4 +1,4 @@
-//! Revokes the delegations that their owner has reported as unreachable, and that no other writer
+//! Moves or revokes the delegations that their owner has reported as unreachable, and that no other writer
 //! reaches either. [`leasehold_protocol::UnreachableReport`] starts that exchange.
 
 use std::collections::BTreeMap;
@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, count_blocks};
 use leasehold_protocol::{
-    Body, DelegationNumber, Height, LeaseId, PrincipalId, SignedTransaction, Time, Transaction,
-    UNREACHABLE_REPORT_LIFETIME, UnreachableRevoke, WRITER_SILENCE_TIMEOUT,
+    Body, DelegationNumber, Ending, Height, LeaseId, PrincipalId, SignedTransaction, Time,
+    Transaction, UNREACHABLE_REPORT_LIFETIME, UnreachableRevoke, WRITER_SILENCE_TIMEOUT,
 };
 
 use super::EngineConfig;
 use super::channels::Channels;
 use super::delegations::Delegations;
+use super::schedule::Urgency;
 
 /// A revoke that the feed has not shown after this many blocks is void, and is decided again.
 const REVOKE_VALIDITY_BLOCKS: u64 = 4;
@@ -22,8 +23,9 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Report {
     expires_at: Time,
-    /// The last block that may include the delegation's revoke.
+    /// The last block that may include the delegation's revoke, or the end of the wait for its move.
     revoke_height: Height,
+    is_move_requested: bool,
 }
 
 #[derive(Default)]
@@ -36,7 +38,8 @@ pub(super) struct UnreachableReports {
 impl UnreachableReports {
     pub fn add_report(&mut self, number: DelegationNumber) {
         // The next check sets the expiry, so that a paused process does not shorten it.
-        let report = Report { expires_at: Time::MAX, revoke_height: Height::ZERO };
+        let report =
+            Report { expires_at: Time::MAX, revoke_height: Height::ZERO, is_move_requested: false };
         self.reports.entry(number).or_insert(report).expires_at = Time::MAX;
     }
 
@@ -44,7 +47,7 @@ impl UnreachableReports {
     pub fn check_reports(
         &mut self,
         (lease, height): (LeaseId, Height),
-        delegations: &Delegations,
+        delegations: &mut Delegations,
         channels: &Channels,
         now: Time,
     ) -> Vec<UnreachableRevoke> {
@@ -54,9 +57,9 @@ impl UnreachableReports {
         let mut silent: BTreeMap<PrincipalId, Vec<DelegationNumber>> = BTreeMap::new();
         self.reports.retain(|&number, report| {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
-            if let Some(delegation) =
-                delegations.find_index(number).map(|index| &delegations[index])
-                && delegation.machine.get_ending().is_none()
+            if let Some(index) = delegations.find_index(number)
+                && let delegation = &delegations[index]
+                && matches!(delegation.machine.get_ending(), None | Some(Ending::Moved))
                 && now >= self.decide_at
                 && height >= report.revoke_height
                 && height
@@ -64,7 +67,13 @@ impl UnreachableReports {
                 && now - channels.get_writer_contact_time(delegation) >= WRITER_SILENCE_TIMEOUT
             {
                 report.revoke_height = height + REVOKE_VALIDITY_BLOCKS;
-                silent.entry(delegation.owner).or_default().push(number);
+                // Such an owner wants another executor, not the records. A late move is still revoked.
+                let prefers_move = delegation.terms.has_standby || delegation.terms.reassigns;
+                if prefers_move && !std::mem::replace(&mut report.is_move_requested, true) {
+                    delegations.schedule.raise_urgency(index, Urgency::Moved);
+                } else {
+                    silent.entry(delegation.owner).or_default().push(number);
+                }
             }
             now < report.expires_at
         });

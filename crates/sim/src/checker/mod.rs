@@ -6,6 +6,7 @@ mod log;
 mod model;
 mod reservations;
 mod revokes;
+mod standbys;
 
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ pub struct Checker {
     log: log::LogHistory,
     leases: leases::LeaseHistory,
     pub revokes: revokes::RevokeHistory,
+    outputs: standbys::OutputHistory,
     pub model: Model,
 }
 
@@ -35,6 +37,7 @@ impl Checker {
             log: Default::default(),
             leases: Default::default(),
             revokes: Default::default(),
+            outputs: Default::default(),
             model: Model::new(),
         }
     }
@@ -65,6 +68,7 @@ impl Checker {
             self.check_budget(&block);
             self.check_seal_time(&block);
             self.check_automatic_revokes(counters);
+            self.check_protected_reverts();
             self.check_delegations(now, counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
             self.model.check_block(&previous_state, &block, counters);

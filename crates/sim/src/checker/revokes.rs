@@ -47,6 +47,10 @@ impl RevokeHistory {
         self.writers.remove(&(client, handle));
     }
 
+    pub fn remove_client(&mut self, client: ProcessIndex) {
+        self.writers.retain(|key, _| key.0 != client);
+    }
+
     /// The path between `client` and `executor` may be silent for longer than a writer is awaited.
     pub fn record_path_fault(&mut self, client: ProcessIndex, executor: ProcessIndex) {
         self.writers.retain(|key, writer| (key.0, writer.executor) != (client, executor));
@@ -85,7 +89,8 @@ impl Checker {
             if revoke_height == self.get_height() {
                 *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
                 let served = writers.iter().find(|(_, writer)| {
-                    writer.delegation == number && writer.height + DECISION_BLOCKS < revoke_height
+                    (writer.delegation, writer.executor) == (number, find_executor(&info.executor))
+                        && writer.height + DECISION_BLOCKS < revoke_height
                 });
                 assert!(
                     served.is_none(),

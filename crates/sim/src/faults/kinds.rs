@@ -26,7 +26,7 @@ const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 33] = [
+pub const FAULTS: [(&str, StartFault); 36] = [
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
@@ -51,6 +51,9 @@ pub const FAULTS: [(&str, StartFault); 33] = [
     ("fault.executor_cut_from_leader", Faults::cut_executor_from_leader),
     ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
     ("fault.executor_slow_link", Faults::limit_executor_bandwidth),
+    ("fault.executor_cut_from_executors", |faults, world| faults.cut(EXECUTORS, EXECUTORS, world)),
+    ("fault.executor_isolated", Faults::isolate_executor),
+    ("fault.executor_cut_from_all_but_clients", Faults::leave_executor_with_clients),
     ("fault.client_kill", |faults, world| faults.kill(pick_running(CLIENTS, world)?, world)),
     ("fault.client_pause", |faults, world| faults.pause(pick_running(CLIENTS, world)?, world)),
     ("fault.client_cut_from_ledger", |faults, world| faults.cut(CLIENTS, LEDGER_NODES, world)),
@@ -240,6 +243,22 @@ impl Faults {
                 self.block_link(peer, index, world);
             }
         }
+        Some(())
+    }
+
+    fn isolate_executor(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_running(EXECUTORS, world)?;
+        self.mark_executor(index);
+        self.separate_groups(&[index], &(0..PROCESS_COUNT).collect::<Vec<_>>(), world);
+        Some(())
+    }
+
+    /// A deposed primary then does not learn of its successor, and one client may not either.
+    fn leave_executor_with_clients(&mut self, world: &mut World) -> Option<()> {
+        let (index, client) = (pick_running(EXECUTORS, world)?, pick_running(CLIENTS, world)?);
+        self.mark_executor(index);
+        let others: Vec<_> = (0..EXECUTORS.end).filter(|&other| other != index).collect();
+        self.separate_groups(&[index, client], &others, world);
         Some(())
     }
 

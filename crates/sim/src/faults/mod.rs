@@ -167,7 +167,11 @@ impl Faults {
                 && node.engine.is_drained()
             {
                 if let Some(lease) = node.engine.get_status(Time::ZERO).lease {
-                    world.context.checker.record_drain_exit(lease, node.is_suspended);
+                    // A standby without a replica exits at once, and may be promoted for members
+                    // that its primary has not served yet.
+                    let checker = &mut world.context.checker;
+                    checker
+                        .record_drain_exit(lease, node.is_suspended || checker.is_standby(lease));
                 }
                 self.undos
                     .retain(|(_, undo)| !matches!(undo, Undo::KillDraining(it) if *it == index));

@@ -169,8 +169,8 @@ impl Workload {
             duration_blocks: context.rng.random_range(20..100),
             checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
             weight: context.rng.random_range(1..=8),
-            has_standby: false,
-            reassigns: false,
+            has_standby: context.rng.random(),
+            reassigns: context.rng.random_ratio(1, 3),
             prefixes: Default::default(),
             program: None,
             affinity: None,
@@ -233,7 +233,9 @@ impl Workload {
                 250..600 => drop(self.core.acknowledge_rollback(id)),
                 600..603 if is_writer => self.submit_transfer(context, id, true),
                 610..620 => self.core.request_checkpoint(id),
-                620..630 => drop(self.core.request_read(id)),
+                700..800 if self.core.request_read(id).is_ok() => {
+                    context.checker.record_read((self.process, id), number);
+                }
                 603..605 if !self.handles[&id].is_last_match => {
                     self.core.detach_handle(now, id);
                     self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);

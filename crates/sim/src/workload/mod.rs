@@ -86,6 +86,7 @@ fn draw_transfer(
 
 impl Workload {
     pub fn new(context: &mut Context, process: ProcessIndex, core: Core) -> Self {
+        context.checker.forget_handles(process);
         Self {
             process,
             key: Arc::new(get_key(process)),
@@ -177,6 +178,7 @@ impl Workload {
     /// Passes everything that the SDK reports to the checker.
     pub fn handle_results(&mut self, context: &mut Context) {
         for (id, event) in self.core.drain_events().collect::<Vec<_>>() {
+            context.checker.check_output((self.process, id), &event);
             self.handle_event(context, id, event);
         }
         while let Some((id, reply)) = self.core.poll_reply() {

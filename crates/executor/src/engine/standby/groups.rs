@@ -100,6 +100,10 @@ impl Groups {
         is_deposed: bool,
     ) {
         if !is_deposed {
+            // Only an expiring lease's group ends with members. `LeaseExpired` follows, and removes both.
+            if self.groups.get(&id).is_some_and(|group| group.count_members().0 > 0) {
+                return;
+            }
             self.update_group(id, |group| group.become_solo(context));
         }
         if let Some(group) = self.groups.remove(&id) {

@@ -78,12 +78,10 @@ impl Replicas {
         self.receivers.values().map(|receiver| receiver.replica.value_bytes).sum()
     }
 
-    /// Whether an exit would make some primary hold its outputs, or lose a promotion.
+    /// Whether an exit would make some primary hold its outputs, or lose a promotion. A candidate
+    /// counts until it is superseded, because its `Attach` may be on its way to the ledger.
     pub fn is_needed(&self) -> bool {
-        self.receivers.values().any(|receiver| {
-            receiver.replica.member_count > 0
-                && (receiver.is_attached || receiver.phase == Phase::Acknowledging)
-        })
+        self.count_members() > 0
     }
 
     fn is_unavailable(&self, context: &StandbyContext<'_>) -> bool {
