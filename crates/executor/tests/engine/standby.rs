@@ -456,3 +456,15 @@ fn keeps_additions_releases_and_created_keys_through_failovers() {
         assert_eq!(game.cluster.executors[0].get_info(game.assignment).end, None);
     }
 }
+
+#[test]
+fn acknowledges_nothing_after_it_has_requested_its_promotion() {
+    let (mut cluster, _, mut writer) = start_match(2);
+    cluster.holds_streams = true;
+    cluster.advance_time(Duration::from_millis(350));
+    // No block has decided between the standby's `Promote` and the primary's `Detach`.
+    cluster.holds_streams = false;
+    cluster.send_put(PRIMARY, &mut writer, b"a");
+    cluster.advance_time(Duration::from_millis(100));
+    assert_eq!(cluster.receive_responses(&writer), []);
+}
