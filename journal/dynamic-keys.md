@@ -36,5 +36,12 @@ The values are not in the feed. A burst of large additions would delay heights a
 Owned prefixes never nest. Stored with the byte 0xff appended, each sorts directly after its keys, so the first entry at or after a key is its only possible owner: one
 tree search, with no predecessor search and no probe per prefix length. A record under a prefix still gets a lock in the record map, so listings need no merge.
 
+The median time of a whole transaction, from `cargo bench -p leasehold-ledger-state --bench prefixes` (one run, `dev` profile, a shared machine):
+
+| Owned prefixes | Write under a prefix (refused) | Write beside one | Nested prefix (refused) | Free prefix |
+|---|---|---|---|---|
+| 100 | 1.1 µs | 4.2 µs | 1.6 µs | 8.7 µs |
+| 100,000 | 3.8 µs | 6.2 µs | 3.6 µs | 11.5 µs |
+
 Taking a prefix from a resumable delegation abandons it, which can land a held credit under that prefix, and so create a record after the prefix was scanned. The
 executor would then overwrite it. The scan is therefore repeated after the abandonment.

@@ -6,7 +6,7 @@ A follower's reads wait while it executes a block, and a full block has 5,000 ch
 20 million records in 8 GiB, load within seconds, list keys in order, and offer cheap immutable versions: for readers,
 speculative blocks, watches and snapshots.
 
-All figures are from `cargo bench -p leasehold-ledger-state`: 20 million records of 64 B, 100,000 delegations of 50, uniformly
+All figures are from `cargo bench -p leasehold-ledger-state --bench state`: 20 million records of 64 B, 100,000 delegations of 50, uniformly
 random access, 40 retained blocks. The machine is a 32-core EPYC virtual machine that other work kept at a load of 2 to 38,
 so times vary by tens of percent between runs. Compare only figures of one table.
 

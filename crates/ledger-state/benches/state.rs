@@ -1,4 +1,4 @@
-//! Times the state machine at scale: `cargo bench -p leasehold-ledger-state -- [RECORDS [MATCHES]]`.
+//! Times the state machine at scale: `cargo bench -p leasehold-ledger-state --bench state -- [RECORDS [MATCHES]]`.
 
 #[allow(dead_code, unused_imports, unused_macros)]
 #[path = "../tests/state_machine/fixture.rs"]
