@@ -113,6 +113,24 @@ impl Transition {
         Ok(self.collect_changes(result?))
     }
 
+    /// Applies the runs of short patches with which a write set starts, which are usually all of
+    /// it. Returns the rest.
+    #[inline(always)]
+    pub(crate) fn replay_patch_runs<'a>(
+        &mut self,
+        records: &mut RecordSet,
+        keys: &KeyTable,
+        mut writes: &'a [u8],
+    ) -> &'a [u8] {
+        self.undo_log.start_transaction(writes.len());
+        while let (1.., rest) =
+            self.undo_log.apply_patch_run(records, keys.get_identity_count(), writes)
+        {
+            writes = rest;
+        }
+        writes
+    }
+
     /// Undoes `apply_tentatively`, whether or not it failed.
     #[cold]
     pub(crate) fn roll_back(&mut self, records: &mut RecordSet) {

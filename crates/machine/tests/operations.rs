@@ -136,7 +136,7 @@ proptest! {
     ) {
         let (mut machine, mut transition) = (create_machine(), Transition::default());
         let mut replica: DelegationMachine = decode_value(&encode_value(&machine)).unwrap();
-        let mut replay = |entry: LogEntry<'_>| replica.replay_entry(&decode_value(&encode_value(&entry))?);
+        let mut replay = |entry: LogEntry<'_>| replica.replay_entry(&mut Transition::default(), &decode_value(&encode_value(&entry))?);
         for (attempt, (slot, holder_id, operations, action)) in (1..).zip(steps) {
             let claim = SlotClaim { slot, holder_id, attempt, rank: None };
             let Ok((entry, position, grant)) = machine.claim_slot(&claim) else { continue };

@@ -38,7 +38,9 @@ impl Match {
             let buffer = &mut Vec::new();
             let entry =
                 self.machine.apply_addition(addition, MAX_DELEGATION_BYTES, buffer).unwrap();
-            self.replica.replay_entry(&LogEntry::Addition(entry)).unwrap();
+            self.replica
+                .replay_entry(&mut Transition::default(), &LogEntry::Addition(entry))
+                .unwrap();
         }
     }
 
@@ -64,8 +66,11 @@ impl Match {
         let submission = Submission { number, operations: &operations, result: None };
         let (slot, transition) = (self.machine.find_slot(0).unwrap(), &mut Transition::default());
         let result = self.machine.apply_transaction(transition, slot, &submission, |_| Ok(()));
-        let result =
-            result.map(|it| self.replica.replay_entry(&LogEntry::Transaction(it.entry)).unwrap());
+        let result = result.map(|it| {
+            self.replica
+                .replay_entry(&mut Transition::default(), &LogEntry::Transaction(it.entry))
+                .unwrap()
+        });
         assert_eq!(self.replica, self.machine);
         result
     }
@@ -86,7 +91,7 @@ impl Match {
         let checkpoint = self.create_checkpoint(ledger, ending);
         ledger.commit_checkpoint(self.assignment.lease, checkpoint).unwrap();
         if let Some(entry) = self.machine.complete_releases(self.machine.get_sequence()) {
-            self.replica.replay_entry(&entry).unwrap();
+            self.replica.replay_entry(&mut Transition::default(), &entry).unwrap();
         }
         ledger.state = State::read_snapshot(&write_snapshot(&ledger.state)[..]).unwrap();
     }

@@ -263,7 +263,11 @@ impl DelegationMachine {
 
     /// Makes the change that `entry` describes. After an error the machine must be discarded.
     #[inline]
-    pub fn replay_entry(&mut self, entry: &LogEntry<'_>) -> Result<(), Error> {
+    pub fn replay_entry(
+        &mut self,
+        transition: &mut Transition,
+        entry: &LogEntry<'_>,
+    ) -> Result<(), Error> {
         let create_error = |machine: &Self| {
             let Self { number, sequence, .. } = machine;
             Error::Invalid(format!("the entry does not follow sequence {sequence} of {number}"))
@@ -285,7 +289,14 @@ impl DelegationMachine {
                 let writer = writer.filter(|_| sequence == self.sequence + 1);
                 let writer = writer.ok_or_else(|| create_error(self))?;
                 self.check_order(writer, number)?;
-                self.replay_writes(writes, CompactVersion::from_sequence(sequence))?;
+                let version = CompactVersion::from_sequence(sequence);
+                let rest = transition.replay_patch_runs(&mut self.records, &self.keys, writes);
+                transition
+                    .iterate_indexes()
+                    .for_each(|index| self.versions[usize::from(index)] = version);
+                if !rest.is_empty() {
+                    self.replay_writes(rest, version)?;
+                }
                 self.complete_transaction((writer, number), result, credits);
             }
             LogEntry::Addition(entry) => self.replay_addition(&entry)?,

@@ -1,7 +1,7 @@
 //! A standby's copy of one group: the machines that a stream's records build.
 
 use crate::engine::programs::ModuleKey;
-use leasehold_machine::DelegationMachine;
+use leasehold_machine::{DelegationMachine, Transition};
 use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::wire::{MemberIndex, StreamRecord, decode_value, take_frame};
 use leasehold_protocol::{
@@ -32,6 +32,7 @@ pub(super) struct Replica {
     pub handover_height: Height,
     /// The start of a record whose rest has not arrived.
     partial_record: Vec<u8>,
+    transition: Transition,
     /// That of the bytes that are being applied.
     arrival_time: Time,
     /// The programs of the members that those bytes inserted.
@@ -47,6 +48,7 @@ impl Replica {
             position: 0,
             handover_height: Height::MAX,
             partial_record: Vec::new(),
+            transition: Transition::default(),
             arrival_time: Time::ZERO,
             new_programs: Vec::new(),
         }
@@ -85,26 +87,18 @@ impl Replica {
                 self.position += (bytes.len() - rest.len()) as u64;
                 return Ok(bytes.len() - rest.len());
             }
-            let written = batch.iter().filter_map(|record| Some(self.find_written(record)?.0));
+            let written =
+                batch.iter().filter_map(|record| Some(find_written(&self.members, record)?.0));
             written.clone().for_each(prefetch_memory);
             written.for_each(prefetch_written_pages);
             for (index, record) in batch.iter().enumerate() {
-                let next = batch.get(index + 1).and_then(|next| self.find_written(next));
+                let next = batch.get(index + 1).and_then(|next| find_written(&self.members, next));
                 let values =
                     next.map(|(machine, length)| prefetch_written_buffers(machine, length));
-                prefetch_memory(values.unwrap_or_default());
+                self.transition.prefetch_during_writes(values.unwrap_or_default());
                 self.apply_record(record)?;
             }
         }
-    }
-
-    /// Returns the machine that a transaction's record changes, and the size of its write set.
-    #[inline]
-    fn find_written(&self, record: &StreamRecord<'_>) -> Option<(&DelegationMachine, usize)> {
-        let StreamRecord::Entry { member, entry: LogEntry::Transaction(entry) } = record else {
-            return None;
-        };
-        Some((&self.members.get(*member as usize)?.as_ref()?.machine, entry.writes.len()))
     }
 
     #[inline]
@@ -122,7 +116,7 @@ impl Replica {
                     state.last_tick_time = Some(self.arrival_time);
                 }
                 self.value_bytes -= get_value_bytes(state);
-                let result = state.machine.replay_entry(entry);
+                let result = state.machine.replay_entry(&mut self.transition, entry);
                 self.value_bytes += get_value_bytes(state);
                 return result;
             }
@@ -153,4 +147,16 @@ impl Replica {
         }
         Ok(())
     }
+}
+
+/// Returns the machine that a transaction's record changes, and the size of its write set.
+#[inline]
+fn find_written<'a>(
+    members: &'a [Option<MemberState>],
+    record: &StreamRecord<'_>,
+) -> Option<(&'a DelegationMachine, usize)> {
+    let StreamRecord::Entry { member, entry: LogEntry::Transaction(entry) } = record else {
+        return None;
+    };
+    Some((&members.get(*member as usize)?.as_ref()?.machine, entry.writes.len()))
 }
