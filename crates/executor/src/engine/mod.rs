@@ -303,6 +303,16 @@ impl Engine {
         self.channels.connections.has_notices()
     }
 
+    /// Whether any message to a client waits for a standby.
+    pub fn has_held_output(&self) -> bool {
+        self.channels.connections.iter().any(|connection| connection.held_bytes > 0)
+    }
+
+    /// Whether the connection carries a primary's stream, and has not been refused.
+    pub fn is_stream(&self, id: ConnectionId) -> bool {
+        self.channels.connections[id].is_stream && !self.is_disconnecting(id)
+    }
+
     /// Appends the connection's pending messages, which form one payload, to `output`.
     /// A driver whose socket is full postpones this call, which applies backpressure.
     pub fn take_output(&mut self, id: ConnectionId, now: Time, output: &mut Vec<u8>) {

@@ -34,6 +34,9 @@ const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 const MAX_EVENTS: usize = 1024;
 /// What one client may send in one turn, while others are waiting.
 const READ_BYTES: usize = 64 * 1024;
+/// A primary's stream carries the writes of many clients. With one client's share of a busy
+/// standby, it would fall behind and be detached.
+const STREAM_READS_PER_TURN: usize = 16;
 /// The turns whose cache misses overlap. The system calls of many more would evict the first.
 const PREFETCHED_TURNS: usize = 8;
 const ACCEPTS_PER_ROUND: usize = 16;
@@ -139,6 +142,7 @@ impl EventLoop {
         let exit_at = self.context.now + EXIT_TIMEOUT;
         while self.context.now < exit_at
             && (self.context.engine.has_notices()
+                || self.context.engine.has_held_output()
                 || self.clients.iter().any(|entry| entry.1.has_unsent_output()))
         {
             self.run_round(&mut events, exit_at)?;
@@ -259,8 +263,14 @@ impl EventLoop {
         if !std::mem::take(&mut client.is_queued) || !client.can_read(&self.context.engine) {
             return;
         }
-        if client.read_input(&mut self.context).is_err() {
-            return self.remove_client(index);
+        let is_stream = client.get_connection().is_some_and(|id| self.context.engine.is_stream(id));
+        for _ in 0..if is_stream { STREAM_READS_PER_TURN } else { 1 } {
+            if client.read_input(&mut self.context).is_err() {
+                return self.remove_client(index);
+            }
+            if !client.can_read(&self.context.engine) {
+                break;
+            }
         }
         if let Some(id) = client.get_connection() {
             self.connection_clients.resize(self.connection_clients.len().max(id + 1), 0);
