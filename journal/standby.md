@@ -1,0 +1,61 @@
+# The executor's side of standbys
+
+A dead executor froze its matches for 6 s, and rolled them back by up to 21 s. The goal was a pause under 1 s with nothing lost.
+`groups-and-reassignment.md` has the ledger's side.
+
+## The rules
+
+Each rule was taken from an explicit-state model, in which removing it gives a counterexample.
+
+| Rule | Without it | Where |
+|---|---|---|
+| No acknowledgement, update or checkpoint leaves before the standby has its entries. | The promoted standby lacks what a client or the ledger has seen. | `gate.rs` |
+| A read or a rejection waits for a part of the stream that was sent after the request arrived. | A replaced primary answers from stale state. | `Gate::hold_message` |
+| A standby stops acknowledging before it submits `Promote`, and serves only once its feed shows it. | Two executors release outputs. A `Detach` may win. | `replicas.rs` |
+| A primary holds its outputs from before `Attach` until its feed shows an epoch without that standby. | The ledger promotes an executor that the primary has stopped waiting for. | `group.rs` |
+| `Attach` follows an acknowledgement of everything that was released. A member that joins is copied at once. | The standby lacks an acknowledged transaction. | `Phase::Synchronizing`, `Group::add_member` |
+| A stream has the number of its epoch, and a primary opens one per epoch. | An old acknowledgement counts for a new stream. | `Replicas::check_stream` |
+| A candidate keeps its replica until the ledger is past its epoch. | A late `Attach` and an expiry promote an executor without state. | `Replicas::complete_block` |
+| The delta base, the terms and the revocation come from the ledger. Only a finish comes from the log. | A delta is applied to another base, or a predecessor's drain ends the match. | `Delegations::insert_promoted` |
+
+An executor that is promoted without a usable replica gives up its lease. Serving the committed state under the same number would
+drop applied transactions silently.
+
+## Decisions
+
+| Question | Chosen | Other option |
+|---|---|---|
+| Where does the stream run? | One connection per group to the client port, on both event loops | On the links thread, every client's acknowledgement would cross threads four times. A port of its own would need new certificates and firewall rules. |
+| What is framed? | A byte stream of records, cut into payloads of 256 KiB | One record per frame fails for a write set above 1 MiB: a transfer of 6 bytes becomes 24. |
+| Who has the delta base? | The promoted standby reads it from the ledger, and serves meanwhile. The event has each slot's committed count, so watermarks are exact. | Following the primary's checkpoints would double a replica's memory, and apply every delta again, to save one read per failover. |
+| How does a checkpoint wait? | Its commit waits for a stream position. A renewal omits such checkpoints, and all commits omit those of a group that is 75 ms behind. | Skipping every delegation with an unacknowledged entry starves one that is written continuously. |
+| How is a pause of the observer discounted? | Timeouts count ticks of 25 ms, and a late tick counts once. | Extending a deadline that fired late misses a pause that ends just after the deadline. |
+| A primary that has lost only the ledger | Heartbeats carry the height at which its lease is five blocks from expiry. The standby takes over when its own feed reaches it. | Waiting for the expiry pauses from the self-fence until then. If the primary decided, a ledger outage would cause a failover of every group. |
+
+## Cost
+
+Two executors with 20,000 matches of 50 updates per tick, on a machine with a load average of 60 to 80. One run each, so only the CPU time means anything.
+
+| Build | Executor cores | Replaying, relative to the primary's request handling in the same profile |
+|---|---|---|
+| Without standbys | 0.61 | |
+| A replica uses the general decoder, and prefetches a member's values at once | 1.32 | 1.6 |
+| **It uses the apply path's loop for runs of patches, and its spread prefetches** | 0.95 | about 0.8 |
+
+The second row's profile had 20% of the executor in replaying, which is what led to the third. The third run was also the most starved of CPU
+(p99 of the generator's delay 23 ms), which makes batches larger and so flatters it.
+
+The stream carries each write set with about 20 bytes of framing, so a primary sends about as much as it receives: 8.2 MB/s per 1,000 such matches (computed).
+
+## Waiting for the standby, or acknowledging at once
+
+With a short lease from the standby, a primary could acknowledge at once and replicate behind. That saves one round trip between executors
+per acknowledgement, and none of the CPU time or traffic above. A crash then loses the acknowledged transactions of the last round trip, at
+400,000 ticks a second some in every crash, so clients would again need a rollback path. The standby must also wait out that lease before it serves,
+even after a reset. That variant was not built. A run without standbys bounds its gain from above.
+
+## What the simulator found
+
+- An expiring lease's groups end before its `LeaseExpired`, and the gate of a group with members was removed.
+- A snapshot was released after its channel had closed and the updates before it had been dropped. The flow control queues had the same gap.
+- A draining candidate exited while its `Attach` was on its way to the ledger.
