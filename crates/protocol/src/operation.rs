@@ -108,7 +108,7 @@ impl<'a> Operation<'a> {
     }
 
     /// Appends the encoding to `output`.
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, output: &mut Vec<u8>) {
         let (kind, record) = self.get_header();
         // Most operations are small patches, whose three integers take one byte each.
@@ -118,11 +118,16 @@ impl<'a> Operation<'a> {
             output.extend_from_slice(&[kind as u8, record as u8, offset as u8, bytes.len() as u8]);
             return output.extend_from_slice(bytes);
         }
+        self.encode_fields(output);
+    }
+
+    fn encode_fields(self, output: &mut Vec<u8>) {
+        let (kind, record) = self.get_header();
         output.push(kind as u8);
         write_varint(output, record.into());
         let mut write_fields =
             |fields: &[u64]| fields.iter().for_each(|&field| write_varint(output, field));
-        match *self {
+        match self {
             Self::Patch { offset, bytes, .. } => {
                 write_varint(output, offset.into());
                 write_bytes(output, bytes);

@@ -23,9 +23,14 @@ fn measure_rounds(name: &str, matches: &mut [RecordSet], mut run_call: impl FnMu
     println!("{name}: {:?}", durations.min().unwrap_or_default());
 }
 
+fn apply_output(keys: &mut KeyTable, records: &mut RecordSet, output: &Output) {
+    apply_write_set(keys, records, (&mut Vec::new(), ()), &output.operations, |_, _, _| {})
+        .expect("the writes fit");
+}
+
 fn main() -> Result<(), leasehold_protocol::Error> {
     let mut random = StdRng::seed_from_u64(1);
-    let keys = KeyTable::new(KeyList::new((0..50).map(|index| format!("unit/{index}")))?);
+    let mut keys = KeyTable::new(KeyList::new((0..50).map(|index| format!("unit/{index}")))?);
     let mut create_match = || (0..50).map(|_| Some(random.random::<[u8; 64]>())).collect();
     let mut matches: Vec<RecordSet> = (0..MATCH_COUNT).map(|_| create_match()).collect();
     let start = Instant::now();
@@ -42,11 +47,21 @@ fn main() -> Result<(), leasehold_protocol::Error> {
         measure_rounds(name, &mut matches, |records| {
             let call = Call { cause, sequence: Sequence(1), match_seed: 0, keys: &keys, records };
             program.run_call(&call, &mut output).expect("the game does not fail");
-            let versions = (&mut Vec::new(), ());
-            apply_write_set(&mut keys.clone(), records, versions, &output.operations, |_, _, _| {})
-                .expect("the writes fit");
+            apply_output(&mut keys, records, &output);
         });
         println!("  fuel: {}, write set: {} bytes", output.fuel, output.operations.len());
     }
+    // What a standby does instead of running the tick.
+    let call = Call {
+        cause: TICK,
+        sequence: Sequence(1),
+        match_seed: 0,
+        keys: &keys,
+        records: &matches[0],
+    };
+    program.run_call(&call, &mut output)?;
+    measure_rounds("write set of a tick", &mut matches, |records| {
+        apply_output(&mut keys, records, &output)
+    });
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Range;
 
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
 use leasehold_protocol::{
@@ -14,6 +15,7 @@ use crate::imports::{Effects, get_guest_bytes};
 
 /// Values are compared in words, so most patches have one of a few lengths, which apply fastest.
 const WORD_BYTES: usize = 8;
+const LINE_BYTES: usize = 64;
 
 pub(crate) fn encode_transaction(
     memory: &[u8],
@@ -91,23 +93,59 @@ impl<'a> Names<'a> {
 /// Appends one patch per run of words that differ. The values have the same length.
 #[inline(always)]
 fn encode_patches(record: RecordId, old: &[u8], new: &[u8], output: &mut Vec<u8>) {
+    // The run of the last mask, which the next may continue.
+    let mut run = 0..0;
+    let ((old_lines, old_tail), (new_lines, new_tail)) =
+        (old.as_chunks::<LINE_BYTES>(), new.as_chunks::<LINE_BYTES>());
+    for (index, (old_line, new_line)) in old_lines.iter().zip(new_lines).enumerate() {
+        let mask = compare_words(old_line, new_line);
+        encode_runs(record, new, (index * LINE_BYTES, mask), &mut run, output);
+    }
+    if !new_tail.is_empty() {
+        let mask = compare_words(old_tail, new_tail);
+        encode_runs(record, new, (new.len() - new_tail.len(), mask), &mut run, output);
+    }
+    encode_patch(record, new, run, output);
+}
+
+/// Returns a bit per word that differs, without branching on whole words.
+#[inline(always)]
+fn compare_words(old: &[u8], new: &[u8]) -> u32 {
     let ((old_words, old_tail), (new_words, new_tail)) =
         (old.as_chunks::<WORD_BYTES>(), new.as_chunks::<WORD_BYTES>());
-    let mut encode_run = |start: usize, end: usize| {
-        Operation::Patch { record, offset: start as u32, bytes: &new[start..end] }.encode(output);
-    };
-    let mut run_start = None;
-    for (index, (old_word, new_word)) in old_words.iter().zip(new_words).enumerate() {
-        if old_word != new_word {
-            run_start.get_or_insert(index * WORD_BYTES);
-        } else if let Some(start) = run_start.take() {
-            encode_run(start, index * WORD_BYTES);
+    let tail_bit = u32::from(old_tail.iter().ne(new_tail));
+    let pairs = old_words.iter().zip(new_words).rev();
+    pairs.fold(tail_bit, |mask, (old, new)| mask << 1 | u32::from(old != new))
+}
+
+/// Encodes the runs of `mask`, whose first word is at `offset`, and leaves the last one in `run`.
+#[inline(always)]
+fn encode_runs(
+    record: RecordId,
+    value: &[u8],
+    (offset, mut mask): (usize, u32),
+    run: &mut Range<usize>,
+    output: &mut Vec<u8>,
+) {
+    while mask != 0 {
+        let start = offset + WORD_BYTES * mask.trailing_zeros() as usize;
+        if start != run.end {
+            encode_patch(record, value, std::mem::replace(run, start..start), output);
         }
+        run.end = value.len().min(start + WORD_BYTES);
+        mask &= mask - 1;
     }
-    let tail_start = new.len() - new_tail.len();
-    if old_tail.iter().ne(new_tail) {
-        encode_run(run_start.unwrap_or(tail_start), new.len());
-    } else if let Some(start) = run_start {
-        encode_run(start, tail_start);
+}
+
+#[inline(always)]
+fn encode_patch(record: RecordId, value: &[u8], range: Range<usize>, output: &mut Vec<u8>) {
+    let (offset, bytes) = (range.start as u32, &value[range]);
+    match bytes.len() {
+        0 => {}
+        // With a constant length, the copy needs no call.
+        WORD_BYTES => {
+            Operation::Patch { record, offset, bytes: &bytes[..WORD_BYTES] }.encode(output)
+        }
+        _ => Operation::Patch { record, offset, bytes }.encode(output),
     }
 }

@@ -20,6 +20,8 @@ use super::delegations::{DelegationIndex, Delegations};
 /// this many bytes per request byte has about half of its lines touched.
 pub(super) const PREFETCH_RATIO: usize = 8;
 const MAX_PREFETCH_SLOTS: usize = 8;
+/// The hardware's prefetcher keeps up with the copy of a larger buffer for a program.
+pub(super) const MAX_CALL_PREFETCH_BYTES: usize = 8 * 1024;
 /// About as many misses as a core can have outstanding.
 pub(super) const BATCH_LENGTH: usize = 16;
 
@@ -68,7 +70,12 @@ impl<'a> Lookahead<'a> {
         let burst = self.batch.pop();
         self.step_bytes = burst.as_ref().map_or(0, |burst| burst.remaining_bytes);
         let Some(Burst { delegation: Some(index), request_bytes, .. }) = burst else { return &[] };
-        let Some(Delegation { machine, .. }) = delegations.get(index) else { return &[] };
+        let Some(Delegation { machine, terms, .. }) = delegations.get(index) else { return &[] };
+        // A call reads every record, whatever its size.
+        if terms.program.is_some() {
+            prefetch_records(machine.get_records(), MAX_CALL_PREFETCH_BYTES);
+            return &[];
+        }
         prefetch_written_buffers(machine, request_bytes)
     }
 

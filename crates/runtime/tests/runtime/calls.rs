@@ -1,3 +1,4 @@
+use leasehold_protocol::{Operation, decode_operations};
 use leasehold_runtime::{Cause, Program};
 use leasehold_skirmish::{MODULE, rules};
 use rand::prelude::*;
@@ -105,4 +106,24 @@ fn runs_a_program_in_assemblyscript() {
     assert_eq!(game.output.reply.as_deref(), Some(&b"2 of 3 votes"[..]));
     assert_eq!(game.records.get_value(0), Some(&b"aba"[..]));
     assert_error(game.send_input(&mut program, b""), "a vote has one byte");
+}
+
+#[test]
+fn writes_exactly_the_words_that_changed() {
+    let copy_input = "(memory.copy (local.get $value) (i32.load offset=40 (local.get $frame))
+        (i32.load offset=44 (local.get $frame)))";
+    let (mut random, mut program) = (StdRng::seed_from_u64(2), compile_text("", copy_input));
+    for length in (0..300).cycle().take(3000) {
+        let (mut game, density) = (Match::new([Some(vec![0; length])]), random.random_range(1..40));
+        let value: Vec<u8> = (0..length).map(|_| random.random_ratio(1, density).into()).collect();
+        game.send_input(&mut program, &value).unwrap();
+        assert_eq!(game.records.get_value(0).unwrap(), value);
+        let patches = decode_operations(&game.output.operations).map(|patch| match patch {
+            Ok(Operation::Patch { bytes, .. }) => bytes,
+            other => panic!("expected a patch, not {other:?}"),
+        });
+        let words: Vec<_> = value.chunks(8).collect();
+        let runs = words.split(|word| !word.contains(&1)).filter(|run| !run.is_empty());
+        assert_eq!(Vec::from_iter(patches), Vec::from_iter(runs.map(<[_]>::concat)));
+    }
 }

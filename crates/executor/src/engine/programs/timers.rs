@@ -15,7 +15,7 @@ use super::{Programs, abandon_match};
 use crate::engine::Counters;
 use crate::engine::channels::Channels;
 use crate::engine::delegations::{DelegationIndex, Delegations};
-use crate::engine::lookahead::prefetch_records;
+use crate::engine::lookahead::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
 
 /// The work of one call to `run_ticks`, for which clients wait.
 const SLICE: Duration = Duration::from_micros(200);
@@ -25,7 +25,6 @@ const SUBSCRIBER_COST: Duration = Duration::from_micros(4);
 const COMPILATION_POLL_PERIOD: Duration = Duration::from_millis(20);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
 const MAX_FAILED_TICKS: u8 = 10;
-const MAX_PREFETCH_BYTES: usize = 8 * 1024;
 
 pub(super) struct Timer {
     period_ms: u32,
@@ -77,7 +76,7 @@ impl Programs {
         for (position, &Reverse((_, index, _))) in entries.enumerate() {
             match delegations.get(index) {
                 Some(delegation) if position == 0 => {
-                    prefetch_records(delegation.machine.get_records(), MAX_PREFETCH_BYTES);
+                    prefetch_records(delegation.machine.get_records(), MAX_CALL_PREFETCH_BYTES);
                     prefetch_memory(delegation.machine.get_version_buffer());
                 }
                 Some(delegation) => {
