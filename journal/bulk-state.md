@@ -51,6 +51,8 @@ Served by age alone, a 1-byte checkpoint waits for a whole round of large ones.
 | Half of the budget by age, and half by age over size | Up to twice the p99 lag for any mix of sizes |
 | Two lines, served by age, except that small checkpoints get half if they need it | Chosen. Nothing changes until large ones take over half of the budget. |
 
+Beside 1,000 delegations that had grown from nothing to 512 KiB, a round of 65 s, two small matches committed and finished one after the other in 6 blocks.
+
 ## Results
 
 `docs/scheduling.md` has the 21 full-size cases, none of which reverted anything. A drain through a `tbf` queue of 500 ms in a network namespace, instead

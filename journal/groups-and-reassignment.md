@@ -29,3 +29,10 @@ revoke needed no new case. It lapses at the height at which the longest permitte
 
 The retry limit counts reassignments whose successor lived less than a minute. Resetting it at each checkpoint would let a match that commits once and then
 crashes its executor continue for ever, and would never reset for an idle match.
+
+With a direct write retried on each of 5,000 matches, a kill reassigned all of them for 79 writes, and no write came between.
+
+## Early expiry
+
+One run of `restart.toml`, scaled down to 16,000 matches and 5,000 reads/s, on a shared machine with a load average near 90: the records were writable
+after 1.03 s, the matches resumed after 1.14 s, and no tick was lost.
