@@ -16,6 +16,7 @@ const RARE_PATHS: &[&str] = &[
     "client.buffer_full",
     "client.bulk_burst",
     "client.displaced",
+    "client.keys_added",
     "client.read_failed",
     "client.rejected",
     "client.relayed",

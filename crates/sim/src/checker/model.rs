@@ -146,8 +146,9 @@ impl Model {
         Some((self.transfers.len() - 1, offset as u32, 1 << (mark_index % MARKS_PER_INTEGER * 2)))
     }
 
-    /// The fee is paid together with the first transfer in the marks record `name`.
+    /// The fee is paid by the transaction that creates the marks record `name`.
     pub fn add_fee(&mut self, name: &str, pool_key: String, payer: usize, amount: u64) {
+        self.marks.entry(name.to_owned()).or_default();
         self.fees.insert(name.to_owned(), Fee { pool_key, payer, amount });
     }
 
@@ -182,7 +183,13 @@ impl Model {
         }
         let accounts = read_records(block.effects.get_state(), &self.query);
         if included.iter().any(|id| self.transfers[*id].is_direct) {
-            self.check_locks(&included, &read_records(previous_state, &self.query), &accounts);
+            let joins = block.effects.to_watch_block(&WatchFilter::Prefix("joined/".to_owned()));
+            self.check_locks(
+                &included,
+                &joins.keys,
+                &read_records(previous_state, &self.query),
+                &accounts,
+            );
         }
         included.into_iter().for_each(|id| self.include_transfer(id));
         self.refund_fees(previous_state, block.effects.get_state(), counters);
@@ -246,7 +253,15 @@ impl Model {
         }
     }
 
-    fn check_locks(&self, included: &[TransferId], before: &Records, after: &Records) {
+    /// `joins` are the keys that this block's additions wrote. An account that joins may have left
+    /// the same delegation earlier in the block.
+    fn check_locks(
+        &self,
+        included: &[TransferId],
+        joins: &[String],
+        before: &Records,
+        after: &Records,
+    ) {
         for &id in included.iter().filter(|id| self.transfers[**id].is_direct) {
             let transfer = self.transfers[id].transfer;
             let target = Some(transfer.target).filter(|_| !transfer.is_credit);
@@ -254,7 +269,9 @@ impl Model {
                 let [before, after] = [before, after]
                     .map(|records| records.metadata[account].delegation.map(|lock| lock.0));
                 assert!(
-                    before.is_none() || before != after,
+                    before.is_none()
+                        || before != after
+                        || joins.iter().any(|key| key.ends_with(&format!("/{account}"))),
                     "P2: direct transfer {id} changes account {account} of delegation {before:?}"
                 );
             }

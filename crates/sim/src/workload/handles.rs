@@ -16,6 +16,7 @@ use leasehold_protocol::{
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::keys::{draw_item_prefixes, draw_release, list_locked_accounts};
 use super::payments::{add_entry_fee, draw_credit, get_pool_key};
 use super::{Match, Request, Workload, draw_transfer};
 use crate::checker::{MARKS_BYTES, TransferId};
@@ -149,16 +150,20 @@ impl Workload {
         let count = context.rng.random_range(2..=3);
         let accounts = (0..ACCOUNT_COUNT).choose_multiple(&mut context.rng, count);
         let name = format!("marks/match-{}", context.matches.len());
-        let account_keys = accounts.iter().flat_map(|it| [get_balance_key(*it), get_item_key(*it)]);
+        let prefixes = draw_item_prefixes(context, &accounts);
+        let item_keys = accounts.iter().map(|it| get_item_key(*it)).filter(|_| prefixes.is_empty());
+        let account_keys = accounts.iter().map(|it| get_balance_key(*it)).chain(item_keys);
         let keys = KeyList::new(account_keys.chain([
             name.clone(),
             get_padding_key(&name),
             get_pool_key(&name),
         ]))
         .expect("the keys are valid");
-        let create_marks = Transaction::new().put(&name, [0; MARKS_BYTES]);
-        let (_, opening) = draw_transfer(context, &name, &accounts, false, create_marks)
-            .expect("the marks record is new");
+        let mut opening = Transaction::new().put(&name, [0; MARKS_BYTES]);
+        if prefixes.is_empty() {
+            (_, opening) = draw_transfer(context, &name, &accounts, false, opening)
+                .expect("the marks record is new");
+        }
         let delegate = Delegate {
             name: name.clone(),
             keys: keys.clone(),
@@ -171,7 +176,7 @@ impl Workload {
             weight: context.rng.random_range(1..=8),
             has_standby: context.rng.random(),
             reassigns: context.rng.random_ratio(1, 3),
-            prefixes: Default::default(),
+            prefixes,
             program: None,
             affinity: None,
         };
@@ -261,6 +266,10 @@ impl Workload {
                 662..666 if is_owner => {
                     self.submit_body(context, now, Body::Close(vec![number]), Request::Control);
                 }
+                670..700 if is_owner => {
+                    let name = self.handles[&id].target.name.clone();
+                    self.add_account(context, now, (&name, number));
+                }
                 666 if is_owner => {
                     let body = Body::CloseSlots { delegation: number, slots: 0b100 };
                     self.submit_body(context, now, body, Request::Control);
@@ -273,7 +282,10 @@ impl Workload {
     fn submit_transfer(&mut self, context: &mut Context, id: HandleId, is_finish: bool) {
         let handle = self.handles.get_mut(&id).expect("the handle is open");
         let Match { name, accounts, keys, has_padding, .. } = &handle.target;
-        let mut base = Transaction::new();
+        let started = self.core.get_started(id).map(|started| started.assignment.number);
+        let locked = started.map(|number| list_locked_accounts(context, number));
+        let accounts = locked.as_ref().filter(|locked| locked.len() > 1).unwrap_or(accounts);
+        let mut base = draw_release(context, accounts, Transaction::new());
         if (*has_padding || context.has_slow_executor()) && context.rng.random_ratio(1, 8) {
             let mut padding = vec![0; context.rng.random_range(0..20_000)];
             context.rng.fill(&mut padding[..]);
@@ -285,7 +297,8 @@ impl Workload {
         let draw = if is_finish && context.rng.random() { draw_credit } else { draw_transfer };
         let drawn = has_transfer.then(|| draw(context, name, accounts, false, base));
         let (transfer, transaction) = drawn.flatten().unzip();
-        let buffer = transaction.unwrap_or_default().resolve_keys(keys).expect("the keys match");
+        let buffer =
+            transaction.unwrap_or_default().resolve_for_executor(keys).expect("the keys match");
         match self.core.submit_transaction(id, &buffer, is_finish.then_some(b"result")) {
             Ok(number) => {
                 let trace = format_args!("{id:?} submits {number} {transfer:?} finish={is_finish}");

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod handles;
+mod keys;
 mod payments;
 
 use std::collections::BTreeMap;
@@ -203,9 +204,12 @@ impl Workload {
                 checker.check_answer(&query, min_height, height, &answer);
                 "client.read"
             }
-            (Request::DirectWrite(transfer), Ok(Reply::Submitted(_))) => {
+            (Request::DirectWrite(transfer), Ok(Reply::Submitted(submitted))) => {
                 checker.model.check_outcome(transfer, true);
-                "client.write_committed"
+                match submitted.effect {
+                    leasehold_protocol::Effect::KeysAdded { .. } => "client.keys_added",
+                    _ => "client.write_committed",
+                }
             }
             (Request::DirectWrite(_), Err(Error::OutcomeUnknown { .. } | Error::Timeout(_))) => {
                 "client.write_outcome_unknown"

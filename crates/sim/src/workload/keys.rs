@@ -1,0 +1,78 @@
+//! Accounts that join and leave a live match, and matches that own their items through prefixes.
+
+use leasehold_client_core::Transaction;
+use leasehold_protocol::{AddKeys, Answer, Body, DelegationNumber, KeyList, Query, Time};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::{Request, Workload, draw_transfer};
+use crate::context::Context;
+use crate::genesis::{ACCOUNT_COUNT, get_balance_key, get_item_key};
+
+/// Returns no prefix for most matches. An item's key is a prefix of that item alone, and without
+/// its last digit it overlaps the keys and prefixes of ten.
+pub fn draw_item_prefixes(context: &mut Context, accounts: &[usize]) -> KeyList {
+    let cut_length = match context.rng.random_range(0..20) {
+        0 => 1,
+        1..5 => 0,
+        _ => return KeyList::default(),
+    };
+    let keys = accounts.iter().map(|&account| get_item_key(account));
+    let mut prefixes: Vec<_> = keys.map(|key| key[..key.len() - cut_length].to_owned()).collect();
+    prefixes.sort_unstable();
+    prefixes.dedup();
+    KeyList::new(prefixes).expect("the prefixes are valid")
+}
+
+/// Returns the accounts that the ledger has locked for `number`. The executor may not have a new
+/// one yet, and may have released another.
+pub fn list_locked_accounts(context: &Context, number: DelegationNumber) -> Vec<usize> {
+    let keys = KeyList::new((0..ACCOUNT_COUNT).map(get_balance_key)).expect("the keys are valid");
+    let answer = context.checker.get_state().answer_query(&Query::Records(keys));
+    let Ok(Answer::Records(records)) = answer else { panic!("a read gives {answer:?}") };
+    let is_locked = |&account: &usize| {
+        records.metadata[account].delegation.is_some_and(|(holder, _)| holder == number)
+    };
+    (0..ACCOUNT_COUNT).filter(is_locked).collect()
+}
+
+/// Sometimes makes `transaction` release one of `accounts`, and leaves two for the match.
+pub fn draw_release(
+    context: &mut Context,
+    accounts: &[usize],
+    transaction: Transaction,
+) -> Transaction {
+    match accounts.choose(&mut context.rng) {
+        Some(&account) if accounts.len() > 2 && context.rng.random_ratio(1, 25) => {
+            context.increment_counter("client.release_submitted");
+            transaction.release(get_balance_key(account)).release(get_item_key(account))
+        }
+        _ => transaction,
+    }
+}
+
+impl Workload {
+    /// Adds a random account to the match `name`, with a trade between it and an unlocked one.
+    pub(super) fn add_account(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        (name, delegation): (&str, DelegationNumber),
+    ) {
+        let joiner = context.rng.random_range(0..ACCOUNT_COUNT);
+        let trader = (joiner + context.rng.random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT;
+        // It tells the model that the account's lock began in this block.
+        let ticket = format!("joined/{name}/{joiner}");
+        let once = Transaction::new().expect_absent(&ticket).put(&ticket, []);
+        let marks_key = format!("marks/direct-{}", context.checker.model.get_transfer_count());
+        let (id, trade) = draw_transfer(context, &marks_key, &[joiner, trader], true, once)
+            .expect("the marks record is new");
+        let keys = KeyList::new([get_balance_key(joiner), get_item_key(joiner)])
+            .expect("the keys are valid");
+        let (unlocked_keys, operations) =
+            trade.resolve_with_unlocked_keys(&keys).expect("the keys are valid");
+        let (operations, refunds) = (operations.as_bytes().to_vec().into(), Default::default());
+        let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds };
+        self.submit_body(context, now, Body::AddKeys(request), Request::DirectWrite(id));
+    }
+}
