@@ -1,6 +1,5 @@
 //! The ledger requests that handles make. Those of one input are merged into batches.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use leasehold_protocol::{
     DelegationNumber, Effect, Height, LeaseId, Placement, PublicKey, Query, SigningKey, Time,
     UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
 };
+use rustc_hash::FxHashMap;
 
 use crate::backoff::{Backoff, Schedule};
 use crate::environment::Environment;
@@ -27,7 +27,7 @@ const RESUME_BACKOFF_RETENTION: Duration = Duration::from_secs(5);
 
 /// A handle, and the delegation that it followed when it made the request.
 pub(crate) type Member = (HandleId, DelegationNumber);
-type SignedGroups<T> = BTreeMap<(PublicKey, T), (Arc<SigningKey>, Vec<Member>)>;
+type SignedGroups<T> = FxHashMap<(PublicKey, T), (Arc<SigningKey>, Vec<Member>)>;
 
 /// Why the core sent a ledger request of its own.
 pub(crate) enum Purpose {
@@ -57,13 +57,13 @@ pub(crate) enum Response {
 }
 
 pub(crate) struct Batches {
-    purposes: BTreeMap<RequestId, Purpose>,
+    purposes: FxHashMap<RequestId, Purpose>,
     delegates: Vec<(Member, Arc<SigningKey>, Delegate, RequestOptions)>,
     queries: Vec<(Query, Purpose)>,
     /// By the least height of the answer, or `None` for a linearizable one.
-    polls: BTreeMap<Option<Height>, Vec<Member>>,
+    polls: FxHashMap<Option<Height>, Vec<Member>>,
     resumes: SignedGroups<Placement>,
-    resume_backoffs: BTreeMap<Placement, Backoff>,
+    resume_backoffs: FxHashMap<Placement, Backoff>,
     revokes: SignedGroups<()>,
     reports: SignedGroups<LeaseId>,
     /// Reports leave once per block, so that those of many leases share writes.
@@ -77,14 +77,14 @@ pub(crate) struct Batches {
 impl Batches {
     pub fn new() -> Self {
         Self {
-            purposes: BTreeMap::new(),
+            purposes: FxHashMap::default(),
             delegates: Vec::new(),
             queries: Vec::new(),
-            polls: BTreeMap::new(),
-            resumes: BTreeMap::new(),
-            resume_backoffs: BTreeMap::new(),
-            revokes: BTreeMap::new(),
-            reports: BTreeMap::new(),
+            polls: FxHashMap::default(),
+            resumes: FxHashMap::default(),
+            resume_backoffs: FxHashMap::default(),
+            revokes: FxHashMap::default(),
+            reports: FxHashMap::default(),
             report_at: Time::ZERO,
             transactions: Vec::new(),
             transaction_length: ITEMS_PER_WRITE as usize,
@@ -164,7 +164,7 @@ impl Batches {
         for (height, leases) in executors.take_requested_leases() {
             start_query(Query::Leases(Some(leases.clone())), Some(height), Purpose::Leases(leases));
         }
-        while let Some((height, members)) = self.polls.pop_first() {
+        for (height, members) in std::mem::take(&mut self.polls) {
             for chunk in members.chunks(POLL_BATCH_LENGTH) {
                 let numbers = chunk.iter().map(|&(_, number)| number).collect();
                 let query = Query::Delegations { numbers, with_keys: false };
@@ -228,7 +228,7 @@ impl Batches {
     }
 
     fn group_transactions(&mut self, now: Time, executors: &Executors) {
-        while let Some(((_, placement), (key, members))) = self.resumes.pop_first() {
+        for ((_, placement), (key, members)) in std::mem::take(&mut self.resumes) {
             let mut avoiding = placement.clone();
             avoiding.avoid.extend(executors.list_avoided_leases(now));
             self.queue_chunks(&key, &members, |delegations, chunk| {
@@ -236,7 +236,7 @@ impl Batches {
                 (body, Purpose::Resume(placement.clone(), chunk))
             });
         }
-        while let Some((_, (key, members))) = self.revokes.pop_first() {
+        for (_, (key, members)) in std::mem::take(&mut self.revokes) {
             self.queue_chunks(&key, &members, |numbers, chunk| {
                 (Body::Revoke(numbers), Purpose::Revoke(chunk))
             });
@@ -245,8 +245,8 @@ impl Batches {
             return;
         }
         self.report_at = now + BLOCK_TIME;
-        let mut short_lists = SignedGroups::new();
-        while let Some(((_, lease), (key, members))) = self.reports.pop_first() {
+        let mut short_lists = SignedGroups::default();
+        for ((_, lease), (key, members)) in std::mem::take(&mut self.reports) {
             if members.len() > self.transaction_length {
                 self.queries.push((Query::Parameters, Purpose::Budget(key, lease, members)));
             } else {
@@ -325,7 +325,12 @@ impl Batches {
     }
 }
 
-fn add_member<T: Ord>(groups: &mut SignedGroups<T>, key: &Arc<SigningKey>, id: T, member: Member) {
+fn add_member<T: Eq + std::hash::Hash>(
+    groups: &mut SignedGroups<T>,
+    key: &Arc<SigningKey>,
+    id: T,
+    member: Member,
+) {
     let group = groups.entry((key.get_public_key(), id));
     group.or_insert_with(|| (key.clone(), Vec::new())).1.push(member);
 }

@@ -1,9 +1,8 @@
 //! The tokens that an owner signs for its own channels.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use leasehold_protocol::{Access, ChainId, Height, LeaseId, PublicKey, SigningKey, Token};
+use rustc_hash::FxHashMap;
 
 /// 10 minutes. A token is replaced after half of that.
 const VALIDITY_BLOCKS: u64 = 1500;
@@ -12,7 +11,7 @@ const VALIDITY_BLOCKS: u64 = 1500;
 #[derive(Default)]
 pub(crate) struct OwnerTokens {
     /// Each with the height from which it is replaced.
-    tokens: BTreeMap<(PublicKey, LeaseId), (Height, Bytes)>,
+    tokens: FxHashMap<(PublicKey, LeaseId), (Height, Bytes)>,
 }
 
 impl OwnerTokens {

@@ -17,6 +17,7 @@ pub(crate) use lease::{Lease, Reachability};
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest, StandbyAddress};
 use leasehold_protocol::{GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, Time};
 pub(crate) use link::Link;
+use rustc_hash::FxHashMap;
 use slotmap::{Key, SecondaryMap};
 use standbys::Standbys;
 
@@ -121,8 +122,8 @@ impl Executors {
     }
 
     /// Returns the leases to query, grouped by the least height of the answer.
-    pub fn take_requested_leases(&mut self) -> BTreeMap<Height, Vec<LeaseId>> {
-        let mut groups: BTreeMap<Height, Vec<LeaseId>> = BTreeMap::new();
+    pub fn take_requested_leases(&mut self) -> FxHashMap<Height, Vec<LeaseId>> {
+        let mut groups: FxHashMap<Height, Vec<LeaseId>> = FxHashMap::default();
         for id in std::mem::take(&mut self.requested_leases) {
             groups.entry(self.executors[&id].lease.get_query_height()).or_default().push(id);
         }
@@ -246,7 +247,7 @@ impl Executors {
     pub fn handle_tick(&mut self, environment: &mut Environment) -> Vec<ConnectionId> {
         let now = environment.now;
         let (mut closing, mut late_leases) = (Vec::new(), BTreeSet::new());
-        let mut stalled: BTreeMap<LeaseId, Vec<ConnectionId>> = BTreeMap::new();
+        let mut stalled: FxHashMap<LeaseId, Vec<ConnectionId>> = FxHashMap::default();
         for (connection, link) in &mut self.links {
             if !link.handle_tick(environment) {
                 closing.push(connection);

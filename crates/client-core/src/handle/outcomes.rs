@@ -1,13 +1,13 @@
 //! Gives each transaction of a handle exactly one outcome, and recovers from a revert with a replay
 //! or a rollback.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
     DelegationNumber, KeyPreamble, Operation, Sequence, Time, Version, decode_operations,
 };
+use rustc_hash::FxHashMap;
 
 use super::pipeline::Pipeline;
 use crate::environment::Environment;
@@ -226,7 +226,8 @@ impl Outcomes {
         if !self.pipeline.has_version_guards() {
             return;
         }
-        let (mut versions, mut sequence) = (BTreeMap::<String, Version>::new(), state.sequence);
+        let (mut versions, mut sequence) =
+            (FxHashMap::<String, Version>::default(), state.sequence);
         self.pipeline.rewrite_replayed(|transaction| {
             let (preamble, operations) = KeyPreamble::split(transaction).unwrap_or_default();
             let find_key = |id| preamble.find_key(state.key_table.get_original_keys(), id);

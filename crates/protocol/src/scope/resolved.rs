@@ -227,7 +227,7 @@ impl ResolvedScope {
                 _ => {}
             }
         }
-        fields.sort_by_key(|&(_, offset)| offset);
+        fields.sort_unstable_by_key(|&(_, offset)| offset);
         // Two sets that share any key share one that is listed, or the longer of two prefixes.
         let sets = fields.iter().map(|(members, _)| &members.set);
         for key in sets.flat_map(|set| set.keys.iter().chain(&set.prefixes)) {
