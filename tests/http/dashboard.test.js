@@ -56,6 +56,35 @@ test("names the leader, and shows voters, executors, blocks and the budget by cl
   await page.locator(`#budget-chart rect.${series}`).waitFor({ state: "attached" });
 });
 
+const readWorstLagS = async () =>
+  parseFloat((await page.textContent("#lag-legend")).replace("worst", ""));
+
+test("does not count idle time as commit lag", async () => {
+  const IDLE_S = 15;
+  await page.waitForText("#lag-legend", "no measurement");
+  const game = await client.delegate("idle", { keys: ["idle"] });
+  await sleep(1000 * IDLE_S);
+  await (
+    await game.apply(increment("idle"))
+  ).committed;
+  await page.waitForText("#lag-legend", "worst");
+  assert.ok((await readWorstLagS()) < IDLE_S, await page.textContent("#lag-legend"));
+  await game.finish();
+});
+
+test("shows the commit lag of an outage", async () => {
+  const [PAUSE_S, names] = [8, ["ledger-2", "ledger-3", "ledger-4"]];
+  const game = await client.delegate("outage", { keys: ["outage"] });
+  for (const name of names) cluster.signalNode(name, "SIGSTOP");
+  const { committed } = await game.apply(increment("outage"));
+  await sleep(1000 * PAUSE_S);
+  for (const name of names) cluster.signalNode(name, "SIGCONT");
+  await committed;
+  await page.waitForText("#commit-lag", /^([89]|\d\d+)\.\d s$/);
+  assert.ok((await readWorstLagS()) >= PAUSE_S);
+  await game.finish();
+});
+
 test("warns of a quota that is nearly full", async () => {
   await client.write(new Transaction().put("large", new Uint8Array(60_000)));
   const { principals } = await (await fetch(`${cluster.nodes[0].http}/v1/quotas`)).json();

@@ -22,22 +22,15 @@ pub struct BlockSummary {
     pub transaction_count: u32,
     pub bytes: u32,
     pub checkpoint_count: u32,
-    /// Null in a block without checkpoints.
-    pub checkpoint_gap: Option<CheckpointGap>,
+    /// The longest time from applied to committed that an executor reported in this block. It was
+    /// measured on a checkpoint of an earlier block. Null if there is no report.
+    pub commit_lag_ms: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClassWrites {
     pub name: String,
     pub write_count: u32,
-}
-
-/// Percentiles, over a block's checkpoints, of the time since the delegation's previous one.
-/// For a delegation that changes continuously, this is the commit lag of its oldest transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct CheckpointGap {
-    pub p50_ms: u64,
-    pub p99_ms: u64,
 }
 
 /// The delegations of one executor that one block reverted for one reason.

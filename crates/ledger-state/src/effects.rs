@@ -47,7 +47,8 @@ pub(crate) struct EffectLog {
     pub reverts: Vec<Revert>,
     pub promoted_count: u64,
     pub reassigned_count: u64,
-    pub previous_committed_heights: Vec<Height>,
+    pub checkpoint_count: u32,
+    pub commit_lag_ms: u32,
     pub transactions: Vec<IncludedTransaction>,
     pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
     pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
@@ -171,9 +172,13 @@ impl BlockEffects {
         self.log.reassigned_count
     }
 
-    /// Returns, for each checkpoint, the `committed_height` that it replaced.
-    pub fn get_previous_committed_heights(&self) -> &[Height] {
-        &self.log.previous_committed_heights
+    pub fn get_checkpoint_count(&self) -> u32 {
+        self.log.checkpoint_count
+    }
+
+    /// Returns the worst commit lag that the block's commits report.
+    pub fn get_commit_lag_ms(&self) -> Option<u32> {
+        Some(self.log.commit_lag_ms).filter(|&lag_ms| lag_ms > 0)
     }
 
     pub fn to_feed_block(&self, lease: LeaseId) -> FeedBlock {

@@ -100,8 +100,14 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
     let reference_height = fixture.get_height();
     let sign_commit = |lease| {
         let checkpoints = vec![checkpoint.clone()];
-        let commit =
-            Commit { lease, reference_height, is_draining: false, intake_limit: 0, checkpoints };
+        let commit = Commit {
+            lease,
+            reference_height,
+            is_draining: false,
+            intake_limit: 0,
+            commit_lag_ms: 0,
+            checkpoints,
+        };
         fixture.create_transaction(&key, Body::Commit(commit)).sign(&key)
     };
 

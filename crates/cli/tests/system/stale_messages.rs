@@ -231,6 +231,7 @@ async fn sign_commit(
         reference_height,
         is_draining: false,
         intake_limit: 0,
+        commit_lag_ms: 0,
         checkpoints: checkpoints.collect(),
     };
     system.sign_body("executor", Body::Commit(commit)).await

@@ -164,6 +164,7 @@ impl Checkpointer {
     }
 
     pub fn run_due_work(&mut self, context: &mut CommitContext<'_>) {
+        context.delegations.schedule.measure_commit_lag(context.now);
         if context.delegations.schedule.is_demand_stale() && context.now >= self.next_demand_at {
             self.report_demand(context);
         }
@@ -381,6 +382,7 @@ impl Checkpointer {
         let valid_until_height = (target_height + VALIDITY_BLOCKS + upload_blocks)
             .min((reference_height + MAX_VALIDITY_BLOCKS).max(target_height));
         let intake_limit = context.voters.loader.get_intake_limit();
+        let commit_lag_ms = context.delegations.schedule.take_commit_lag_ms();
         self.commit_count += 1;
         let transaction = Transaction {
             chain_id: config.chain_id,
@@ -392,6 +394,7 @@ impl Checkpointer {
                 reference_height,
                 is_draining,
                 intake_limit,
+                commit_lag_ms,
                 checkpoints,
             }),
         }
@@ -408,6 +411,7 @@ impl Checkpointer {
             target_height,
             valid_until_height,
             intake_limit,
+            commit_lag_ms,
             is_renewal: plan.is_renewal,
             renewal: Renewal { send_time: context.now, reference_height, is_draining },
             checkpoints: states,

@@ -23,6 +23,7 @@ pub(super) struct SentCommit {
     pub target_height: Height,
     pub valid_until_height: Height,
     pub intake_limit: u64,
+    pub commit_lag_ms: u32,
     /// The commit needs no credit.
     pub is_renewal: bool,
     pub renewal: Renewal,
@@ -141,6 +142,7 @@ impl Commits {
         for Transmission { commit, request_id, .. } in self.transmissions.extract_if(.., is_expired)
         {
             expired_count += 1;
+            delegations.schedule.record_commit_lag(commit.commit_lag_ms);
             let is_link_slow = voters.uplink.cancel_commit(request_id, now);
             for SentCheckpoint { number, index, .. } in commit.checkpoints {
                 if delegations.is_active(number, index) {

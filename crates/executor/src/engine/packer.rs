@@ -7,7 +7,7 @@ use super::commits::SentCheckpoint;
 use super::gate::Barrier;
 
 /// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach.
-pub(super) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 140;
+pub(super) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 144;
 /// From this size on, a commit is sealed as soon as its last write is nearly full.
 const TARGET_WRITES: u32 = 24;
 const MAX_UNUSED_MILLIWRITES: u32 = 30;

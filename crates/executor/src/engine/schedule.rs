@@ -109,6 +109,10 @@ pub(super) struct Schedule {
     entries: Vec<Entry>,
     /// Work was added that the ledger should learn of before the next block.
     is_demand_stale: bool,
+    /// The oldest transaction that has committed since the last `measure_commit_lag`.
+    oldest_committed_at: Option<Time>,
+    /// The value for the next `Commit::commit_lag_ms`.
+    commit_lag_ms: u32,
 }
 
 impl Schedule {
@@ -197,11 +201,31 @@ impl Schedule {
         let entry = &mut self.entries[index];
         let sent_changed_at = std::mem::replace(&mut entry.sent_changed_at, Time::MAX);
         entry.is_in_flight = false;
-        if !is_committed {
+        if is_committed {
+            let oldest = self.oldest_committed_at.unwrap_or(Time::MAX);
+            self.oldest_committed_at = Some(oldest.min(sent_changed_at));
+        } else {
             // The checkpoint may have answered an explicit request, so it is repeated at once.
             entry.changed_at = entry.changed_at.min(sent_changed_at);
             entry.is_explicit = true;
         }
+    }
+
+    /// Runs in the same turn as the feed, so `now` is when the executor learned of the commits.
+    pub fn measure_commit_lag(&mut self, now: Time) {
+        /// Takes four bytes of a commit.
+        const MAX_LAG_MS: u128 = (1 << 28) - 1;
+        if let Some(applied_at) = self.oldest_committed_at.take() {
+            self.record_commit_lag((now - applied_at).as_millis().min(MAX_LAG_MS) as u32);
+        }
+    }
+
+    pub fn record_commit_lag(&mut self, lag_ms: u32) {
+        self.commit_lag_ms = self.commit_lag_ms.max(lag_ms);
+    }
+
+    pub fn take_commit_lag_ms(&mut self) -> u32 {
+        std::mem::take(&mut self.commit_lag_ms)
     }
 
     /// Returns the time of the oldest uncommitted transaction, or `Time::MAX`.

@@ -204,6 +204,7 @@ impl Node {
             reference_height,
             is_draining: false,
             intake_limit: 0,
+            commit_lag_ms: 0,
             checkpoints: Vec::new(),
         };
         let transaction = self.sign_body(EXECUTOR, Body::Commit(commit));

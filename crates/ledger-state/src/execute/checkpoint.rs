@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::{
-    Body, Checkpoint, CheckpointResult, Ending, Error, Height, LeaseId, PrincipalId, RecordIndex,
+    Body, Checkpoint, CheckpointResult, Ending, Error, LeaseId, PrincipalId, RecordIndex,
     RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits, check_limit,
     iterate_credits,
 };
@@ -27,7 +27,6 @@ pub(super) struct PreparedCheckpoint {
     version: PackedVersion,
     pub row: SharedRow<Delegation>,
     /// These are derived here so that storing the checkpoint reads neither row.
-    pub previous_committed_height: Height,
     pub change: DelegationChange,
     pub locks: Option<Box<LockChanges>>,
     /// The change of the values' total size in bytes.
@@ -146,7 +145,6 @@ fn prepare_checkpoint(
         value_growth: row.get_value_bytes() as i64 - base.get_value_bytes() as i64,
         charges: (row.lineage.owner, (&base.row).into(), (&row).into()),
         row: row.into_shared(),
-        previous_committed_height: base.committed_height,
         change,
         locks,
     })

@@ -58,6 +58,7 @@ impl PendingBlock {
             (info.renewal_height, info.expiry_height) = (height, expiry_height);
             info.is_draining = is_draining;
         });
+        self.log.commit_lag_ms = self.log.commit_lag_ms.max(commit.commit_lag_ms);
         let event = LeaseEvent::Committed { id, expiry_height, failures: failures.clone() };
         self.log.push_event(lease, event);
         for (checkpoint, prepared) in accepted {
@@ -67,7 +68,7 @@ impl PendingBlock {
     }
 
     fn store_checkpoint(&mut self, checkpoint: &Checkpoint, prepared: PreparedCheckpoint) {
-        self.log.previous_committed_heights.push(prepared.previous_committed_height);
+        self.log.checkpoint_count += 1;
         self.log.delegation_changes.push(prepared.change);
         self.state.delegations.insert_row(prepared.row);
         let (owner, old_charge, new_charge) = prepared.charges;

@@ -283,6 +283,7 @@ impl Ledger {
             reference_height,
             is_draining: false,
             intake_limit: 0,
+            commit_lag_ms: 0,
             checkpoints,
         })
     }

@@ -16,6 +16,7 @@ fn create_drain(ledger: &Ledger, assignment: Assignment) -> Body {
         reference_height: ledger.get_height(),
         is_draining: true,
         intake_limit: 0,
+        commit_lag_ms: 0,
         checkpoints: vec![ledger.create_update(assignment.number, "moved", Some(Ending::Moved))],
     })
 }

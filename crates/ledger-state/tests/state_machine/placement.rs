@@ -52,6 +52,7 @@ fn skips_draining_cordoned_and_late_leases() {
         reference_height: Height(1),
         is_draining: true,
         intake_limit: 0,
+        commit_lag_ms: 0,
         checkpoints: vec![],
     };
     ledger.submit(EXECUTOR, Body::Commit(drain)).unwrap();

@@ -80,6 +80,7 @@ fn delayed_renewal_gains_nothing_and_a_commit_precedes_the_expiry() {
         reference_height,
         is_draining: false,
         intake_limit: 0,
+        commit_lag_ms: 0,
         checkpoints: vec![],
     };
     assert_matches!(ledger.submit(EXECUTOR, Body::Commit(ahead)), Err(Error::Invalid(_)));

@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use leasehold_api::{BlockSummary, CheckpointGap, ClassWrites, Failover, RecentActivity, Revert};
+use leasehold_api::{BlockSummary, ClassWrites, Failover, RecentActivity, Revert};
 use leasehold_ledger_core::{BlockRecord, Class};
-use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{DelegationNumber, Height};
 
 use super::server::Server;
@@ -32,22 +31,12 @@ pub(super) async fn record_activity(server: Arc<Server>) {
         let blocks = server.node.get_recent_blocks();
         let new_heights = height + 1..=latest_height.0;
         for block in blocks.iter().filter(|block| new_heights.contains(&block.height.0)) {
-            let gaps_ms = list_checkpoint_gaps_ms(block);
-            server.metrics.count_block(block, &gaps_ms);
+            server.metrics.count_block(block);
             let mut activity = server.activity.lock().expect("no holder of the lock panics");
-            activity.append_block(block, &gaps_ms);
+            activity.append_block(block);
         }
         height = latest_height.0;
     }
-}
-
-/// Returns the time since each checkpoint's predecessor, in ascending order.
-fn list_checkpoint_gaps_ms(block: &BlockRecord) -> Vec<u64> {
-    let mut gaps_ms: Vec<_> = (block.effects.get_previous_committed_heights().iter())
-        .map(|&previous| (block.height - previous) * BLOCK_TIME.as_millis() as u64)
-        .collect();
-    gaps_ms.sort_unstable();
-    gaps_ms
 }
 
 impl Activity {
@@ -59,11 +48,10 @@ impl Activity {
         }
     }
 
-    fn append_block(&mut self, block: &BlockRecord, gaps_ms: &[u64]) {
+    fn append_block(&mut self, block: &BlockRecord) {
         let &BlockRecord { height, sealed_unix_ms, write_count, .. } = block;
         let classes = std::iter::zip(Class::ALL, block.class_writes)
             .map(|(class, write_count)| ClassWrites { name: class.get_name().into(), write_count });
-        let get_percentile = |percent: usize| gaps_ms[(gaps_ms.len() * percent).div_ceil(100) - 1];
         self.blocks.push_back(BlockSummary {
             height: height.0,
             sealed_unix_ms,
@@ -71,9 +59,8 @@ impl Activity {
             classes: classes.collect(),
             transaction_count: block.transactions.len() as u32,
             bytes: block.transactions.iter().map(|transaction| transaction.footprint.bytes).sum(),
-            checkpoint_count: gaps_ms.len() as u32,
-            checkpoint_gap: (!gaps_ms.is_empty())
-                .then(|| CheckpointGap { p50_ms: get_percentile(50), p99_ms: get_percentile(99) }),
+            checkpoint_count: block.effects.get_checkpoint_count(),
+            commit_lag_ms: block.effects.get_commit_lag_ms(),
         });
         let reverts = block.effects.get_reverts().iter();
         self.reverts.extend(reverts.filter(|revert| revert.delegation_count > 0).map(|revert| {

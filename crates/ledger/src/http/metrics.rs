@@ -23,9 +23,8 @@ use crate::NodeHandle;
 
 const PREFIX: &str = "leasehold_ledger";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// Between multiples of the block time, so that rounding cannot move a gap to another bucket.
-const GAP_BUCKETS_S: [f64; 14] =
-    [0.5, 1.0, 1.5, 2.5, 3.5, 4.5, 6.5, 10.5, 15.0, 20.5, 30.5, 45.0, 60.5, 120.5];
+const LAG_BUCKETS_S: [f64; 14] =
+    [0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0, 10.0, 15.0, 20.0, 30.0, 45.0, 60.0, 120.0];
 
 type CounterFamily<Value> = Family<[(&'static str, Value); 1], Counter>;
 
@@ -35,7 +34,7 @@ pub(super) struct Metrics {
     promotions: Counter,
     reassignments: Counter,
     responses: CounterFamily<u16>,
-    checkpoint_gaps: Histogram,
+    commit_lags: Histogram,
 }
 
 impl Metrics {
@@ -46,7 +45,7 @@ impl Metrics {
             promotions: Counter::default(),
             reassignments: Counter::default(),
             responses: Family::default(),
-            checkpoint_gaps: Histogram::new(GAP_BUCKETS_S),
+            commit_lags: Histogram::new(LAG_BUCKETS_S),
         };
         // Prometheus sees no increase in a series that begins with the first revert.
         metrics.count_reverts(EndReason::LeaseExpired, 0);
@@ -67,14 +66,14 @@ impl Metrics {
         );
         registry.register("http_responses", "HTTP responses by status", metrics.responses.clone());
         registry.register(
-            "checkpoint_gap_seconds",
-            "Time from a delegation's previous checkpoint to its next",
-            metrics.checkpoint_gaps.clone(),
+            "worst_commit_lag_seconds",
+            "Per block, the longest time from applied to committed that an executor reported",
+            metrics.commit_lags.clone(),
         );
         metrics
     }
 
-    pub fn count_block(&self, block: &BlockRecord, gaps_ms: &[u64]) {
+    pub fn count_block(&self, block: &BlockRecord) {
         for (class, write_count) in std::iter::zip(Class::ALL, block.class_writes) {
             self.writes.get_or_create(&[("class", class.get_name())]).inc_by(write_count.into());
         }
@@ -83,7 +82,9 @@ impl Metrics {
         }
         self.promotions.inc_by(block.effects.get_promoted_count());
         self.reassignments.inc_by(block.effects.get_reassigned_count());
-        gaps_ms.iter().for_each(|&gap_ms| self.checkpoint_gaps.observe(gap_ms as f64 / 1000.0));
+        if let Some(lag_ms) = block.effects.get_commit_lag_ms() {
+            self.commit_lags.observe(f64::from(lag_ms) / 1000.0);
+        }
     }
 
     fn count_reverts(&self, reason: EndReason, delegation_count: u64) {

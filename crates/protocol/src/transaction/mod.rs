@@ -149,6 +149,9 @@ pub struct Commit {
     pub is_draining: bool,
     /// The total bytes of grants up to which the executor can receive them.
     pub intake_limit: u64,
+    /// The longest time from applied to committed that the executor has measured since its last
+    /// report, or 0. It is only for monitoring, and changes no state.
+    pub commit_lag_ms: u32,
     /// For distinct delegations.
     pub checkpoints: Vec<Checkpoint>,
 }

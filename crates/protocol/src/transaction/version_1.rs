@@ -103,6 +103,7 @@ impl From<Body> for super::Body {
                 reference_height: old.reference_height,
                 is_draining: old.is_draining,
                 intake_limit: 0,
+                commit_lag_ms: 0,
                 checkpoints: old.checkpoints,
             }),
             Body::Expire(expiry) => Self::Expire(expiry),
