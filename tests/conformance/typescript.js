@@ -1,6 +1,7 @@
 // The TypeScript SDK's adapter. README.md has the commands.
 
 import { EventEmitter, on } from "node:events";
+import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
 import { LeaseholdError, Transaction } from "@leasehold/client";
 import { connect } from "@leasehold/client/node";
@@ -16,6 +17,7 @@ function buildTransaction(operations) {
     else if (kind === "delete") transaction.delete(key);
     else if (kind === "add") transaction.add(key, BigInt(first));
     else if (kind === "transfer") transaction.transfer(key, first, BigInt(second));
+    else if (kind === "release") transaction.release(key);
     else if (kind === "credit") transaction.credit(key, first, BigInt(second));
     else if (kind === "expect_value") transaction.expectValue(key, first);
     else if (kind === "expect_version") transaction.expectVersion(key, first);
@@ -42,6 +44,7 @@ const CLIENT_COMMANDS = {
     const { assignment, executor, standby } = await client.getDelegation(name);
     return [assignment.number, executor, standby ?? "-"];
   },
+  deploy: async (path) => [await client.deployProgram(await readFile(path))],
   async outcome(expectedName) {
     for await (const { name, outcome } of client.followOutcomes()) {
       if (name !== expectedName) continue;
@@ -55,6 +58,8 @@ const CLIENT_COMMANDS = {
       keys: keys.split(","),
       transaction: buildTransaction(operations),
       fees: source && [{ source, target, amount: BigInt(amount) }],
+      prefixes: options.prefix && [options.prefix],
+      program: options.program,
       executor: options.executor,
       checkpointIntervalMs: Number(options.interval_ms ?? 1000),
       autoResume: "auto_resume" in options || undefined,
@@ -73,6 +78,15 @@ const HANDLE_COMMANDS = {
   async apply(handle, ...operations) {
     handle.applied = await handle.game.apply(buildTransaction(operations));
     return [handle.applied.sequence];
+  },
+  call: async ({ game }, input) => [Buffer.from((await game.call(input)).reply).toString()],
+  add_keys: ({ game }, keys, ...operations) =>
+    game.addKeys(keys.split(","), { transaction: buildTransaction(operations) }),
+  async copy({ game }) {
+    await game.read();
+    return game.state.keys
+      .toSorted()
+      .map((key) => `${key}=${formatValue(game.state.getValue(key))}`);
   },
   async commit({ game, applied }) {
     game.requestCheckpoint();
@@ -97,6 +111,7 @@ const HANDLE_COMMANDS = {
     if (type === "update") return [event.writer, ...event.changedKeys];
     if (type === "connection") return [event.connectionState];
     if (type === "rolled_back") return formatState(event.state);
+    if (type === "standby") return [event.standby ?? "-"];
     if (type === "ended") return [event.delegation.end.reason];
     if (type === "closed") return [event.reason.code];
   },

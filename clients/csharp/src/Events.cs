@@ -31,6 +31,12 @@ public sealed class ConnectionEvent(ConnectionState state) : HandleEvent
     public ConnectionState State { get; } = state;
 }
 
+/// <summary>A standby was attached or lost. Without one, a failure of the executor rolls back.</summary>
+public sealed class StandbyEvent(string? standby) : HandleEvent
+{
+    public string? Standby { get; } = standby;
+}
+
 /// <summary>The handle refuses transactions until <see cref="Delegation.AcknowledgeRollback"/>.</summary>
 public sealed class RolledBackEvent(State state) : HandleEvent
 {

@@ -45,6 +45,9 @@ public sealed class TokenRule
 /// <summary>A token allows guards, and only the changes that its rules list.</summary>
 public sealed class TokenOptions(params TokenRule[] rules)
 {
+    /// <summary>The records that the holder sees. The others look absent. All by default.</summary>
+    public KeySet? Readable { get; set; }
+
     public bool MayFinish { get; set; }
 
     /// <summary>Allows inputs to the delegation's program.</summary>
@@ -67,6 +70,7 @@ public sealed class TokenOptions(params TokenRule[] rules)
         ["slot"] = slot,
         ["rules"] = rules.Select(rule => rule.Fields),
         ["may_finish"] = MayFinish,
+        ["readable"] = Readable?.ToFields(),
         ["may_call"] = MayCall,
         ["max_bytes"] = MaxBytes,
         ["transactions_per_second"] = TransactionsPerSecond,

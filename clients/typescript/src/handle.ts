@@ -18,6 +18,8 @@ export type HandleEvent =
   | { type: "opened"; state: State }
   /** A transaction of any writer, for a subscribed handle. `writer` is its slot, or null for a tick or added keys. */
   | { type: "update"; state: State; changedKeys: readonly string[]; writer: number | null }
+  /** A standby was attached or lost. Without one, a failure of the executor rolls back. */
+  | { type: "standby"; standby: string | null }
   /** The handle refuses transactions until `acknowledgeRollback`. */
   | { type: "rolled_back"; state: State }
   | { type: "replayed"; count: number; delegation: number }

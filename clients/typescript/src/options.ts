@@ -93,6 +93,8 @@ export interface TokenOptions {
   /** The records on which the holder may use `operations` without further restriction. */
   keys?: readonly string[];
   operations?: readonly ("patch" | "put" | "delete" | "add")[];
+  /** The records that the holder sees. The others look absent. All by default. */
+  readable?: readonly string[] | KeySet;
   mayFinish?: boolean;
   /** Allows inputs to the delegation's program. */
   mayCall?: boolean;

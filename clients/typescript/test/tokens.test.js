@@ -47,6 +47,24 @@ describe("a token", { concurrency: true, timeout: 120_000 }, () => {
     assert.deepEqual([state.getInteger(wallet), state.getText(unit)], [6n, "..ab...."]);
   });
 
+  test("shows its holder only the readable records", async () => {
+    const keys = ["hand/ann", "hand/bob"];
+    const game = await client.delegate("hand", { keys });
+    const token = game.issueToken(1, {
+      keys: ["hand/ann"],
+      operations: ["put"],
+      readable: ["hand/ann"],
+    });
+    const player = await keyless.join(token, { subscribe: true });
+    const update = waitForEvent(player, "update");
+    await game.apply(new Transaction().put("hand/ann", "ace").put("hand/bob", "king"));
+    const { changedKeys, state } = await update;
+    assert.deepEqual(
+      [changedKeys, ...keys.map((key) => state.getText(key))],
+      [["hand/ann"], "ace", null],
+    );
+  });
+
   test("is refused at issue if its scope is missing or misspelt", async () => {
     const game = await client.delegate("scope", { keys: ["scope"] });
     assert.throws(() => game.issueToken(1), /lists nothing/);

@@ -19,6 +19,8 @@ struct Adapter {
 struct Handle {
     game: Delegation,
     events: EventStream,
+    /// The state after the events that were taken.
+    copy: State,
     last_applied: Option<Applied>,
 }
 
@@ -58,6 +60,10 @@ impl Adapter {
                 let standby = info.standby.as_deref().unwrap_or("-");
                 Ok(format!("{} {} {standby}", info.assignment.number, info.executor))
             }
+            ["deploy", path] => {
+                let module = std::fs::read(path).expect("the suite names an existing file");
+                Ok(client.deploy_program(&module).await?.to_string())
+            }
             ["outcome", name] => {
                 let mut feed = client.follow_outcomes(None, None);
                 loop {
@@ -89,6 +95,8 @@ impl Adapter {
                         ("auto_resume", _) => builder.auto_resume(true),
                         ("standby", _) => builder.standby(true),
                         ("reassign", _) => builder.reassign(true),
+                        ("prefix", prefix) => builder.prefix(prefix),
+                        ("program", hash) => builder.program(parse_word(hash), None),
                         ("replay", _) => builder.replay(true),
                         ("subscribe", _) => builder.subscribe(),
                         _ => panic!("the option {option} is unknown"),
@@ -115,18 +123,49 @@ impl Adapter {
         let events = self.client.create_event_stream();
         let game = builder.events(&events, 0).await?;
         let number = game.get_number().to_string();
-        self.handles.insert(name.to_owned(), Handle { game, events, last_applied: None });
+        self.handles.insert(
+            name.to_owned(),
+            Handle { copy: game.get_snapshot().clone(), game, events, last_applied: None },
+        );
         Ok(number)
     }
 }
 
 impl Handle {
+    async fn take_event(&mut self) -> Result<Event> {
+        let (_, event) = self.events.next_event().await;
+        match &event {
+            Event::Opened(state) => self.copy = State::clone(state),
+            Event::Update(update) => self.copy.apply_update(update)?,
+            _ => {}
+        }
+        Ok(event)
+    }
+
     async fn run_command(&mut self, command: &str, arguments: &[&str]) -> Result<String> {
         let game = &self.game;
         match (command, arguments) {
             ("apply", operations) => {
                 let applied = game.apply(build_transaction(operations)).await?;
                 return Ok(self.last_applied.insert(applied).sequence.to_string());
+            }
+            ("call", [input]) => {
+                let reply = game.call(input.as_bytes()).await?.reply.unwrap_or_default();
+                return Ok(String::from_utf8_lossy(&reply).into_owned());
+            }
+            ("add_keys", [keys, operations @ ..]) => {
+                game.add_keys(keys.split(',')).transaction(build_transaction(operations)).await?;
+            }
+            ("copy", []) => {
+                // The stream has every earlier update before this read's answer.
+                let expected = game.read().await?;
+                while self.copy.sequence < expected.sequence || self.copy.keys != expected.keys {
+                    self.take_event().await?;
+                }
+                let format_record = |(key, value)| format!("{key}={}", format_values([value]));
+                let mut records: Vec<_> = self.copy.iter().map(format_record).collect();
+                records.sort();
+                return Ok(records.join(" "));
             }
             ("commit", []) => {
                 game.request_checkpoint();
@@ -148,7 +187,7 @@ impl Handle {
             }
             ("observer_token", []) => return game.issue_observer_token(Duration::from_secs(3600)),
             ("event", [event_type]) => loop {
-                if let Some(text) = describe_event(event_type, self.events.next_event().await.1) {
+                if let Some(text) = describe_event(event_type, self.take_event().await?) {
                     return Ok(text);
                 }
             },
@@ -170,6 +209,7 @@ fn describe_event(event_type: &str, event: Event) -> Option<String> {
             EndReason::LeaseExpired => "lease_expired".to_owned(),
             reason => format!("{reason:?}").to_lowercase(),
         },
+        ("standby", Event::Standby(name)) => name.as_deref().unwrap_or("-").to_owned(),
         ("closed", Event::Closed(reason)) => reason.get_code().to_owned(),
         ("opened", Event::Opened(_)) | ("replayed", Event::Replayed { .. }) => String::new(),
         _ => return None,
@@ -197,14 +237,19 @@ fn build_transaction(operations: &[&str]) -> Transaction {
             ["expect_version", key, version] => {
                 transaction.expect_version(key, parse_word(version))
             }
+            ["release", key] => transaction.release(key),
             ["expect_absent", key] => transaction.expect_absent(key),
             _ => panic!("the operation {operation} is unknown"),
         }
     })
 }
 
-fn format_values<'a>(values: impl Iterator<Item = Option<&'a [u8]>>) -> String {
-    values.map(|value| value.map_or("-".to_owned(), hex::encode)).collect::<Vec<_>>().join(" ")
+fn format_values<'a>(values: impl IntoIterator<Item = Option<&'a [u8]>>) -> String {
+    values
+        .into_iter()
+        .map(|value| value.map_or("-".to_owned(), hex::encode))
+        .collect::<Vec<_>>()
+        .join(" ")
 }
 
 fn format_state(state: &State) -> String {

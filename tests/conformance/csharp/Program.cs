@@ -32,6 +32,8 @@ async Task<object> RunCommandAsync(string[] words)
         case ["placement", var name]:
             var info = await client.GetDelegationAsync(name);
             return $"{info.Number} {info.Executor} {info.Standby ?? "-"}";
+        case ["deploy", var path]:
+            return await client.DeployProgramAsync(File.ReadAllBytes(path));
         case ["outcome", var name]:
             await foreach (var entry in client.FollowOutcomesAsync())
                 if (entry.Name == name) return $"{entry.Outcome} {(entry.Result is { } result ? FormatValue(result) : "")}";
@@ -43,6 +45,8 @@ async Task<object> RunCommandAsync(string[] words)
                 Keys = keys.Split(','),
                 Transaction = BuildTransaction(operations),
                 Fees = options.GetValueOrDefault("fee")?.Split(':') is [var source, var target, var amount] ? [new(source, target, ulong.Parse(amount))] : [],
+                Prefixes = options.TryGetValue("prefix", out var prefix) ? [prefix] : [],
+                Program = options.GetValueOrDefault("program"),
                 Executor = options.GetValueOrDefault("executor"),
                 CheckpointInterval = TimeSpan.FromMilliseconds(int.Parse(options.GetValueOrDefault("interval_ms", "1000"))),
                 AutoResume = options.ContainsKey("auto_resume") ? true : null,
@@ -66,6 +70,14 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
     {
         case ["apply", .. var operations]:
             return (lastApplied[game] = await game.ApplyAsync(BuildTransaction(operations))).Sequence;
+        case ["call", var input]:
+            return Encoding.UTF8.GetString((await game.CallAsync(Encoding.UTF8.GetBytes(input))).Reply!);
+        case ["add_keys", var keys, .. var operations]:
+            await game.AddKeysAsync(keys.Split(','), BuildTransaction(operations));
+            return "";
+        case ["copy"]:
+            await game.ReadAsync();
+            return string.Join(' ', game.State.Keys.Order(StringComparer.Ordinal).Select(key => $"{key}={FormatValue(game.State.GetValue(key))}"));
         case ["commit"]:
             game.RequestCheckpoint();
             await lastApplied[game].Committed;
@@ -106,6 +118,7 @@ static string? DescribeEvent(string type, HandleEvent handleEvent) => (type, han
     ("update", UpdateEvent update) => $"{update.Writer} {string.Join(' ', update.ChangedKeys)}",
     ("connection", ConnectionEvent connection) => connection.State.ToString().ToLowerInvariant(),
     ("rolled_back", RolledBackEvent rollback) => FormatState(rollback.State),
+    ("standby", StandbyEvent standby) => standby.Standby ?? "-",
     ("ended", EndedEvent ended) => ended.Delegation.EndReason,
     ("closed", ClosedEvent closed) => closed.Reason.Code,
     ("opened", OpenedEvent) or ("replayed", ReplayedEvent) => "",
@@ -122,6 +135,7 @@ static Transaction BuildTransaction(string[] operations) => operations.Aggregate
     ["credit", var source, var target, var amount] => transaction.Credit(source, target, ulong.Parse(amount)),
     ["expect_value", var key, var value] => transaction.ExpectValue(key, Encoding.UTF8.GetBytes(value)),
     ["expect_version", var key, var version] => transaction.ExpectVersion(key, version),
+    ["release", var key] => transaction.Release(key),
     ["expect_absent", var key] => transaction.ExpectAbsent(key),
     _ => throw new ArgumentException($"The operation {text} is unknown."),
 });

@@ -2,11 +2,15 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { DevCluster } from "@leasehold/client/node";
 import { BINARY, SDKS, startAdapter } from "../adapters.js";
 
 const toHex = (text) => Buffer.from(text).toString("hex");
 const toInteger = (integer) => toHex(BigUint64Array.of(BigInt(integer)).buffer);
+const RACE_PROGRAM = fileURLToPath(
+  new URL("../../../crates/program/examples/race.wasm", import.meta.url),
+);
 /** So long that only an explicit request commits. */
 const NO_CHECKPOINTS = "interval_ms=1000000";
 
@@ -104,6 +108,31 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
       assert.equal(await run(`read ${wallet} ${second}`), `${toInteger(97)} ${toInteger(0)}`);
     });
 
+    test(`${sdk} follows keys that enter and leave a match`, async (context) => {
+      const run = await startOwner(context, sdk);
+      const [first, late, prefix] = ["a", "b", "unit/"].map((name) => `${sdk}/keys/${name}`);
+      await run(`delegate game ${first} ${first} subscribe,prefix=${prefix} put:${first}:1`);
+      await run(`apply game put:${prefix}1:x put:${prefix}2:y`);
+      await run(`add_keys game ${late} put:${late}:2`);
+      assert.equal(await run("copy game"), `${first}=31 ${late}=32 ${prefix}1=78 ${prefix}2=79`);
+      await run(`apply game delete:${prefix}1 put:${first}:3 release:${first} patch:${late}:0:4`);
+      await run("commit game");
+      assert.equal(await run("copy game"), `${late}=34 ${prefix}2=79`);
+      await run(`write expect_value:${first}:3`);
+      await assert.rejects(run(`write put:${prefix}3:z`), { code: "delegated" });
+    });
+
+    test(`${sdk} calls a program until it finishes the match`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/race`];
+      await run(`delegate game ${key} ${key} program=${await run(`deploy ${RACE_PROGRAM}`)}`);
+      await assert.rejects(run("call game teleport"), { code: "program_rejected" });
+      for (let position = 0; position < 20;) {
+        const [, roll, next] = /^rolled (\d), now at (\d+)$/.exec(await run("call game roll"));
+        assert.equal(Number(next), (position += Number(roll)));
+      }
+      assert.equal(await run(`outcome ${key}`), `finished ${toHex(key)}`);
+    });
+
     test(`${sdk} fences a holder, and revokes, resumes and abandons`, async (context) => {
       const [run, key] = [await startOwner(context, sdk), `${sdk}/owner`];
       await run(`delegate first ${key} ${key} auto_resume`);
@@ -169,6 +198,7 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
         const number = await run(`delegate game ${key} ${key},${board} ${options}`);
         while ((await run(`placement ${key}`)) !== `${number} executor-1 executor-2`)
           await sleep(100);
+        while ((await run("event game standby")) !== "executor-2");
         await guest(`join player ${await run(`token game 1 ${board}`)}`);
         await run(`apply game add:${key}:1`);
         await waitForKill();
