@@ -290,6 +290,10 @@ impl Workload {
             let mut padding = vec![0; context.rng.random_range(0..20_000)];
             context.rng.fill(&mut padding[..]);
             base = base.put(get_padding_key(name), padding);
+        } else if accounts[0].is_multiple_of(2) {
+            // Predictable text, for which executors learn checkpoint models.
+            let time_ms = context.now.as_nanos() / 1_000_000;
+            base = base.put(get_padding_key(name), format!("{time_ms} ms; ").repeat(20));
         }
         // A finish that always passes lets a match end whatever its balances are.
         let has_transfer = !is_finish || context.rng.random();
