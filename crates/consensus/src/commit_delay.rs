@@ -14,7 +14,8 @@ use crate::peers::Peers;
 use crate::{LogIndex, RaftMessage};
 
 /// What a slow or failed node can add to a commit. It then lags, and is no longer waited for.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(80);
+/// It exceeds the time that a block of 20,000 modeled checkpoints takes to execute.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(160);
 
 impl Peers {
     pub(crate) fn handle_executed(&mut self, from: NodeIndex, index: LogIndex) {
@@ -37,7 +38,9 @@ impl Peers {
             return Some(response);
         };
         self.commit_deadline = self.commit_deadline.min(local.now + MAX_COMMIT_DELAY);
-        peer.held_response.replace(response)
+        // After a heartbeat the peer acknowledges the same index again, which must not end the delay.
+        let index = response.index;
+        peer.held_response.replace(response).filter(|previous| previous.index != index)
     }
 
     pub(crate) fn release_append_responses(&mut self, local: &mut LocalNode) {

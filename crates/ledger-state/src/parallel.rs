@@ -11,16 +11,26 @@ pub const PARALLEL_MIN_BYTES: usize = 64 * 1024;
 /// arrive meanwhile: see `journal/read-latency.md`.
 const MAX_THREADS: usize = 3;
 
-static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+/// From this much input on, the steps would outlast the commit delay on `MAX_THREADS`. A block of
+/// plain checkpoints stays below it, and one with thousands of modeled ones does not.
+const WIDE_MIN_BYTES: usize = 8 * 1024 * 1024;
+const MAX_WIDE_THREADS: usize = 8;
+
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| create_pool("execute", MAX_THREADS, || {}));
+static WIDE_POOL: LazyLock<ThreadPool> =
+    LazyLock::new(|| create_pool("decode", MAX_WIDE_THREADS, leasehold_os::mark_batch));
+
+fn create_pool(name: &'static str, max_threads: usize, start_thread: fn()) -> ThreadPool {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     ThreadPoolBuilder::new()
-        .num_threads(core_count.min(MAX_THREADS))
-        .thread_name(|index| format!("execute-{index}"))
+        .num_threads(core_count.min(max_threads))
+        .thread_name(move |index| format!("{name}-{index}"))
+        .start_handler(move |_| start_thread())
         .build()
         .expect("the process can start threads")
-});
+}
 
-/// Maps `inputs`, whose size is `byte_count`, in order.
+/// Maps `inputs`, which take as long as `byte_count` bytes of plain transactions, in order.
 pub fn map_inputs<T: Sync, U: Send>(
     inputs: &[T],
     byte_count: usize,
@@ -30,7 +40,8 @@ pub fn map_inputs<T: Sync, U: Send>(
         return inputs.iter().map(map).collect();
     }
     let min_length = (inputs.len() * PARALLEL_MIN_BYTES / 4).div_ceil(byte_count);
-    POOL.install(|| inputs.par_iter().with_min_len(min_length).map(map).collect())
+    let pool = if byte_count < WIDE_MIN_BYTES { &POOL } else { &WIDE_POOL };
+    pool.install(|| inputs.par_iter().with_min_len(min_length).map(map).collect())
 }
 
 /// Runs `background` in the pool while the calling thread runs `foreground`.

@@ -144,7 +144,7 @@ fn commit_waits_once_for_a_follower_that_does_not_execute() {
     };
     assert_eq!(measure_commit(&mut cluster), Duration::ZERO);
     cluster.get_node(follower).is_application_stalled = true;
-    assert_eq!(measure_commit(&mut cluster), Duration::from_millis(80));
+    assert_eq!(measure_commit(&mut cluster), Duration::from_millis(160));
     assert_eq!(measure_commit(&mut cluster), Duration::ZERO);
 }
 

@@ -21,6 +21,9 @@ use crate::records::{PackedVersion, pack_version};
 use crate::store::{Row, SharedRow};
 use crate::usage::RowCharge;
 
+/// Decoding a checkpoint with a model takes about as long as this many bytes of plain ones.
+const MODELED_CHECKPOINT_BYTES: usize = 4096;
+
 pub(super) struct PreparedCheckpoint {
     /// The preparation holds only while this is the current row, and for this version.
     base: SharedRow<Delegation>,
@@ -48,7 +51,8 @@ impl PendingBlock {
             if let Body::Commit(commit) = &signed.transaction.body {
                 let version = pack_version(self.get_height(), index);
                 inputs.extend(commit.checkpoints.iter().map(|each| (commit.lease, each, version)));
-                byte_count += signed.encoding.len();
+                let modeled = commit.checkpoints.iter().filter(|each| each.model.is_some());
+                byte_count += signed.encoding.len() + modeled.count() * MODELED_CHECKPOINT_BYTES;
             }
             counts.push(inputs.len() - start);
         }
