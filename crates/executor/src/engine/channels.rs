@@ -9,8 +9,8 @@ use leasehold_protocol::wire::{
     CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, append_value, get_update_cost,
 };
 use leasehold_protocol::{
-    AdditionEntry, ChainId, Error, GroupEpoch, GroupId, Height, LogEntry, PrincipalId, PublicKey,
-    Time, TransactionEntry,
+    AdditionEntry, ChainId, Error, GroupEpoch, GroupId, Height, LogEntry, Origin, PrincipalId,
+    PublicKey, Time, TransactionEntry,
 };
 
 use super::connection::{Channel, ChannelAddress, ConnectionId, MessageKind, Overflow};
@@ -19,6 +19,9 @@ use super::delegation::Delegation;
 use super::delegations::{DelegationIndex, Delegations};
 use super::gate::{Gate, GateIndex, Gates, Membership};
 use super::tokens::Tokens;
+
+/// A subscriber may get an input's update together with the next tick, if that is this near.
+const MAX_AWAITED_TICK_MS: u32 = 100;
 
 pub(super) struct Channels {
     pub connections: Connections,
@@ -85,8 +88,18 @@ impl Channels {
         address: ChannelAddress,
         message: &ExecutorResponse<'_>,
     ) {
-        let (connection, kind) =
-            (&mut self.connections[address.connection], MessageKind::from_message(message));
+        self.send_as_kind(gate, address, message, MessageKind::from_message(message));
+    }
+
+    #[inline(always)]
+    fn send_as_kind(
+        &mut self,
+        gate: Option<GateIndex>,
+        address: ChannelAddress,
+        message: &ExecutorResponse<'_>,
+        kind: MessageKind,
+    ) {
+        let connection = &mut self.connections[address.connection];
         let append_encoding = |output: &mut _| append_value(output, message);
         let gate = gate.map(|gate| &mut self.gates[gate.into()]).filter(|gate| gate.is_holding());
         let is_held = gate.is_some();
@@ -184,12 +197,18 @@ impl Channels {
         entry: &TransactionEntry<'_>,
     ) -> usize {
         let &TransactionEntry { sequence, origin, writes, .. } = entry;
+        // Otherwise each input would cost a write per player, as many as the ticks cost.
+        let tick_period_ms = delegation.terms.program.and_then(|program| program.tick_period_ms);
+        let awaits_tick = matches!(origin, Origin::Slot { .. })
+            && tick_period_ms.is_some_and(|period_ms| period_ms <= MAX_AWAITED_TICK_MS);
         for &address in &delegation.subscribers {
             let (channel, writes) =
                 (address.channel, &*self.filter_writes(delegation, address, writes));
-            self.send_message(
+            self.send_as_kind(
+                self.connections.get_channel(address).gate,
                 address,
                 &ExecutorResponse::Update { channel, sequence, origin, writes },
+                MessageKind::Update { cost: get_update_cost(writes), awaits_tick },
             );
         }
         delegation.subscribers.len() * get_update_cost(writes) as usize

@@ -54,6 +54,8 @@ pub(super) enum MessageKind {
     Snapshot,
     Update {
         cost: u32,
+        /// The delegation's next tick follows soon, so this may share its write.
+        awaits_tick: bool,
     },
     Watermark,
     Notice,
@@ -67,7 +69,7 @@ impl MessageKind {
     /// Returns the message's share of its channel's window.
     #[inline(always)]
     pub fn get_cost(self) -> u32 {
-        if let Self::Update { cost } = self { cost } else { 0 }
+        if let Self::Update { cost, .. } = self { cost } else { 0 }
     }
 
     /// Whether a subscriber would see a gap if this message followed a dropped update.
@@ -79,7 +81,7 @@ impl MessageKind {
     pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
         match message {
             ExecutorResponse::Update { writes, .. } | ExecutorResponse::Addition { writes, .. } => {
-                Self::Update { cost: get_update_cost(writes) }
+                Self::Update { cost: get_update_cost(writes), awaits_tick: false }
             }
             ExecutorResponse::Snapshot { .. } => Self::Snapshot,
             ExecutorResponse::Committed { .. } => Self::Watermark,

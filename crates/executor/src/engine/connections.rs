@@ -32,7 +32,8 @@ pub(super) enum Priority {
     /// A client waits for it.
     Response,
     Notice,
-    /// A `Committed`. With many connections, it preferably accompanies a response.
+    /// A `Committed`, or an update before a tick. With many connections, it preferably accompanies
+    /// a response.
     Watermark,
 }
 
@@ -40,6 +41,7 @@ impl From<MessageKind> for Priority {
     #[inline(always)]
     fn from(kind: MessageKind) -> Self {
         match kind {
+            MessageKind::Update { awaits_tick: true, .. } => Self::Watermark,
             MessageKind::Answer | MessageKind::Snapshot | MessageKind::Update { .. } => {
                 Self::Response
             }

@@ -157,7 +157,9 @@ impl Engine {
         self.update_standby(now, Standby::run_tasks);
         self.process_feed(now);
         self.add_loaded_delegations(now);
-        self.run_checkpointer(now);
+        if self.programs.admit_checkpoint_slice(now) {
+            self.run_checkpointer(now);
+        }
         self.resume_backlog(now);
         self.run_programs(now);
         self.channels.connections.schedule_heartbeats(now);

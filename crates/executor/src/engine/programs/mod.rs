@@ -34,6 +34,9 @@ use super::schedule::Urgency;
 const MAX_FIXED_NANOS: u64 = 20_000;
 const MAX_NANOS_PER_FUEL: u64 = 10;
 
+/// While a tick is later than this, checkpoints get one slice per period: about a tenth of the core.
+const CHECKPOINT_SLICE_PERIOD: Duration = Duration::from_millis(4);
+
 struct Match {
     number: DelegationNumber,
     module: ModuleIndex,
@@ -51,6 +54,8 @@ pub(super) struct Programs {
     /// By `DelegationIndex`.
     matches: Vec<Option<Match>>,
     output: Output,
+    /// When checkpoints last got a slice of time.
+    checkpoint_time: Time,
 }
 
 impl Programs {
@@ -98,6 +103,16 @@ impl Programs {
 
     pub fn set_owner_count(&mut self, owner_count: usize) {
         self.shares.owner_count = owner_count;
+    }
+
+    /// Ticks precede checkpoints, because a missed tick is lost, and a checkpoint is only later.
+    pub fn admit_checkpoint_slice(&mut self, now: Time) -> bool {
+        let is_admitted = now <= self.shares.get_deadline() + CHECKPOINT_SLICE_PERIOD
+            || now >= self.checkpoint_time + CHECKPOINT_SLICE_PERIOD;
+        if is_admitted {
+            self.checkpoint_time = now;
+        }
+        is_admitted
     }
 
     /// No tick runs while the executor `is_suspended`.
