@@ -65,6 +65,10 @@ pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Range<usize> {
     FRAME_START..end
 }
 
+pub(crate) fn get_table_range(record_count: usize) -> Range<usize> {
+    TABLE_START..TABLE_START + record_count * SPAN_BYTES
+}
+
 /// Yields the address and the length of each record, as the program has left them.
 #[inline]
 pub(crate) fn iterate_table(

@@ -12,7 +12,7 @@ use wasmtime::{Config, Engine, Linker, Memory, Module, Store, Trap, TypedFunc};
 
 use crate::frame::{FRAME_START, write_frame};
 use crate::imports::{HostState, create_linker};
-use crate::reset::{Baseline, mark_range, take_marked_ranges};
+use crate::reset::{Baseline, take_frame_range, take_marked_ranges};
 use crate::write_set::encode_transaction;
 use crate::{Call, Cause, MAX_FUEL, Output};
 
@@ -91,8 +91,8 @@ impl Program {
         let status = self.entry_point.call(&mut self.store, FRAME_START as u32);
         output.fuel = MAX_FUEL - self.store.get_fuel().expect("fuel is enabled");
 
-        let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
-        let mut effects = std::mem::take(&mut host.effects);
+        let mut effects = std::mem::take(&mut self.store.data_mut().effects);
+        let memories = (self.memory.data(&self.store), self.marks.data(&self.store));
         let status = match (status, effects.rejection.take()) {
             (Err(error), _) => {
                 // Compiled code does not write back its fuel counter when it traps.
@@ -100,7 +100,7 @@ impl Program {
                 Err(describe_failure(error))
             }
             (Ok(()), Some(message)) => Err(Error::ProgramRejected(message)),
-            (Ok(()), None) => encode_transaction(memory, call, &effects, &mut output.operations),
+            (Ok(()), None) => encode_transaction(memories, call, &effects, &mut output.operations),
         };
         (output.result, output.reply) = (effects.result, effects.reply);
         output.log_lines = effects.log_lines;
@@ -110,10 +110,10 @@ impl Program {
 
     fn reset_memory(&mut self, frame: Range<usize>) {
         let marks = self.marks.data_mut(&mut self.store);
-        mark_range(marks, frame);
+        let frame = take_frame_range(marks, frame);
         take_marked_ranges(marks, &mut self.marked_ranges);
         let memory = self.memory.data_mut(&mut self.store);
-        for range in self.marked_ranges.drain(..) {
+        for range in self.marked_ranges.drain(..).chain([frame]) {
             self.baseline.restore_range(memory, range);
         }
     }

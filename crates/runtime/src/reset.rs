@@ -39,6 +39,26 @@ pub(crate) fn mark_range(marks: &mut [u8], Range { start, end }: Range<usize>) {
     marks[BLOCK_MARKS_OFFSET..][start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)].fill(1);
 }
 
+/// Returns whether the call may have written a byte of `range`, which is inside the frame.
+#[inline]
+pub(crate) fn is_marked(marks: &[u8], Range { start, end }: Range<usize>) -> bool {
+    let (first, last) = ((start - MAX_OVERHANG_BYTES) / BLOCK_BYTES, end / BLOCK_BYTES);
+    let block_marks = &marks[BLOCK_MARKS_OFFSET..];
+    match last - first {
+        0 | 1 => block_marks[first] | block_marks[last] != 0,
+        _ => block_marks[first..=last].contains(&1),
+    }
+}
+
+/// Clears the marks of the frame's blocks, and returns the range of memory that they would cover.
+pub(crate) fn take_frame_range(
+    marks: &mut [u8],
+    Range { start, end }: Range<usize>,
+) -> Range<usize> {
+    marks[BLOCK_MARKS_OFFSET..][start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)].fill(0);
+    start..end.next_multiple_of(BLOCK_BYTES) + MAX_OVERHANG_BYTES
+}
+
 /// Clears the marks, and appends the ranges of memory that they cover to `ranges`.
 pub(crate) fn take_marked_ranges(marks: &mut [u8], ranges: &mut Vec<Range<usize>>) {
     let (page_marks, block_marks) = marks.split_at_mut(BLOCK_MARKS_OFFSET);

@@ -10,15 +10,16 @@ use leasehold_protocol::{
 };
 
 use crate::Call;
-use crate::frame::{ABSENT, iterate_table};
+use crate::frame::{ABSENT, get_table_range, iterate_table};
 use crate::imports::{Effects, get_guest_bytes};
+use crate::reset::is_marked;
 
 /// Values are compared in words, so most patches have one of a few lengths, which apply fastest.
 const WORD_BYTES: usize = 8;
 const LINE_BYTES: usize = 64;
 
 pub(crate) fn encode_transaction(
-    memory: &[u8],
+    (memory, marks): (&[u8], &[u8]),
     call: &Call<'_>,
     effects: &Effects,
     output: &mut Vec<u8>,
@@ -26,7 +27,15 @@ pub(crate) fn encode_transaction(
     let mut names =
         Names { keys: call.keys, preamble: KeyPreamble::default(), ids: BTreeMap::new() };
     let table = iterate_table(memory, call.records.len());
+    // Most inputs write few records, and the marks tell which.
+    let is_table_intact = !is_marked(marks, get_table_range(call.records.len()));
     for (index, (old, (address, length))) in (0..).zip(call.records.iter().zip(table)) {
+        if is_table_intact
+            && (length == ABSENT
+                || !is_marked(marks, address as usize..(address + length) as usize))
+        {
+            continue;
+        }
         let new =
             (length != ABSENT).then(|| get_guest_bytes(memory, address, length)).transpose()?;
         // Naming a key costs bytes, so only a record without an ID is compared twice.

@@ -32,16 +32,17 @@ pub(super) enum Priority {
     /// A client waits for it.
     Response,
     Notice,
-    /// A `Committed`, or an update before a tick. With many connections, it preferably accompanies
-    /// a response.
+    /// A `Committed`. With many connections, it preferably accompanies a response.
     Watermark,
+    /// With many connections, it accompanies the next tick, or else the next heartbeat.
+    BeforeTick,
 }
 
 impl From<MessageKind> for Priority {
     #[inline(always)]
     fn from(kind: MessageKind) -> Self {
         match kind {
-            MessageKind::Update { awaits_tick: true, .. } => Self::Watermark,
+            MessageKind::Update { awaits_tick: true, .. } => Self::BeforeTick,
             MessageKind::Answer | MessageKind::Snapshot | MessageKind::Update { .. } => {
                 Self::Response
             }
@@ -124,6 +125,7 @@ impl Connections {
         let timing = &mut self.table[id].timing;
         let (is_queued, queue) = match priority {
             Priority::Response => (&mut timing.is_in_response_queue, &mut self.response_queue),
+            Priority::BeforeTick if !is_eager => return,
             Priority::Watermark if !is_eager => {
                 timing.has_delayed_output = true;
                 self.heartbeat_scan_at =

@@ -127,3 +127,20 @@ fn writes_exactly_the_words_that_changed() {
         assert_eq!(Vec::from_iter(patches), Vec::from_iter(runs.map(<[_]>::concat)));
     }
 }
+
+/// A store marks only the block in which it starts.
+#[test]
+fn notices_a_store_at_every_offset_of_the_values() {
+    let body =
+        "(i64.store (i32.add (local.get $value) (i32.load (i32.load offset=40 (local.get $frame))))
+        (i64.const -1))";
+    let mut program = compile_text("", body);
+    for offset in 0..2000 {
+        let mut game =
+            Match::new([8, 600].repeat(4).into_iter().map(|length| Some(vec![0; length])));
+        game.send_input(&mut program, &(offset as u32).to_le_bytes()).unwrap();
+        let bytes = game.records.iter().flatten().flatten();
+        let changed = bytes.enumerate().filter(|(_, byte)| **byte != 0).map(|(index, _)| index);
+        assert_eq!(Vec::from_iter(changed), Vec::from_iter(offset..offset + 8));
+    }
+}
