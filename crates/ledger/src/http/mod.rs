@@ -114,9 +114,9 @@ fn create_router(server: Arc<Server>) -> Router {
         .expose_headers([RETRY_AFTER]);
     api.merge(dashboard::create_router())
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))
+        .layer(from_fn_with_state(server.clone(), chain_guard::check_chain_id))
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
-        .layer(from_fn_with_state(server.clone(), chain_guard::check_chain_id))
         .layer(from_fn(connection::receive_body))
         .layer(cors)
         .layer(map_response(forbid_sniffing))
