@@ -42,7 +42,10 @@ fn check_round_trip(model: &Model, sample: &Sample) {
     assert_eq!(records, sample.current);
 }
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8], Vec<(u8, bool, &[u8])>, u8)| {
+/// Edits of the model, a delta, changes of the records, and a mode.
+type Input<'a> = (Vec<(u16, u8)>, &'a [u8], Vec<(u8, bool, &'a [u8])>, u8);
+
+libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     let (edits, delta, values, mode) = input;
     let (mut encoding, mut sample) = SEED.clone();
     for (offset, byte) in edits {

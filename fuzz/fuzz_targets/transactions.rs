@@ -52,6 +52,7 @@ fn create_state() -> State {
         reassigns: false,
         prefixes: Default::default(),
         program: None,
+        affinity: None,
     });
     let state =
         apply_body(&apply_body(&State::from_genesis(&genesis, None).unwrap(), register), delegate);
