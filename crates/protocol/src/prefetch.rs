@@ -5,9 +5,14 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Starts loading the memory of `value` into the cache, and does not wait for it.
 #[inline(always)]
 pub fn prefetch_memory<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for `length` bytes from `start`.
+#[inline(always)]
+pub fn prefetch_range(start: *const u8, length: usize) {
     let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for line in 0..(misalignment + size_of_val(value)).div_ceil(CACHE_LINE_BYTES) {
+    for line in 0..(misalignment + length).div_ceil(CACHE_LINE_BYTES) {
         prefetch_address(start.wrapping_add(line * CACHE_LINE_BYTES));
     }
 }

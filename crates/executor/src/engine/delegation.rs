@@ -1,7 +1,7 @@
 //! What the executor keeps per delegation.
 
 use leasehold_machine::DelegationMachine;
-use leasehold_protocol::prefetch::prefetch_memory;
+use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::{Assignment, PrincipalId, ProgramHash, Terms, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -40,14 +40,16 @@ impl<Machine> MemberState<Machine> {
     }
 }
 
+/// The fields that every transaction uses come first, and only they are prefetched.
+#[repr(C)]
 pub(super) struct Delegation {
     pub machine: DelegationMachine,
-    pub committed: CommittedState,
     pub changes: ChangeMeter,
     /// `None` unless the delegation asked for a standby.
     pub membership: Option<Membership>,
     /// A subset of `channels`.
     pub subscribers: Vec<ChannelAddress>,
+    pub committed: CommittedState,
     pub channels: SmallVec<[ChannelAddress; 1]>,
     pub assignment: Assignment,
     pub owner: PrincipalId,
@@ -97,6 +99,12 @@ impl Delegation {
             + self.machine.get_keys().get_keys().get_text_bytes()
             + self.get_value_bytes()
             + size_of_val(self.machine.get_version_buffer())
+    }
+
+    #[inline(always)]
+    pub fn prefetch_transaction_fields(&self) {
+        let start = std::ptr::from_ref(self).cast::<u8>();
+        prefetch_range(start, std::mem::offset_of!(Self, committed));
     }
 
     /// Starts translating the addresses that a checkpoint reads.

@@ -90,7 +90,7 @@ impl<'a> Lookahead<'a> {
             burst.delegation = connection.get_channel(burst.channel).map(|open| open.delegation);
         }
         let delegations = self.batch.iter().filter_map(|burst| delegations.get(burst.delegation?));
-        delegations.clone().for_each(prefetch_memory);
+        delegations.clone().for_each(Delegation::prefetch_transaction_fields);
         delegations.for_each(|delegation| prefetch_written_pages(&delegation.machine));
         self.batch.reverse();
     }
@@ -122,7 +122,7 @@ pub(super) fn prefetch_connections<'a>(
         channel.authorization.prefetch_restriction();
         &delegations[channel.delegation]
     });
-    delegations.clone().for_each(prefetch_memory);
+    delegations.clone().for_each(Delegation::prefetch_transaction_fields);
     for delegation in delegations {
         // The slots of several writers are in an allocation of their own.
         let slots = delegation.machine.get_slots();

@@ -86,12 +86,12 @@ impl Turn<'_> {
     ) -> &'a [u8] {
         let (channel, submission) = match request {
             ExecutorRequest::Apply { channel, number, operations } => {
-                let submission = Submission { number, operations, result: None };
                 if let Some(input) = parse_call(operations) {
+                    let submission = Submission { number, operations, result: None };
                     self.handle_call(channel, &submission, input, work_bytes);
                     return rest;
                 }
-                (channel, submission)
+                (channel, Submission { number, operations, result: None })
             }
             ExecutorRequest::Finish { channel, number, operations, result } => {
                 (channel, Submission { number, operations, result: Some(result) })
@@ -143,18 +143,18 @@ impl Turn<'_> {
     fn apply_burst<'a>(
         &mut self,
         id: ChannelId,
-        mut submission: Submission<'a>,
+        Submission { mut number, mut operations, mut result }: Submission<'a>,
         mut rest: &'a [u8],
         work_bytes: &mut usize,
     ) -> &'a [u8] {
         let Some(channel) = self.get_channel(id) else { return rest };
         let (index, Some(slot)) = (channel.delegation, channel.slot) else {
             let error = Error::Unauthorized("the channel is an observer".to_owned());
-            self.reject_submission(id, submission.number, error);
+            self.reject_submission(id, number, error);
             return rest;
         };
         let needs_admission = self.refusal.is_some() || !channel.authorization.is_owner();
-        let (address, first_number) = (self.get_address(id), submission.number);
+        let (address, first_number) = (self.get_address(id), number);
         let mut writer = self.delegations.borrow_for_writing(index);
         let (mut run_length, mut update_count) = (0, 0);
         let failure = loop {
@@ -163,13 +163,15 @@ impl Turn<'_> {
                     self.channels,
                     address,
                     &writer,
-                    &submission,
+                    &Submission { number, operations, result },
                     &self.refusal,
                     self.now,
                 )
             {
                 break Some(error);
             }
+            // A value of its own, which stays in registers because its address does not escape.
+            let submission = Submission { number, operations, result };
             let Applied { entry, write_count } =
                 match writer.apply_transaction(self.transition, slot, &submission, self.now) {
                     Ok(applied) => applied,
@@ -181,13 +183,19 @@ impl Turn<'_> {
                 *work_bytes += self.channels.publish_update(writer.delegation, &entry);
             }
             match ExecutorRequest::decode_apply(rest) {
-                Some((ExecutorRequest::Apply { channel, number, operations }, next))
-                    if channel == id
-                        && *work_bytes < TURN_BYTES
-                        && parse_call(operations).is_none() =>
+                Some((
+                    ExecutorRequest::Apply {
+                        channel,
+                        number: next_number,
+                        operations: next_operations,
+                    },
+                    next,
+                )) if channel == id
+                    && *work_bytes < TURN_BYTES
+                    && parse_call(next_operations).is_none() =>
                 {
                     *work_bytes += rest.len() - next.len();
-                    (submission, rest) = (Submission { number, operations, result: None }, next);
+                    (number, operations, result, rest) = (next_number, next_operations, None, next);
                 }
                 _ => break None,
             }
@@ -201,7 +209,7 @@ impl Turn<'_> {
             self.channels.send_message(address, &applied);
         }
         if let Some(error) = failure {
-            self.reject_submission(id, submission.number, error);
+            self.reject_submission(id, number, error);
         }
         rest
     }

@@ -169,16 +169,43 @@ impl DelegationMachine {
         &mut self,
         transition: &'a mut Transition,
         writer: impl Into<Writer> + Copy,
-        submission @ &Submission { number, operations, result }: &Submission<'a>,
+        &Submission { number, operations, result }: &Submission<'a>,
         check_size: impl Fn(usize) -> Result<(), Error>,
     ) -> Result<Applied<'a>, Error> {
         self.check_order(writer, number)?;
         if let Some(result) = result {
             check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES)?;
         }
-        if KeyPreamble::is_present(operations) {
-            return self.apply_with_preamble(transition, writer.into(), submission, &check_size);
-        }
+        // Only scalars enter and leave the branches. A struct would be copied through memory, and
+        // that copy waits until all earlier stores have reached the cache.
+        let (writes, credits, write_count) = if KeyPreamble::is_present(operations) {
+            let submission = &Submission { number, operations, result };
+            let Applied { entry, write_count } =
+                self.apply_with_preamble(transition, writer.into(), submission, &check_size)?;
+            (entry.writes, entry.credits, write_count)
+        } else {
+            let submission = &Submission { number, operations, result };
+            self.apply_without_preamble(transition, writer.into(), submission, &check_size)?
+        };
+        let origin = match writer.into() {
+            Writer::Slot(slot) => {
+                Origin::Slot { slot: self.get_slots()[usize::from(slot)].get_index(), number }
+            }
+            Writer::Timer => Origin::Timer { tick: number },
+        };
+        let entry = TransactionEntry { sequence: self.sequence, origin, writes, result, credits };
+        Ok(Applied { entry, write_count })
+    }
+
+    /// Returns the write set, the credits and the number of writes.
+    #[inline(always)]
+    fn apply_without_preamble<'a>(
+        &mut self,
+        transition: &'a mut Transition,
+        writer: Writer,
+        &Submission { number, operations, result }: &Submission<'a>,
+        check_size: impl Fn(usize) -> Result<(), Error>,
+    ) -> Result<(&'a [u8], &'a [u8], usize), Error> {
         let has_version = |index: RecordIndex, version| {
             self.versions[usize::from(index)].to_version(self.number) == version
         };
@@ -197,10 +224,8 @@ impl DelegationMachine {
         for index in indexes {
             versions[usize::from(index)] = CompactVersion::from_sequence(sequence);
         }
-        let (writes, credits) = (changes.write_set, changes.credits);
-        let origin = self.complete_transaction((writer.into(), number), result, credits);
-        let entry = TransactionEntry { sequence, origin, writes, result, credits };
-        Ok(Applied { entry, write_count })
+        self.complete_transaction((writer, number), result, changes.credits);
+        Ok((changes.write_set, changes.credits, write_count))
     }
 
     #[inline(always)]
