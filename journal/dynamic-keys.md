@@ -45,3 +45,15 @@ The median time of a whole transaction, from `cargo bench -p leasehold-ledger-st
 
 Taking a prefix from a resumable delegation abandons it, which can land a held credit under that prefix, and so create a record after the prefix was scanned. The
 executor would then overwrite it. The scan is therefore repeated after the abandonment.
+
+## Under load
+
+One run of `scenarios/peak-joins.toml` at a tenth of its matches, joins and write budget, on an overloaded shared machine with the `dev` profile. Its
+acknowledgement times mean nothing, and the generator marked it invalid for that reason. The figures that the budget sets:
+
+| Join p99 | Leave p99 | Commit lag p99 | Floor |
+|---|---|---|---|
+| 0.73 s | 0.73 s | 6.0 s | 4.4 s: 680 bytes per match, over the 1,500 writes per second that the joins leave |
+
+An earlier run, whose initial delegations were still queued, had a join p99 of 11.6 s: both share one class. Rebuilding the key table took 2.8 µs of each
+tick that spawns a unit, with 50 original keys. Copying those in one piece takes 0.35 µs.

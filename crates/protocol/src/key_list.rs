@@ -59,6 +59,18 @@ impl KeyList {
         Storage { text, ends: Vec::with_capacity(keys.len()) }.into_list(keys)
     }
 
+    /// Returns the first `kept_count` keys, followed by `keys`. Panics if there are fewer.
+    pub fn replace_tail(&self, kept_count: usize, keys: &[&str]) -> Result<Self, Error> {
+        let kept_ends = &self.0.ends[..kept_count];
+        let kept_text = &self.0.text[..kept_ends.last().map_or(0, |&end| end as usize)];
+        let new_bytes: usize = keys.iter().map(|key| key.len()).sum();
+        let mut text = String::with_capacity(kept_text.len() + new_bytes);
+        let mut ends = Vec::with_capacity(kept_count + keys.len());
+        text.push_str(kept_text);
+        ends.extend_from_slice(kept_ends);
+        Storage { text, ends }.into_list(keys)
+    }
+
     pub fn len(&self) -> usize {
         self.0.ends.len()
     }

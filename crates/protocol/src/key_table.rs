@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Error, KeyList, RecordId, RecordIndex};
 
@@ -210,6 +211,51 @@ impl KeyTable {
         removed: &[RecordIndex],
         inserted: &[KeyIdentity<'_>],
     ) -> Result<(Self, Vec<RecordIndex>), Error> {
+        self.change_named_keys(removed, inserted)
+            .map_or_else(|| self.change_any_keys(removed, inserted), Ok)
+    }
+
+    /// The case of a tick that spawns and deletes units, which copies the original keys in one
+    /// piece. Returns `None` for any other change, and for an invalid one.
+    fn change_named_keys(
+        &self,
+        removed: &[RecordIndex],
+        inserted: &[KeyIdentity<'_>],
+    ) -> Option<(Self, Vec<RecordIndex>)> {
+        let Layout { original_keys, prefixes, shifted_ids, .. } = self.layout.as_deref()?;
+        let first_named = self.identity_count + shifted_ids.len() as RecordIndex;
+        let key_count = self.keys.len() as RecordIndex;
+        if !removed.iter().all(|index| (first_named..key_count).contains(index)) {
+            return None;
+        }
+        let kept = (first_named..key_count).filter(|index| removed.binary_search(index).is_err());
+        let mut entries: SmallVec<[_; 16]> =
+            kept.map(|index| (self.keys.get_key(index), index)).collect();
+        for (&identity, source) in inserted.iter().zip(key_count..) {
+            let KeyIdentity::Named(key) = identity else { return None };
+            entries.push((key, source));
+        }
+        entries.sort();
+        let texts: SmallVec<[_; 16]> = entries.iter().map(|&(key, _)| key).collect();
+        if texts.is_empty() || texts.windows(2).any(|pair| pair[0] == pair[1]) {
+            return None;
+        }
+        let layout = Layout {
+            original_keys: original_keys.clone(),
+            prefixes: prefixes.clone(),
+            shifted_ids: shifted_ids.clone(),
+            named_bytes: texts.iter().map(|key| KeyIdentity::Named(key).count_bytes()).sum(),
+        };
+        let keys = self.keys.replace_tail(first_named.into(), &texts).ok()?;
+        let sources = (0..first_named).chain(entries.iter().map(|&(_, source)| source));
+        Some((Self { keys, layout: Some(layout.into()), ..*self }, sources.collect()))
+    }
+
+    fn change_any_keys(
+        &self,
+        removed: &[RecordIndex],
+        inserted: &[KeyIdentity<'_>],
+    ) -> Result<(Self, Vec<RecordIndex>), Error> {
         let entries = self.iterate_identities().chain(inserted.iter().copied()).zip(0..);
         let mut entries: Vec<_> =
             entries.filter(|(_, index)| removed.binary_search(index).is_err()).collect();
@@ -324,5 +370,26 @@ mod tests {
         let changes = (KeyList::default(), vec![0], create_keys(&["c", "b"]));
         let encoding = encode_value(&EncodedKeyTable(create_keys(&["a"]), 0, Some(changes)));
         assert!(decode_value::<KeyTable>(&encoding).is_err());
+    }
+
+    #[test]
+    fn changes_named_keys_as_the_general_case_does() {
+        use rand::{Rng, SeedableRng};
+        let random = &mut rand::rngs::SmallRng::seed_from_u64(1);
+        let mut table = KeyTable::new(KeyList::new(["a", "b", "c"]).unwrap());
+        let mut named_change_count = 0;
+        for _ in 0..5000 {
+            let indexes = 0..=table.get_keys().len() as RecordIndex;
+            let removed: Vec<_> = indexes.filter(|_| random.random_bool(0.15)).collect();
+            let named = ["u/1", "u/10", "u/2", "v", ""].map(KeyIdentity::Named);
+            let candidates = named.into_iter().chain((0..3).map(KeyIdentity::Original));
+            let inserted: Vec<_> = candidates.filter(|_| random.random_bool(0.12)).collect();
+            let expected = table.change_any_keys(&removed, &inserted);
+            assert_eq!(table.change_keys(&removed, &inserted), expected);
+            named_change_count +=
+                usize::from(table.change_named_keys(&removed, &inserted).is_some());
+            table = expected.map_or(table, |(changed, _)| changed);
+        }
+        assert!(named_change_count > 500, "{named_change_count}");
     }
 }
