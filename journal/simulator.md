@@ -233,3 +233,17 @@ Half of the matches now ask for a standby. The first 1,000 seeds found two bugs 
 - A lease's groups end before its `LeaseExpired`, which removed an output gate that still had members.
 - A gate released a snapshot after it had dropped the updates before it, because their channel had closed meanwhile.
 - A drained candidate exited while its `Attach` could still commit.
+
+The model of the failover protocol has 18 rules. `no-self-fence` removes one, and the 17 `standby-*` patches the others. Within 800 seeds
+the simulator detected 12 of those 17. Scripted tests detect the other five:
+
+| Patch | Why the simulator misses it |
+|---|---|
+| `read-without-round-trip` | It needs an idle client on a deposed primary while another writes on the new one. The workload's writers are rarely idle. |
+| `acknowledgement-after-promote` | The standby still has every entry that it acknowledges, so it needs a revert of the promoted lease as well. |
+| `revocation-not-in-promotion` | The ledger's deadline still ends the delegation, and the new primary's feed usually says so in time. |
+| `checkpoint-of-earlier-term` | A lease must lose and regain a group while one commit is valid. |
+| `base-not-from-ledger` | Not run in this form. A first form only sent one checkpoint too early, which the ledger refused without harm. |
+
+The reasons are conjectures. A stream is a connection of its own, so an acknowledgement cannot reach another stream, and `stream-number-ignored`
+shifts its position instead. `no-idle-ping` is also detected only by scripted tests.

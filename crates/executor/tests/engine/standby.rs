@@ -468,3 +468,17 @@ fn acknowledges_nothing_after_it_has_requested_its_promotion() {
     cluster.advance_time(Duration::from_millis(100));
     assert_eq!(cluster.receive_responses(&writer), []);
 }
+
+#[test]
+fn hands_back_a_member_that_was_revoked_before_the_promotion() {
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    cluster.apply_put(PRIMARY, &mut writer, b"last");
+    cluster.executors[PRIMARY].holds_commits = true;
+    cluster.submit(Body::Revoke(vec![assignment.number]));
+    cluster.run_blocks(1);
+    cluster.kill_executor(PRIMARY);
+    cluster.run_blocks(4);
+    let end = cluster.executors[0].get_info(assignment).end.unwrap();
+    assert_eq!((end.is_reverted, end.reason), (false, EndReason::Revoked));
+    assert_eq!(cluster.read_value().unwrap(), b"last");
+}
