@@ -72,6 +72,15 @@ The plan was to encode each checkpoint both ways, on the guess that the plain de
 14 µs. So an executor counts the changed bytes, and runs the plain encoder only if the model did not halve them. That also removed the need
 for a controller that would have turned the model off on a saturated core.
 
+## The next bottleneck
+
+On a dedicated 32-core machine that ran all five nodes, the first run of `trace-struct` (15 s) had a p99 lag of 1.51 s and a p99 read of
+237 ms. It used 5.8 of the budget's 8.2 MB/s, so bytes no longer limited it. A block had 18,000 checkpoints, which three threads could not
+decode within the 80 ms for which a commit waits for followers. Reads then waited for the rest.
+
+Such a block now decodes on up to eight threads with long time slices, and a commit waits up to 160 ms. Raising that limit showed that
+the wait had always ended at the next heartbeat, because the follower's repeated acknowledgement released the held one.
+
 ## Whose model
 
 | Option | Against it |
