@@ -45,3 +45,14 @@ worse), and xz with a decoder in the bundle (171 kB before base64 and the decode
 
 A browser shows nothing of a WebSocket message until all of it has arrived, so a 448 KiB snapshot at 768 kbit/s looked like 5 s of silence.
 Servers now send the length-prefixed stream in messages of at most 8 KiB. The core already handled partial frames, so no protocol message was added.
+
+## The cost of the hot path
+
+`bench/matches.js 500 8`, each SDK against its own release build, alternately, on a shared machine whose load fell from 70 to 36 meanwhile:
+
+| SDK | p50, ms | p99, ms | CPU per tick, µs |
+|---|---|---|---|
+| With its own protocol logic | 1.45, 1.09, 1.00 | 15.8, 5.8, 4.7 | 77, 89, 85 |
+| On the core | 1.43, 1.07, 1.03 | 19.6, 5.2, 4.6 | 83, 86, 78 |
+
+The medians do not differ beyond the noise, although every key now crosses the ABI as text.
