@@ -15,12 +15,11 @@ fn format_key(index: u64) -> String {
     format!("unit/{index}")
 }
 
+/// Every tick changes the length, so the plain delta has the whole value and is never the shorter.
 fn format_value(index: u64, tick: u64) -> String {
-    let (position, time) = ((index + 7) * tick * 1_000_000_007, tick * 999_999_937);
-    format!(
-        r#"{{"position":{position},"state":"walking to the next checkpoint","time":{time},"team":{}}}"#,
-        index % 2
-    )
+    let (position, padding) = (1_000_000 + index * index + 37 * tick, " ".repeat(40));
+    let state = ["walking to the next checkpoint", "resting"][((index + tick) % 2) as usize];
+    format!(r#"{{"position":{position},"state":"{state}",{padding}"team":{}}}"#, index % 2)
 }
 
 /// Commits one tick of every match, and checks the last one's records on the ledger.
