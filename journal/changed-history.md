@@ -45,3 +45,8 @@ replaces any number of them by one retired prefix. At 38 matches a second and na
 
 `gap` compared a cursor with the oldest outcome of any owner. The ledger now keeps the last dropped cursor per owner. Cursor 0
 meant both "from the start" and "from whatever is left", and the second meaning is now the absence of a cursor.
+
+## Corruption is not proof of a start
+
+The first rule refused to start whenever one voter reported lost data and no log had an entry. Six of 52,000 simulated runs then never began
+their chain: a voter's files were corrupt before the first entry. The poll answer now says whether the marker exists, and only that refuses.

@@ -73,6 +73,7 @@ pub enum Body {
         round: u64,
         term: Term,
         last_position: LogPosition,
+        has_chain_started: bool,
     },
     /// Between the applications of two nodes.
     Forwarded(Bytes),

@@ -130,11 +130,20 @@ impl Consensus {
                 needs_minimum,
             ),
             Body::PollAnswer { round, term, last_position, leads } if is_for_this_process => {
-                let answer = Answer { process_id, term, last_position, is_corrupt: false };
+                let answer = Answer {
+                    process_id,
+                    term,
+                    last_position,
+                    is_corrupt: false,
+                    has_chain_started: false,
+                };
                 self.recovery.handle_poll_answer(&mut self.local, from, round, answer, leads);
             }
-            Body::CorruptPollAnswer { round, term, last_position } if is_for_this_process => {
-                let answer = Answer { process_id, term, last_position, is_corrupt: true };
+            Body::CorruptPollAnswer { round, term, last_position, has_chain_started }
+                if is_for_this_process =>
+            {
+                let answer =
+                    Answer { process_id, term, last_position, is_corrupt: true, has_chain_started };
                 self.recovery.handle_poll_answer(&mut self.local, from, round, answer, false);
             }
             Body::Minimum(position) if is_for_this_process => {

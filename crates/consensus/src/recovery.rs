@@ -21,6 +21,7 @@ pub(crate) struct Answer {
     pub(crate) term: Term,
     pub(crate) last_position: LogPosition,
     pub(crate) is_corrupt: bool,
+    pub(crate) has_chain_started: bool,
 }
 
 #[derive(Default)]
@@ -49,13 +50,15 @@ impl Recovery {
 
     /// Three intact voters include a member of every quorum. With fewer, a committed entry may
     /// exist only in the corrupt files, and to continue without it is an operator's decision.
-    /// If one voter knows that it has lost data and no log has an entry, the others lost theirs too.
-    fn has_intact_quorum(&self) -> bool {
+    /// If one voter knows that the chain has started and no log has an entry, all have lost theirs.
+    fn has_intact_quorum(&self, local: &LocalNode) -> bool {
         let answers = || self.answers.values();
         let intact_count =
             answers().filter(|answer| !answer.is_corrupt).count() + usize::from(!self.is_corrupt);
         let has_entry = answers().any(|answer| answer.last_position.index > 0) || self.has_entry;
-        intact_count >= QUORUM && (has_entry || intact_count == self.answers.len() + 1)
+        let has_started =
+            answers().any(|answer| answer.has_chain_started) || local.config.has_chain_started;
+        intact_count >= QUORUM && (has_entry || !has_started)
     }
 
     pub(crate) fn has_minimum(&self) -> bool {
@@ -121,7 +124,12 @@ impl Recovery {
         if is_voter(from) {
             let (term, last_position) = (local.raft.term, local.get_log().get_last_position());
             let answer = if self.is_corrupt {
-                Body::CorruptPollAnswer { round, term, last_position }
+                Body::CorruptPollAnswer {
+                    round,
+                    term,
+                    last_position,
+                    has_chain_started: local.config.has_chain_started,
+                }
             } else {
                 Body::PollAnswer { round, term, last_position, leads }
             };
@@ -160,7 +168,7 @@ impl Recovery {
         } else {
             local.config.required_poll_answers
         };
-        if self.answers.len() < required_count || !self.has_intact_quorum() {
+        if self.answers.len() < required_count || !self.has_intact_quorum(local) {
             return;
         }
         let answers = std::mem::take(&mut self.answers);
@@ -202,7 +210,8 @@ impl Recovery {
     }
 
     pub(crate) fn list_corrupt_voters(&self, local: &LocalNode) -> Vec<NodeIndex> {
-        if self.answers.len() < local.config.required_poll_answers || self.has_intact_quorum() {
+        if self.answers.len() < local.config.required_poll_answers || self.has_intact_quorum(local)
+        {
             return Vec::new();
         }
         let is_corrupt = |voter: &NodeIndex| match self.answers.get(voter) {

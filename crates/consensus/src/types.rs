@@ -40,6 +40,8 @@ pub struct Config {
     /// answering peer, is old and only the silent peers hold them. Lower it to
     /// end an outage whose missing voters cannot be replaced: see `journal/restart-rules.md`.
     pub required_poll_answers: usize,
+    /// Something outside the log shows that an entry has committed. Corruption alone does not.
+    pub has_chain_started: bool,
     /// Synced entries beyond this size leave memory, and `Action::Load` reads them back.
     pub cache_bytes: u64,
     /// Entries before the restart point are kept for lagging peers until the log has this size.
@@ -56,6 +58,7 @@ impl Config {
             process_id,
             required_poll_answers: VOTER_COUNT - 1,
             cache_bytes: 64 << 20,
+            has_chain_started: false,
             retained_log_bytes: 1 << 30,
             min_snapshot_interval_bytes: 256 << 20,
         }

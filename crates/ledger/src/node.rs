@@ -50,7 +50,8 @@ pub fn run_ledger(
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let (position, state, first_state_hash) =
         load_checked_state(&config, &genesis, &mut storage, snapshot)?;
-    if config.get_start_marker_path(genesis.chain_id).try_exists()? {
+    let has_chain_started = config.get_start_marker_path(genesis.chain_id).try_exists()?;
+    if has_chain_started {
         storage.expect_entries();
     }
     let sequencer = Sequencer::new(&config.name, config.index, position, state);
@@ -70,6 +71,7 @@ pub fn run_ledger(
     let (command_sender, commands) = crossbeam_channel::bounded(COMMAND_QUEUE_LENGTH);
     let mut replication_config = configure_replication(&config, &genesis);
     replication_config.first_state_hash = first_state_hash;
+    replication_config.consensus.has_chain_started = has_chain_started;
     if let Some(answer_count) = required_poll_answers {
         tracing::warn!(answer_count, "recovering without all voters, which can lose blocks");
         replication_config.consensus.required_poll_answers = answer_count;

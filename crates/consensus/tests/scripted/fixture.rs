@@ -37,6 +37,8 @@ pub struct Cluster {
     pub in_flight: VecDeque<Envelope>,
     pub delivered: Vec<Envelope>,
     pub required_poll_answers: Option<usize>,
+    /// Applies to the nodes that start afterwards.
+    pub has_chain_started: bool,
     process_count: u64,
 }
 
@@ -72,6 +74,7 @@ impl Cluster {
         let mut config = Config::new(node, self.process_count);
         config.required_poll_answers =
             self.required_poll_answers.unwrap_or(config.required_poll_answers);
+        config.has_chain_started = self.has_chain_started;
         let stored = self.get_node(node).disk.get_stored_state();
         self.get_node(node).consensus = Some(Consensus::new(config, &stored, self.now));
     }

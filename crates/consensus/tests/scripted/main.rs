@@ -121,12 +121,21 @@ fn one_voter_that_knows_of_lost_data_keeps_empty_voters_from_starting_again() {
     let [leader, ..] = cluster.sort_voters();
     cluster.propose(leader, "entry");
     ALL.into_iter().for_each(|node| cluster.wipe_node(node));
+    cluster.has_chain_started = true;
     cluster.corrupt_node(leader);
     cluster.run_for_seconds(10);
     assert_eq!(cluster.find_leader(&ALL), None);
     for node in ALL {
         assert_eq!(cluster.get_consensus(node).get_status().corrupt_voters, [leader]);
     }
+}
+
+#[test]
+fn corruption_before_the_first_entry_does_not_keep_the_chain_from_starting() {
+    let mut cluster = Cluster::start();
+    ALL.into_iter().for_each(|node| cluster.wipe_node(node));
+    cluster.corrupt_node(ALL[0]);
+    cluster.wait_for_leader(&ALL);
 }
 
 #[test]
