@@ -80,12 +80,22 @@ impl Handle {
         // A rollback on a successor has the executor's state, not a checkpoint.
         if state.is_committed {
             let checkpoint = checkpoint.expect("P1: the ledger has the checkpoint of a rollback");
-            // Other writers may commit on a successor while the answer is on its way.
-            let is_superseded =
-                state.delegation != rollback.delegation && checkpoint.sequence > state.sequence;
+            // While a successor's answer is on its way, other writers may commit there, and the
+            // owner may add keys, which takes no sequence number.
+            let is_on_successor = state.delegation != rollback.delegation;
+            let has_later_addition = is_on_successor
+                && checkpoint.keys.get_addition_count() > state.key_table.get_addition_count();
+            let has_equal_values = if has_later_addition {
+                state.iter().all(|(key, value)| {
+                    let index = checkpoint.keys.find_key(key);
+                    index.is_some_and(|index| checkpoint.records.get_value(index) == value)
+                })
+            } else {
+                *checkpoint.records == state.values
+            };
             assert!(
-                is_superseded
-                    || checkpoint.sequence == state.sequence && *checkpoint.records == state.values,
+                is_on_successor && checkpoint.sequence > state.sequence
+                    || checkpoint.sequence == state.sequence && has_equal_values,
                 "P1: a rollback of {name} is not to the last committed checkpoint"
             );
         }
