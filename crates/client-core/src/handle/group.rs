@@ -22,13 +22,13 @@ impl Membership {
         self.group.is_some_and(|(own, _)| own == group)
     }
 
-    /// Returns whether `term` is later than every known one.
+    /// Returns whether `term` is the latest that is known.
     pub fn observe_term(&mut self, group: GroupId, term: GroupEpoch) -> bool {
-        let is_later = self.group.is_none_or(|(_, known)| term > known);
-        if is_later {
+        let is_latest = self.group.is_none_or(|(_, known)| term >= known);
+        if is_latest {
             self.group = Some((group, term));
         }
-        is_later
+        is_latest
     }
 
     /// Returns whether the standby's name has changed.

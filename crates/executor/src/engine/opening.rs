@@ -70,9 +70,14 @@ impl Opening<'_> {
         let (assignment, height) = (&self.open.assignment, self.height);
         match (self.lease, self.delegations.find_index(assignment.number)) {
             (None, _) => Err(Error::Unavailable("the executor has no lease".to_owned())),
+            // The delegation may have returned here after a restart. The token would then be refused
+            // permanently, although the client only has to learn the new lease.
+            (Some(lease), _) if lease != assignment.lease => {
+                Err(Error::StaleDelegation(assignment.number))
+            }
             (_, Some(index)) => Ok(Some(index)),
             _ if self.loader.is_loading(assignment.number) => Ok(None),
-            (Some(lease), _) if lease != assignment.lease || assignment.start_height <= height => {
+            _ if assignment.start_height <= height => {
                 Err(Error::StaleDelegation(assignment.number))
             }
             _ if assignment.start_height - height <= MAX_LEASE_TTL_BLOCKS => Ok(None),

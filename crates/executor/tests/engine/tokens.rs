@@ -124,7 +124,9 @@ fn accepts_an_owners_token_only_for_its_lease_and_until_it_expires() {
     let lease = LeaseId(assignment.lease.0 + 1);
     let replayed =
         Open { assignment: Assignment { lease, ..assignment }, ..create_owner_open(lease) };
-    assert!(matches!(fixture.open_channel(replayed), Err(Error::Unauthorized(_))));
+    let stale = Error::StaleDelegation(assignment.number);
+    assert_eq!(fixture.open_channel(replayed).err(), Some(stale));
+    assert!(matches!(fixture.open_channel(create_owner_open(lease)), Err(Error::Unauthorized(_))));
 
     let (mut writer, _) = fixture.open_channel(create_owner_open(assignment.lease)).unwrap();
     fixture.run_blocks(1);
