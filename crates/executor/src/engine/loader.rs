@@ -141,6 +141,8 @@ impl Loader {
 
     pub fn add_grant(&mut self, height: Height, notice: GrantNotice) {
         let GrantNotice { number, byte_count, additions, .. } = notice;
+        // A delegation can return by a promotion while a load from its last term here remains.
+        self.remove_load(number);
         let key = QueueKey { is_unrevoked: true, height, byte_count, number };
         self.loads.insert(number, Load::new(key, Some(notice), additions, 0));
         self.queue.insert(key);
