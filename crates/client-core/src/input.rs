@@ -139,8 +139,7 @@ impl Core {
             }
             ExecutorResponse::Disconnect(error) => return Err(*error),
             ExecutorResponse::Replicated(_) => return Ok(()),
-            ExecutorResponse::Promoted { group, term } => {
-                let lease = link.lease;
+            ExecutorResponse::Promoted { group, term, lease } => {
                 executors.observe_promotion(group, term);
                 for handle in self.handles.values_mut().filter(|handle| handle.is_member(group)) {
                     handle.follow_primary(&mut self.context, (group, term), lease);

@@ -529,7 +529,9 @@ impl Handle {
             }
             CloseReason::Error(error) => error,
         };
-        if !was_open {
+        // A primary that is replaced discards its answers, although the standby may have the claim.
+        let may_be_claimed = matches!(error, StaleDelegation(_) | LeaseEnded(_) | Suspended);
+        if !was_open && !may_be_claimed {
             self.slot.cancel_attempt();
         }
         let next = match error {

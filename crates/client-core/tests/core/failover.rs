@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use leasehold_client_core::{Event, TransactionBuffer};
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::wire::{ExecutorRequest, ExecutorResponse, StandbyAddress};
+use leasehold_protocol::wire::{CloseReason, ExecutorRequest, ExecutorResponse, StandbyAddress};
 use leasehold_protocol::{
-    Body, Continuation, DelegationNumber, GroupEpoch, GroupId, GroupInfo, LeaseId, Sequence,
+    Body, Continuation, DelegationNumber, Error, GroupEpoch, GroupId, GroupInfo, LeaseId, Sequence,
 };
 
 use crate::fixture::Fixture;
@@ -15,7 +15,7 @@ use crate::steps::*;
 const GROUP: GroupId = GroupId(1);
 const STANDBY: LeaseId = LeaseId(2);
 const PROMOTED: ExecutorResponse<'_> =
-    ExecutorResponse::Promoted { group: GROUP, term: GroupEpoch(3) };
+    ExecutorResponse::Promoted { group: GROUP, term: GroupEpoch(3), lease: STANDBY };
 
 /// Opens handles with a standby and three transactions in flight, and lets their lookups end.
 fn open_protected_handles(handle_count: u32) -> Fixture {
@@ -64,6 +64,37 @@ fn learns_of_a_promotion_with_one_request_and_without_the_ledger() {
     assert_eq!(take_slot_numbers(&mut fixture), [3; 100]);
     assert_eq!(take_outcomes(&mut fixture), ["applied 1..=2"; 100]);
     assert_eq!(fixture.query_count, 0);
+}
+
+#[test]
+fn follows_the_lease_that_was_promoted_and_not_the_one_that_it_asked() {
+    let mut fixture = open_protected_handles(1);
+    fixture.silent_connections.extend(fixture.executor);
+    fixture.advance_time(Duration::from_millis(200));
+    // The standby's executor has restarted since, and became the standby again.
+    let lease = LeaseId(3);
+    set_group(&mut fixture, 5, lease);
+    fixture.send_from_executor(ExecutorResponse::Promoted {
+        group: GROUP,
+        term: GroupEpoch(5),
+        lease,
+    });
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(list_open_leases(&mut fixture), [lease]);
+}
+
+#[test]
+fn does_not_repeat_the_attempt_of_an_open_that_a_replaced_primary_closed() {
+    let mut fixture = open_protected_handles(1);
+    let mut close_channel = |channel| {
+        let reason = Box::new(CloseReason::Error(Error::StaleDelegation(DelegationNumber(1))));
+        fixture.send_from_executor(ExecutorResponse::Closed { channel, reason });
+        fixture.advance_time(Duration::from_secs(1));
+        let open = take_opens(&mut fixture).pop().unwrap();
+        (open.channel, open.writer.unwrap().attempt)
+    };
+    let (channel, attempt) = close_channel(0);
+    assert_eq!(close_channel(channel).1, attempt + 1);
 }
 
 #[test]

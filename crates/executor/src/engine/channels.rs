@@ -9,7 +9,7 @@ use leasehold_protocol::wire::{
     CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, append_value, get_update_cost,
 };
 use leasehold_protocol::{
-    AdditionEntry, ChainId, Error, GroupEpoch, GroupId, Height, LogEntry, Origin, PrincipalId,
+    AdditionEntry, ChainId, Error, GroupId, GroupInfo, Height, LogEntry, Origin, PrincipalId,
     PublicKey, Time, TransactionEntry,
 };
 
@@ -145,11 +145,12 @@ impl Channels {
     }
 
     /// Adds the gate of a group whose primary this executor has become.
-    pub fn insert_gate(&mut self, group: GroupId, term: GroupEpoch) -> GateIndex {
+    pub fn insert_gate(&mut self, info: GroupInfo) -> GateIndex {
+        let GroupInfo { id: group, term, primary: lease, .. } = info;
         for id in self.connections.take_awaiting(group) {
-            self.connections.send_response(id, &ExecutorResponse::Promoted { group, term });
+            self.connections.send_response(id, &ExecutorResponse::Promoted { group, term, lease });
         }
-        self.gates.insert(Gate::new(group, term)).try_into().expect("a lease has few groups")
+        self.gates.insert(Gate::new(info)).try_into().expect("a lease has few groups")
     }
 
     /// Discards what the gate holds, because the standby may lack the entries behind it. The
@@ -164,7 +165,7 @@ impl Channels {
             };
             connection.held_bytes -= encoding.len();
             if let MessageKind::Closed { is_departure } = held.kind {
-                let error = Error::Unavailable("the delegation has left this executor".to_owned());
+                let error = Error::Suspended;
                 let closed = ExecutorResponse::Closed {
                     channel,
                     reason: Box::new(CloseReason::Error(error)),
@@ -179,10 +180,12 @@ impl Channels {
     }
 
     pub fn await_promotion(&mut self, id: ConnectionId, group: GroupId) {
-        if let Some((_, &Gate { term, .. })) =
+        if let Some((_, &Gate { term, primary: lease, .. })) =
             self.gates.iter().find(|(_, gate)| gate.group == group)
         {
-            return self.connections.send_response(id, &ExecutorResponse::Promoted { group, term });
+            return self
+                .connections
+                .send_response(id, &ExecutorResponse::Promoted { group, term, lease });
         }
         let awaited = &mut self.connections[id].awaited_groups;
         awaited.retain(|&other| other != group);

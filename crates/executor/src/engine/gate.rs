@@ -7,7 +7,7 @@
 use leasehold_protocol::wire::{
     MemberIndex, StandbyAddress, StreamRecord, append_frame, append_value,
 };
-use leasehold_protocol::{GroupEpoch, GroupId, Height, LogEntry};
+use leasehold_protocol::{GroupEpoch, GroupId, GroupInfo, Height, LeaseId, LogEntry};
 use slab::Slab;
 
 use super::connection::{ChannelAddress, MessageKind};
@@ -55,6 +55,7 @@ pub(super) struct HeldMessage {
 pub(super) struct Gate {
     pub group: GroupId,
     pub term: GroupEpoch,
+    pub primary: LeaseId,
     /// Set while the ledger names a standby.
     pub standby: Option<StandbyAddress>,
     /// The standby has missed an acknowledgement, so a commit should not wait for it.
@@ -73,10 +74,11 @@ pub(super) struct Gate {
 }
 
 impl Gate {
-    pub fn new(group: GroupId, term: GroupEpoch) -> Self {
+    pub fn new(GroupInfo { id: group, term, primary, .. }: GroupInfo) -> Self {
         Self {
             group,
             term,
+            primary,
             standby: None,
             is_stalled: false,
             handover_height: Height::MAX,

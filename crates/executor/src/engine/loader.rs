@@ -315,3 +315,28 @@ impl Loader {
         (self.window.get_window_bytes() as u64 * INTAKE_WINDOWS).max(min_bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaces_the_load_of_a_delegation_that_returns() {
+        let (mut loader, number) = (Loader::default(), DelegationNumber(1));
+        let additions = AdditionNotice { count: 1, byte_count: 100 };
+        let terms = Terms {
+            end_height: Height::MAX,
+            checkpoint_interval_ms: 1000,
+            weight: 1,
+            closed_slots: 0,
+            has_standby: true,
+            reassigns: false,
+            program: None,
+        };
+        loader.add_addition(Height(1), number, additions);
+        let notice = GrantNotice { number, terms, group: None, byte_count: 600, additions };
+        loader.add_grant(Height(9), notice);
+        loader.cancel_load(number);
+        assert_eq!(loader.poll_request(1, Time::ZERO), None);
+    }
+}

@@ -132,7 +132,8 @@ fn continues_on_the_standby_after_a_kill_and_is_protected_again() {
     cluster.exchange_messages();
     assert_eq!(cluster.executors[standby].receive_responses(waiter), []);
     cluster.seal_block(None);
-    let promoted = Response::Promoted { group: group.id, term: GroupEpoch(2) };
+    let promoted =
+        Response::Promoted { group: group.id, term: GroupEpoch(2), lease: group.standby.unwrap() };
     assert_eq!(cluster.executors[standby].receive_responses(waiter), [promoted]);
 
     let (executor, mut writer, opened) = cluster.reopen_writer(assignment);

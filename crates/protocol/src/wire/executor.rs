@@ -184,10 +184,12 @@ pub enum ExecutorResponse<'a> {
     },
     /// For the sender of `OpenStream`.
     Replicated(StreamStatus),
-    /// The executor answers opens for the members of `group`.
+    /// The executor answers opens for the members of `group`. It names its `lease`, because the
+    /// client may have asked an earlier lease at the same address.
     Promoted {
         group: GroupId,
         term: GroupEpoch,
+        lease: LeaseId,
     },
     /// What the program replied to the call `number`. It precedes the call's `Applied`.
     Replied {

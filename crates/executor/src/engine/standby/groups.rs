@@ -78,7 +78,7 @@ impl Groups {
 
     /// Adds a group that the ledger has created here, or in which it has promoted this executor.
     pub fn insert_group(&mut self, channels: &mut Channels, info: GroupInfo) {
-        self.groups.insert(info.id, Group::new(info, channels.insert_gate(info.id, info.term)));
+        self.groups.insert(info.id, Group::new(info, channels.insert_gate(info)));
     }
 
     /// Follows the ledger to an epoch in which this executor is still the primary.
