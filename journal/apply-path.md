@@ -126,3 +126,17 @@ In the last row a guarded tick takes 27 to 31 ns per update, against 22 to 28 wi
 - So `PrefetchCursor` still pays, by about a quarter. It now lives in the `Transition`'s scratch state, and no apply signature has it.
 - With one update per transaction the profile was flat: about 300 instructions, many of them looking up the connection, the channel and the
   delegation again for the acknowledgement, the subscribers and the schedule.
+
+## After key preambles, timers and standbys
+
+With those three added, the ratios had become 1.06 to 1.08 (batched) and 1.38 to 1.59 (single). Almost half of the samples were on a few loads that copied
+the log entry and the request between stack slots. A struct whose address reaches a function that is not inlined lives in memory, and copying it
+reads across several earlier stores. Such a load waits until they have reached the cache, behind the transaction's own misses.
+
+| Change, each added to the previous | Batched | Single |
+|---|---|---|
+| Only scalars leave the branch for preambles | 1.03 to 1.09 | 1.17 to 1.23 |
+| **The same for the request and the size check; only a delegation's hot fields are prefetched** | 1.03 to 1.05 | 1.12 to 1.28 |
+| The lookahead skips requests of equal size without decoding them (dropped: 3% for an inexact scan) | 1.02 to 1.03 | 1.16 to 1.20 |
+
+So a transaction with a single update still costs about a fifth more than in the released build. Its profile is flat.

@@ -59,3 +59,12 @@ even after a reset. That variant was not built. A run without standbys bounds it
 - An expiring lease's groups end before its `LeaseExpired`, and the gate of a group with members was removed.
 - A snapshot was released after its channel had closed and the updates before it had been dropped. The flow control queues had the same gap.
 - A draining candidate exited while its `Attach` was on its way to the ledger.
+- A primary that lost a group kept the loads of its members' additions, and the loader panicked when a promotion brought a member back.
+
+## What a check on real processes found
+
+Once in about 57 faults, an owner got `unauthorized` for good at a promotion, and a player never reached the new primary. The cause was inferred from the logs
+and the source. The client had asked a former standby's lease to announce promotions. That executor had restarted at the same address and was promoted under its new
+lease, and the answer named no lease. **Wrong guess:** that the new primary lacked the owner's keys.
+
+That search also showed that a replaced primary answers an open with `StaleDelegation` although the standby may have its claim, so the client must count the attempt.
