@@ -23,6 +23,8 @@ use crate::{
 };
 
 /// Every method blocks, and several threads may call them at once. Dropping kills all nodes.
+///
+/// Faults and readiness have their own files, and share the processes because both act on them.
 pub struct Cluster {
     /// In the order of `nodes`. First, so that the processes end before anything is released.
     processes: Vec<Mutex<NodeProcess>>,

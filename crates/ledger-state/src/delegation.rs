@@ -26,7 +26,7 @@ const RECORD_BYTES: u64 = 24;
 /// A key's lock, and its position in the key list. Both also hold its text.
 const KEY_BYTES: u64 = 40;
 
-/// `snapshot::sharing` encodes the skipped fields.
+/// A row of [`crate::State`], and shared as that is. `snapshot::sharing` encodes the skipped fields.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Delegation {
     #[serde(skip)]

@@ -15,6 +15,8 @@ use crate::store::{ByteMap, Digest, Row, Table, compute_digest, encode_tuple};
 /// A lease with no commit for longer is late. A punctual renewal can miss two blocks in transit.
 const LATE_RENEWAL_BLOCKS: u64 = RENEWAL_BLOCKS + 2;
 
+/// The tables are shared by the whole crate, as a database's are: one transaction changes several
+/// atomically, and the hash and the snapshot cover all. Each file has the rules of one subject.
 #[derive(Clone)]
 pub struct State {
     pub(crate) chain: Chain,

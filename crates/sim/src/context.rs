@@ -48,6 +48,7 @@ pub enum Input {
     Task(u64, NodeTask),
 }
 
+/// The network's files extend it, because every delivery is an event of its queue and its seed.
 pub struct Context {
     /// True time. Each process reads it through a clock of its own.
     pub now: Time,

@@ -18,6 +18,8 @@ use leasehold_client_core::Submitted;
 /// handle and stream.
 ///
 /// One lock guards a client, so a process that needs several cores creates one per thread.
+///
+/// Its methods are in one file per subject. They share no state but the driver and the key.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) driver: Arc<Driver>,

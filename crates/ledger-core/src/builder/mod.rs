@@ -84,6 +84,8 @@ impl OpenBlock {
 }
 
 /// Lives for one term of leadership.
+///
+/// Its files share the open block, because leases and classes spend the same budget.
 pub(crate) struct Builder {
     parameters: Parameters,
     /// Has the classes whose transactions clients submit.

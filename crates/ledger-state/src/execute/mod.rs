@@ -49,6 +49,8 @@ use crate::usage::ChargedMap;
 use crate::{BlockEffects, State};
 
 /// A block in progress. Dropping it discards all of its changes.
+///
+/// Each kind of transaction has its own file. All of them change the one state and the one log.
 pub struct PendingBlock {
     /// Its height is already that of this block.
     state: State,

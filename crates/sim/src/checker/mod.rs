@@ -18,6 +18,7 @@ pub use model::{MARKS_BYTES, Model, Transfer, TransferId};
 
 use crate::context::Counters;
 
+/// Each file checks one property. They share the committed blocks, against which all judge.
 pub struct Checker {
     genesis: State,
     /// Each block as the first node to publish it had it. The first has height 1.

@@ -48,6 +48,7 @@ enum Request {
     Control,
 }
 
+/// Each file has one kind of action. They share the handles, because the actions must interleave.
 pub struct Workload {
     process: ProcessIndex,
     key: Arc<SigningKey>,
