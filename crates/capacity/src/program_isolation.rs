@@ -47,7 +47,7 @@ fn list_phases() -> Result<Vec<(&'static str, Vec<u8>, usize)>> {
     let large_functions = format!("(func (param i32) {})", stores.repeat(7000)).repeat(4);
     Ok(vec![
         ("An endless loop", assemble_module("", "(loop $next (br $next))", true)?, 0),
-        ("Ticks just within the fuel", assemble_module("", &repeat("", 1, 130_000), false)?, 0),
+        ("Ticks just within the fuel", assemble_module("", &repeat("", 1, 110_000), false)?, 0),
         ("Deep recursion", assemble_module("(func $f (call $f))", "(call $f)", true)?, 0),
         (
             "Growing and writing all memory",

@@ -8,7 +8,7 @@ use leasehold_module::{
 };
 use leasehold_protocol::limits::MAX_CALL_BYTES;
 use leasehold_protocol::{Error, check_limit};
-use wasmtime::{Config, Engine, Linker, Memory, Module, Store, Trap, TypedFunc};
+use wasmtime::{Config, Engine, Linker, Memory, Module, OperatorCost, Store, Trap, TypedFunc};
 
 use crate::frame::{FRAME_START, write_frame};
 use crate::imports::{HostState, create_linker};
@@ -22,6 +22,14 @@ const MAX_STACK_BYTES: usize = 256 * 1024;
 static LINKER: LazyLock<Linker<HostState>> = LazyLock::new(|| {
     let mut config = Config::new();
     config.consume_fuel(true).max_wasm_stack(MAX_STACK_BYTES).wasm_backtrace_max_frames(None);
+    // An iteration of an empty loop takes as long as several other instructions.
+    config.operator_cost(OperatorCost {
+        Br: 4,
+        BrIf: 2,
+        BrTable: 8,
+        CallIndirect: 8,
+        ..OperatorCost::new()
+    });
     // A memory is initialized once, so an image would only hold a file descriptor.
     config.memory_init_cow(false).generate_address_map(false);
     Engine::new(&config)

@@ -80,6 +80,9 @@ impl Handle {
         match (target, &handle.credential) {
             (Target::Latest(number), _) => handle.start_locating(number, false),
             (Target::Exact(number), _) => handle.start_locating(number, true),
+            (Target::New(delegate), _) if handle.options.replays && delegate.program.is_some() => {
+                handle.close(context, create_replay_error());
+            }
             (Target::New(delegate), Credential::Owner(key)) => {
                 let (member, options) = (handle.get_member(), handle.options.request);
                 context.batches.queue_delegate(member, key.clone(), *delegate, options);
@@ -524,6 +527,11 @@ impl Handle {
                     format!("the ledger no longer retains the outcome of delegation {number}");
                 self.close_without_outcomes(context, Error::Timeout(message));
             }
+            (Phase::Locating { .. }, Some(info))
+                if self.options.replays && info.terms.program.is_some() =>
+            {
+                self.close(context, create_replay_error());
+            }
             (&Phase::Locating { is_exact }, Some(info)) => {
                 self.requests.poll_height = Some(height);
                 match get_continuation(&info) {
@@ -661,4 +669,11 @@ impl Handle {
             context.environment.revoke_results.push((self.outcomes.handle, Err(error)));
         }
     }
+}
+
+fn create_replay_error() -> Error {
+    Error::invalid(
+        "a delegation with a program cannot replay, since its calls would have other results: use \
+         auto_resume, or a standby",
+    )
 }

@@ -184,20 +184,6 @@ impl<T> HandleBuilder<T> {
 
     async fn open(self, target: Target, credential: Credential) -> Result<Delegation> {
         check_limit("the slot index", self.options.slot.map_or(0, usize::from), MAX_SLOTS - 1)?;
-        if self.options.replays {
-            let has_program = match &target {
-                Target::New(request) => request.program.is_some(),
-                Target::Latest(number) | Target::Exact(number) => {
-                    self.client.get_delegation(*number).await?.terms.program.is_some()
-                }
-            };
-            if has_program {
-                return Err(Error::invalid(
-                    "a delegation with a program cannot replay, since its calls would have other \
-                     results: use auto_resume, or a standby",
-                ));
-            }
-        }
         let stream = match self.stream {
             Some((driver, ..)) if !Arc::ptr_eq(&driver, &self.client.driver) => {
                 return Err(Error::invalid("the event stream belongs to another client"));

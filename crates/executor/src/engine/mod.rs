@@ -244,7 +244,7 @@ impl Engine {
             return self.replicate_payload(id, payload, now);
         }
         let remainder = if self.is_accepting_input(id) {
-            self.run_turn(id, payload, queue_delay, now)
+            self.run_turn(id, payload, Some(queue_delay), now)
         } else {
             payload
         };
@@ -253,16 +253,16 @@ impl Engine {
 
     fn resume_backlog(&mut self, now: Time) {
         let Some((id, backlog)) = self.channels.connections.poll_backlog() else { return };
-        let remainder = self.run_turn(id, &backlog, Duration::ZERO, now);
+        let remainder = self.run_turn(id, &backlog, None, now);
         self.channels.connections.restore_backlog(id, backlog.slice_ref(remainder));
     }
 
-    /// Returns the requests that must wait for a later turn.
+    /// Returns the requests that must wait for a later turn. A backlog has no `queue_delay`.
     fn run_turn<'a>(
         &mut self,
         connection: ConnectionId,
         requests: &'a [u8],
-        queue_delay: Duration,
+        queue_delay: Option<Duration>,
         now: Time,
     ) -> &'a [u8] {
         let turn = Turn {
@@ -270,7 +270,11 @@ impl Engine {
             now,
             lease: self.lease.get_id(),
             height: self.feed.get_height(),
-            refusal: turn::find_refusal(self.lease.is_suspended(now), queue_delay),
+            refusal: turn::find_refusal(
+                self.lease.is_suspended(now),
+                queue_delay.unwrap_or_default(),
+            ),
+            is_backlog: queue_delay.is_none(),
             loader: &self.voters.loader,
             channels: &mut self.channels,
             delegations: &mut self.delegations,

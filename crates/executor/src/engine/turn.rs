@@ -31,6 +31,8 @@ pub(super) struct Turn<'a> {
     pub height: Height,
     /// Why every transaction of this turn is refused.
     pub refusal: Option<Error>,
+    /// The requests come from the backlog, which gets one turn between two polls of the sockets.
+    pub is_backlog: bool,
     pub loader: &'a Loader,
     pub channels: &'a mut Channels,
     pub delegations: &'a mut Delegations,
@@ -62,6 +64,11 @@ impl Turn<'_> {
             }
             lookahead.prefetch_ahead(connection, self.delegations, self.transition, requests.len());
             match ExecutorRequest::decode(requests) {
+                Ok((ExecutorRequest::Apply { channel, operations, .. }, _))
+                    if parse_call(operations).is_some() && self.must_defer_call(channel) =>
+                {
+                    break;
+                }
                 Ok((request, rest)) => {
                     work_bytes += requests.len() - rest.len();
                     requests = self.handle_request(request, rest, &mut work_bytes);

@@ -44,7 +44,21 @@ fn decode_field(value: &[u8], index: usize) -> u64 {
 }
 
 fn call_program(fixture: &mut Fixture, writer: &mut Writer, input: u8) -> Result<Sequence, Error> {
-    fixture.apply(writer, &[CALL_MARKER, input])
+    let (number, operations) = (writer.count + 1, &[CALL_MARKER, input]);
+    fixture.send_requests(
+        writer.connection,
+        &[ExecutorRequest::Apply { channel: 0, number, operations }],
+    );
+    // A call after a slow one waits for the engine's tasks.
+    fixture.advance_time(Duration::ZERO);
+    match fixture.receive_responses(writer.connection).pop() {
+        Some(Response::Applied { sequence, .. }) => {
+            writer.count = number;
+            Ok(sequence)
+        }
+        Some(Response::Rejected { error, .. }) => Err(*error),
+        response => panic!("expected Applied or Rejected, not {response:?}"),
+    }
 }
 
 fn subscribe(cluster: &mut Cluster, executor: usize, assignment: Assignment) -> (Writer, Opened) {

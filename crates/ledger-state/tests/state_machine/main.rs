@@ -13,6 +13,7 @@ mod model;
 mod models;
 mod permissions;
 mod placement;
+mod programs;
 mod queries;
 mod quotas;
 mod random_history;

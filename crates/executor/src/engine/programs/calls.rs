@@ -1,14 +1,33 @@
 //! The path of a call: a writer's transaction that the delegation's program handles.
 
+use std::time::Duration;
+
 use leasehold_machine::{Applied, Submission};
 use leasehold_protocol::wire::{ChannelId, ExecutorResponse};
 use leasehold_protocol::{Error, LogEntry};
 use leasehold_runtime::Cause;
 
+use super::Programs;
 use super::shares::{CALL_BURST, MATCH_PERMILLE};
 use crate::engine::turn::{Turn, admit_submission};
 
+/// A call that takes longer is slow, and the next ones are expected to be for `SLOW_PERIOD`.
+const SLOW_CALL: Duration = Duration::from_micros(200);
+const SLOW_PERIOD: Duration = Duration::from_secs(1);
+
 impl Turn<'_> {
+    /// Slow calls run from the backlog, so that other clients wait for one of them, and not for one
+    /// per connection. Beside other owners, this applies to all calls of their owner.
+    #[inline(never)]
+    pub fn must_defer_call(&self, id: ChannelId) -> bool {
+        let Programs { matches, shares, .. } = &*self.programs;
+        let state = self.get_channel(id).and_then(|it| matches.get(it.delegation)?.as_ref());
+        state.filter(|_| !self.is_backlog && self.refusal.is_none()).is_some_and(|state| {
+            let is_owner_slow = self.now < shares.table[state.share].slow_until;
+            self.now < state.slow_until || (is_owner_slow && shares.owner_count > 1)
+        })
+    }
+
     /// `input` is that of `submission`. Adds a byte per nanosecond to `work_bytes`, so that a
     /// slow call ends its turn.
     #[inline(never)]
@@ -55,9 +74,12 @@ impl Turn<'_> {
         let cause = Cause::Input { slot, input };
         let (result, cost) =
             programs.run_call((index, writer.delegation), cause, self.counters, now);
-        programs.matches[index]
-            .iter_mut()
-            .for_each(|it| it.bucket.charge_time(cost, MATCH_PERMILLE, now));
+        let state = programs.matches[index].as_mut().expect("it was found above");
+        state.bucket.charge_time(cost, MATCH_PERMILLE, now);
+        if cost > SLOW_CALL {
+            state.slow_until = now + SLOW_PERIOD;
+            programs.shares.table[state.share].slow_until = state.slow_until;
+        }
         *work_bytes += cost.as_nanos() as usize;
         result?;
 

@@ -44,6 +44,8 @@ struct Match {
     seed: u64,
     /// Limits its calls.
     bucket: Bucket,
+    /// Until then, its calls are expected to be slow.
+    slow_until: Time,
     timer: Option<Timer>,
 }
 
@@ -79,6 +81,7 @@ impl Programs {
             share,
             seed: program.hash.truncate() ^ assignment.origin.0.reverse_bits(),
             bucket: Bucket::default(),
+            slow_until: Time::ZERO,
             timer,
         });
         // Also without a timer, this entry ends a match whose module does not compile.

@@ -53,6 +53,8 @@ pub(super) struct Share {
     pub match_count: usize,
     pub timers: BinaryHeap<TimerEntry>,
     pub bucket: Bucket,
+    /// Until then, the owner's calls are expected to be slow.
+    pub slow_until: Time,
     /// `None` while the owner is alone on the executor.
     permille: Option<u32>,
     window_cost: Duration,
@@ -102,6 +104,7 @@ impl Shares {
                 match_count: 0,
                 timers: BinaryHeap::new(),
                 bucket: Bucket::default(),
+                slow_until: Time::ZERO,
                 permille: None,
                 window_cost: Duration::ZERO,
                 log_bucket: Bucket::default(),
