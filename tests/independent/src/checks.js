@@ -1,11 +1,24 @@
 /** One generator per promise. Each yields `[description, ...evidence]` for every violation. */
-import { groupBy, History, listPairs } from "./history.js";
+import {
+  checkChangingKeys,
+  checkPayments,
+  checkPrograms,
+  checkTokenScopes,
+} from "./feature-checks.js";
+import { groupBy, History, isActiveAt, listPairs } from "./history.js";
+import {
+  checkHandleContinuity,
+  checkImpairedRoutes,
+  checkReassignment,
+  checkStandbys,
+  listImpairments,
+  listProtectedFaults,
+} from "./recovery-checks.js";
 import { INITIAL_BALANCE } from "./table.js";
 
 const getCount = ({ marks }, { index }) => Number(marks[index] ?? 0);
 const isOnExecutor = ({ kind }) => kind === "apply" || kind === "finish";
 const isCommitted = ({ result }) => result?.code === "committed";
-const isActiveAt = (d, height) => d.startHeight <= height && height < (d.endedHeight ?? Infinity);
 
 /** Whether the delegation that acknowledged a transaction also committed it, if that is known. */
 function isInCheckpoint(history, { applied }) {
@@ -65,13 +78,19 @@ function* checkRollbacks(history) {
 }
 
 function* checkReplay(history) {
+  const revokes = groupBy(history.getEvents("revoke"), ({ name }) => name);
   const notices = groupBy(history.getEvents("replayed"), ({ writer }) => writer);
   for (const t of history.transactions.filter((t) => isInCheckpoint(history, t) === false)) {
     const isAnnounced = notices.get(t.writer).some(({ at }) => at > t.at && at <= t.result?.at);
     if (isCommitted(t) && !isAnnounced) yield ["committed after a revert without `replayed`", t];
     const isFinished = history.outcomesByName.get(t.name)[0]?.outcome === "finished";
     const isTimedOut = t.result?.at - t.at > 60000;
-    if (t.mode.endsWith("replay") && !isCommitted(t) && isFinished && !isTimedOut) {
+    // A handle does not replay on the successor of a delegation that it revoked.
+    const { startHeight } = history.delegationsByNumber.get(t.applied.delegation);
+    const isRevoked = revokes
+      .get(t.name)
+      .some(({ at }) => at > history.timeline.getTime(startHeight) && at < t.result?.at);
+    if (t.mode.endsWith("replay") && !isCommitted(t) && isFinished && !isTimedOut && !isRevoked) {
       yield ["not replayed although the match continued", t];
     }
   }
@@ -151,7 +170,7 @@ function* checkFreshness(history) {
 /** For each executor fault, the delegation that stayed locked longest while the fault lasted. */
 function listRecoveries(history) {
   return history.getEvents("fault").flatMap((fault) => {
-    if (["drain", "cut_from_leader"].includes(fault.action)) return [];
+    if (["drain", "cut_from_leader", "cut_from_executors"].includes(fault.action)) return [];
     // Only the recorded clients are cut, and only an open handle revokes.
     const openNumbers = new Set(
       history.transactions
@@ -159,9 +178,12 @@ function listRecoveries(history) {
         .map((t) => t.applied.delegation),
     );
     const height = history.timeline.getHeight(fault.start);
-    const getEnd = (delegation) => delegation.endedHeight ?? Infinity;
+    const [executor] = fault.nodes;
+    // A failover ends the wait as a revert does.
+    const getEnd = (d) =>
+      history.findFailoverHeight(d, executor, height) ?? d.endedHeight ?? Infinity;
     const [delegation] = history.delegations
-      .filter((d) => d.executor === fault.nodes[0] && isActiveAt(d, height))
+      .filter((d) => isActiveAt(d, height) && history.getPrimary(d, height) === executor)
       .filter((d) => fault.action !== "cut_from_clients" || openNumbers.has(d.number))
       .sort((left, right) => getEnd(right) - getEnd(left));
     if (!delegation) return [];
@@ -182,11 +204,8 @@ function* checkHealthyReverts(history) {
   const revokes = groupBy(history.getEvents("revoke"), ({ name }) => name);
   for (const delegation of history.delegations.filter(({ state }) => state === "reverted")) {
     if (delegation.reason === "revoked" && revokes.get(delegation.name).length > 0) continue;
-    const isAutomaticRevoke =
-      delegation.reason === "revoked" && delegation.name.startsWith("audit/");
     const isCause = ({ action, start, at }) =>
-      action !== "cut_from_leader" &&
-      !(action === "cut_from_clients" && !isAutomaticRevoke) &&
+      !action.startsWith("cut_from") &&
       !(action === "pause" && at - start < 3000) &&
       !(action === "drain" && history.getQuorumTime(start, at) === at - start) &&
       start < timeline.getTime(delegation.endedHeight) &&
@@ -400,14 +419,36 @@ function summarizeHistory(history) {
     replayedGuardCount: history.transactions.filter(
       (t) => t.guardIndex !== undefined && isCommitted(t) && isInCheckpoint(history, t) === false,
     ).length,
+    protectedFaults: countBy(
+      [...listProtectedFaults(history)],
+      ({ fault, primary }) =>
+        `${fault.nodes[0] === primary ? "primary" : "standby"} ${fault.action}`,
+    ),
+    reassignmentCount: history.delegations.filter((d) => d.reassign && d.reason === "lease_expired")
+      .length,
+    impairments: countBy([...listImpairments(history)], ({ impairment }) => impairment.route),
+    marketOutcomes: countBy(
+      history.getEvents("outcome").filter(({ name }) => name.startsWith("market/")),
+      ({ outcome }) => outcome,
+    ),
+    additions: countBy(history.getEvents("market_join"), ({ code }) => code),
+    releaseCount: history
+      .getEvents("market")
+      .filter(({ isFinal }) => isFinal)
+      .flatMap(({ records }) => Object.keys(records))
+      .filter((key) => key.includes("/tip/")).length,
+    heldCreditListingCount: history
+      .getEvents("market")
+      .filter(({ records }) => Object.values(records).some(({ held }) => held > 0)).length,
+    calls: countBy(history.getEvents("call"), ({ code }) => code),
+    forbiddenRequests: countBy(history.getEvents("forbidden_request"), ({ code }) => code),
     corruptFiles: countBy(history.getEvents("corruption"), ({ file }) => file.split(".").at(-1)),
     delegates: countBy(history.getEvents("delegate"), ({ code }) => code),
     delegations: countBy(history.delegations, ({ state, reason }) => `${state} ${reason}`),
     counts: Object.fromEntries(
-      ["read", "state", "replayed", "fenced", "watch", "outcome"].map((type) => [
-        type,
-        history.getEvents(type).length,
-      ]),
+      ["read", "state", "replayed", "fenced", "watch", "outcome", "market", "placement"].map(
+        (type) => [type, history.getEvents(type).length],
+      ),
     ),
     medianMatchCount: getMedian(getLoaded("load").map(({ matchCount }) => matchCount)),
     medianBlockWrites: getMedian(blocks.map(({ writeCount }) => writeCount)),
@@ -424,6 +465,11 @@ function* checkCoverage(history) {
     "committed transactions": [summary.results["apply committed"], 1],
     "direct writes": [summary.results["direct committed"], 1],
     "commits of short-lived holders": [summary.holders["sdk committed"], 1],
+    "listings of markets": [summary.counts.market, 1],
+    "additions of keys": [summary.additions.ok, 1],
+    "committed calls": [summary.calls.committed, 1],
+    "refusals of a token": [summary.forbiddenRequests.unauthorized, 1],
+    "samples of the standbys": [summary.counts.placement, 1],
     "watched blocks": [summary.counts.watch, 1],
     "locked time after an executor fault": [summary.longestLockMs, 1],
     "audited block fraction": [summary.auditedBlockFraction, 0.9],
@@ -447,9 +493,17 @@ export const CHECKS = {
   "P3 freshness": checkFreshness,
   "P4 recovery time": checkRecoveryTime,
   "P5 healthy reverts": checkHealthyReverts,
+  "P6 standbys": checkStandbys,
+  "handle continuity": checkHandleContinuity,
+  reassignment: checkReassignment,
+  "impaired routes": checkImpairedRoutes,
   forwarding: checkForwarding,
   budget: checkBudget,
   conservation: checkConservation,
+  payments: checkPayments,
+  "changing keys": checkChangingKeys,
+  programs: checkPrograms,
+  "token scopes": checkTokenScopes,
   "name outcomes": checkNameOutcomes,
   "idempotent delegates": checkIdempotentDelegates,
   fencing: checkFencing,

@@ -7,12 +7,14 @@ import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
 import { parse, stringify } from "smol-toml";
+import { IMPAIRED_ROUTES } from "./routes.js";
 import { fetchJson, waitUntil } from "./support.js";
 
 const SET_ASIDE_NAMES = ["damaged", "cut-tail"];
 
 export class Cluster {
   #children = new Set();
+  #impairedRoutes = new Set();
   #links = [];
   #proxy;
 
@@ -35,7 +37,9 @@ export class Cluster {
     return this.#startDevCommand(executorCount);
   }
 
-  async start(executorCount, snapshotIntervalBytes) {
+  /** With `hasPeerLinks`, the executors advertise proxies, which then also carry the background load. */
+  async start(executorCount, snapshotIntervalBytes, hasPeerLinks) {
+    this.hasPeerLinks = hasPeerLinks;
     const dev = await this.#startDevCommand(executorCount);
     this.nodes = JSON.parse(readFileSync(`${this.directory}/nodes.json`, "utf8"));
     this.voters = this.nodes.filter((node) => node.role === "ledger");
@@ -48,15 +52,37 @@ export class Cluster {
     await this.waitUntilReady(this.nodes);
   }
 
+  /** Gives each executor its own loopback address, by which a proxy recognizes its connections. */
+  #addPeerLinks(configs, assigners) {
+    const getHost = (executor) => `127.0.0.${2 + this.executors.indexOf(executor)}`;
+    for (const target of this.executors) {
+      const config = configs[this.nodes.indexOf(target)];
+      const address = target.address.replace("127.0.0.1", getHost(target));
+      config.listen = target.address = address;
+      const linkIndexBySource = {};
+      for (const source of this.executors) {
+        linkIndexBySource[getHost(source)] = this.#links.length;
+        this.#links.push({ source: source.name, target: target.name, address });
+        assigners.push(() => {});
+      }
+      this.#links.push({ route: "advertised", target: target.name, address, linkIndexBySource });
+      assigners.push((proxy) => (config.advertised_address = target.advertisedAddress = proxy));
+    }
+  }
+
   async #configureNodes(snapshotIntervalBytes) {
     const configs = this.nodes.map((node) => parse(readFileSync(node.config, "utf8")));
     const assigners = [];
+    if (this.hasPeerLinks) this.#addPeerLinks(configs, assigners);
     for (const [nodeIndex, source] of this.nodes.entries()) {
       if (source.role === "ledger") {
         configs[nodeIndex].snapshot_interval_bytes = snapshotIntervalBytes;
       } else {
-        this.#links.push({ target: source.name, address: source.address });
-        assigners.push((proxyAddress) => (source.proxyAddress = proxyAddress));
+        source.proxyAddresses = {};
+        for (const route of ["default", ...IMPAIRED_ROUTES]) {
+          this.#links.push({ route, target: source.name, address: source.address });
+          assigners.push((proxyAddress) => (source.proxyAddresses[route] = proxyAddress));
+        }
       }
       for (const addresses of [configs[nodeIndex].peers ?? [], configs[nodeIndex].voters]) {
         for (const [index, address] of addresses.entries()) {
@@ -73,9 +99,12 @@ export class Cluster {
   }
 
   /** Routes a recorded client's connection through the executor's proxy. The load bypasses it. */
-  getProxyUrl(url) {
-    const executor = this.executors.find(({ address }) => address === new URL(url).host);
-    return executor ? url.replace(executor.address, executor.proxyAddress) : url;
+  getProxyUrl(url, route) {
+    const { host } = new URL(url);
+    const executor = this.executors.find(
+      (node) => (node.advertisedAddress ?? node.address) === host,
+    );
+    return executor ? url.replace(host, executor.proxyAddresses[route]) : url;
   }
 
   spawnProcess([program, ...args], logPath) {
@@ -165,15 +194,28 @@ export class Cluster {
     this.#updateProxy();
   }
 
+  setCutFromExecutors(executor, isCut) {
+    executor.isCutFromExecutors = isCut;
+    this.#updateProxy();
+  }
+
+  setRouteImpaired(route, isImpaired) {
+    if (isImpaired) this.#impairedRoutes.add(route);
+    else this.#impairedRoutes.delete(route);
+    this.#updateProxy();
+  }
+
   #updateProxy() {
     const getNode = (name) => this.nodes.find((node) => node.name === name);
     const isCut = (link) => {
       const [source, target] = [getNode(link.source), getNode(link.target)];
-      if (!source) return target.isCutFromClients;
+      if (!source) return link.route !== "advertised" && target.isCutFromClients;
+      if (target.role === "executor") return source.isCutFromExecutors || target.isCutFromExecutors;
       if (source.role === "ledger") return source.isIsolated || target.isIsolated;
       return source.isIsolated || source.cutVoterNames?.includes(target.name);
     };
-    this.#proxy.postMessage(this.#links.flatMap((link, index) => (isCut(link) ? [index] : [])));
+    const getImpairment = ({ route }) => (this.#impairedRoutes.has(route) ? route : undefined);
+    this.#proxy.postMessage(this.#links.map((link) => (isCut(link) ? "cut" : getImpairment(link))));
   }
 
   async waitUntilReady(nodes) {

@@ -35,6 +35,11 @@ const EXECUTOR_FAULTS = [
   { action: "cut_from_leader", durationMs: 18000 },
   { action: "cut_from_clients", durationMs: 18000 },
 ];
+/** Clients still reach the executor in both, so a primary and its standby could both serve them. */
+const PEER_FAULTS = [
+  { action: "cut_from_executors", durationMs: 6000 },
+  { action: "isolate", durationMs: 9000 },
+];
 
 /** Cuts at most the last two leaders, so that the executor reaches a member of every quorum. */
 async function cutFromLeader(cluster, executor, durationMs) {
@@ -75,6 +80,12 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
   } else if (action === "partition") {
     cluster.setIsolated(nodes, true);
     await sleep(durationMs);
+    cluster.setIsolated(nodes, false);
+  } else if (action === "cut_from_executors" || action === "isolate") {
+    cluster.setIsolated(nodes, action === "isolate");
+    cluster.setCutFromExecutors(nodes[0], true);
+    await sleep(durationMs);
+    cluster.setCutFromExecutors(nodes[0], false);
     cluster.setIsolated(nodes, false);
   } else if (action === "cut_from_leader") {
     await cutFromLeader(cluster, nodes[0], durationMs);
@@ -117,6 +128,7 @@ async function runSequence(context, name, faults, deadline, resolveFault) {
 export async function runFaults(context, durationMs) {
   const { cluster } = context;
   const deadline = performance.now() + durationMs;
+  const executorFaults = [...EXECUTOR_FAULTS, ...(cluster.hasPeerLinks ? PEER_FAULTS : [])];
   await Promise.all([
     runSequence(context, "ledger", LEDGER_FAULTS, deadline, async (fault, random) => {
       const leader = await waitUntil("a leader", 60000, () => cluster.findLeader());
@@ -124,7 +136,7 @@ export async function runFaults(context, durationMs) {
       const nodes = (fault.sparesLeader ? followers : [leader, ...followers]).slice(0, fault.count);
       return { ...fault, nodes, durationMs: random.pick([300, 2000, 5000, 8000, 14000]) };
     }),
-    runSequence(context, "executors", EXECUTOR_FAULTS, deadline, async (fault, random) => {
+    runSequence(context, "executors", executorFaults, deadline, async (fault, random) => {
       const leases = await context.client.listLeases().catch(() => []);
       const busyNames = leases.filter((l) => l.delegationCount > 0).map((l) => l.executor);
       const order = random.shuffle(cluster.executors);

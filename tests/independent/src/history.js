@@ -1,5 +1,11 @@
 /** Indexes over the events of one run. All times are milliseconds on the recorder's one clock. */
 
+/** How long the ledger keeps the records of a reverted delegation locked in order to reassign it. */
+export const RESERVATION_BLOCKS = 10;
+
+export const isActiveAt = (d, height) =>
+  d.startHeight <= height && height < (d.endedHeight ?? Infinity);
+
 export function groupBy(values, getKey) {
   const groups = new Map();
   for (const value of values) {
@@ -36,6 +42,8 @@ function createTimeline(events) {
 }
 
 export class History {
+  #getPrimarySamples;
+
   constructor(events) {
     this.getEvents = groupBy(events, (event) => event.type).get;
     this.timeline = createTimeline(events);
@@ -54,6 +62,7 @@ export class History {
     this.delegations = this.getEvents("delegation").toSorted((a, b) => a.number - b.number);
     this.delegationsByNumber = new Map(this.delegations.map((d) => [d.number, d]));
     this.recordedDelegations = this.delegations.filter(({ name }) => name.startsWith("audit/"));
+    this.allDelegationsByName = groupBy(this.delegations, (d) => d.name);
     this.delegationsByName = groupBy(this.recordedDelegations, (d) => d.name);
     this.delegationsByTable = groupBy(this.recordedDelegations, (d) => d.name.split("/")[1]);
     this.outcomesByName = groupBy(this.getEvents("outcome"), (outcome) => outcome.name);
@@ -61,12 +70,46 @@ export class History {
       this.getEvents("fault").flatMap((fault) => fault.nodes.map((node) => ({ ...fault, node }))),
       (fault) => fault.node,
     );
+    const primarySamples = this.getEvents("placement").flatMap(({ height, delegations }) =>
+      Object.entries(delegations).map(([number, [primary]]) => ({ height, number, primary })),
+    );
+    this.#getPrimarySamples = groupBy(primarySamples, ({ number }) => Number(number)).get;
     this.outages = this.#findOutages();
   }
 
   /** How often `transaction` is in the table's last read. */
   getFinalCount({ table, index }) {
     return Number(this.readsByTable.get(table).at(-1)?.marks[index] ?? 0);
+  }
+
+  /** The last sample of the primaries and standbys before `time`. */
+  getPlacement(time) {
+    const placements = this.getEvents("placement");
+    return placements[findPartitionPoint(placements, ({ at }) => at < time) - 1];
+  }
+
+  /** Each executor that served `delegation`. Its own `executor` is only the last. */
+  listPrimaries({ number, executor }) {
+    return [...new Set([...this.#getPrimarySamples(number).map((s) => s.primary), executor])];
+  }
+
+  getPrimary({ number, executor }, height) {
+    const samples = this.#getPrimarySamples(number);
+    return (samples.findLast((s) => s.height <= height) ?? samples[0])?.primary ?? executor;
+  }
+
+  /** The first sampled height after `height` at which `executor` was not the primary. */
+  findFailoverHeight({ number }, executor, height) {
+    const samples = this.#getPrimarySamples(number);
+    return samples.find((s) => s.height > height && s.primary !== executor)?.height;
+  }
+
+  /** Whether the ledger may have kept the records of `delegation` locked for its reassignment. */
+  isReservedAt(delegation, height) {
+    const { name, number, reassign, reason, endedHeight } = delegation;
+    if (!reassign || reason !== "lease_expired" || height < endedHeight) return false;
+    const successor = this.allDelegationsByName.get(name).find((d) => d.number > number);
+    return height < Math.min(endedHeight + RESERVATION_BLOCKS, successor?.startHeight ?? Infinity);
   }
 
   /** The intervals without three voters that have no fault and have recovered from their last. */

@@ -4,6 +4,7 @@
  * a duplicate shows in the delegation's sequence.
  */
 import { Transaction } from "@leasehold/client";
+import { endName, RECOVERY_TERMS } from "./names.js";
 import { createRandom, ignoreRefusal, sleep, waitUntil } from "./support.js";
 import { KEY_PREFIX } from "./table.js";
 
@@ -29,8 +30,9 @@ class HolderRound {
     const { client, name } = this;
     const keys = [this.countsKey, ...this.commandKeys];
     const transaction = new Transaction().put(this.countsKey, new Uint8Array(SDK_HOLDER_COUNT));
+    const options = { keys, transaction, slot: null, ...this.random.pick(RECOVERY_TERMS) };
     await waitUntil(`the delegation ${name}`, 180000, async () => {
-      const request = client.delegate(name, { keys, transaction, slot: null });
+      const request = client.delegate(name, options);
       (await request.catch(ignoreRefusal))?.close();
       return client.getDelegation(name);
     });
@@ -41,7 +43,7 @@ class HolderRound {
       ),
       ...[0, 1, 2].map(() => this.#repeatHolder(300, () => this.#applyOverCommandLine())),
     ]);
-    await this.#endName();
+    await endName(this.context, name, this.countsKey);
     await Promise.all(this.#pending);
     const { values } = await waitUntil(`a read of ${name}`, 180000, () => client.read(keys));
     const counts = [...values[0], ...values.slice(1).map((value) => Number(value !== null))];
@@ -103,22 +105,6 @@ class HolderRound {
     recordEvent("holder", {
       ...{ name: this.name, source: "cli", index: SDK_HOLDER_COUNT + commandIndex },
       ...{ code: state ?? error.code, delegation, sequence, message: error?.message },
-    });
-  }
-
-  #endName() {
-    const { client, name } = this;
-    this.context.recordEvent("revoke", { name });
-    return waitUntil(`the outcome of ${name}`, 180000, async () => {
-      const { end } = await client.getDelegation(name);
-      if (end?.continuation.type === "terminal") return true;
-      if (end) {
-        // A change to one of its keys abandons a resumable delegation.
-        await client.write(new Transaction().add(this.countsKey, 0));
-      } else {
-        const handle = await client.attach(name, { slot: null });
-        await handle.abandon().finally(() => handle.close());
-      }
     });
   }
 }

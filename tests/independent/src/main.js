@@ -14,21 +14,27 @@ import { checkHistory } from "./checks.js";
 import { Cluster } from "./cluster.js";
 import { runFaults } from "./faults.js";
 import { runSlotHolders } from "./holders.js";
+import { runMarkets } from "./markets.js";
 import { recordFinalState, startObservers } from "./observers.js";
-import { createRandom, sleep, waitUntil } from "./support.js";
+import { runPrograms } from "./programs.js";
+import { IMPAIRED_ROUTES, runRoute } from "./routes.js";
+import { createRandom, fetchJson, sleep, waitUntil } from "./support.js";
 import { KEY_PREFIX } from "./table.js";
 import { startWorkload } from "./workload.js";
 
 const USAGE = `Usage: npm run independent-check -- [OPTIONS]
   --duration SECONDS  Time with faults (300)
   --seed NUMBER       Drives the faults and the workload (1)
-  --matches COUNT     Background matches from \`leasehold bench\` (5000; the peak is 40000)
+  --matches COUNT     Background matches from \`leasehold bench\` (5000; the peak is 40000).
+                      With at most 200, the faults include cuts between executors.
   --executors COUNT   Executor processes (4)
   --tables COUNT      Concurrent recorded matches (48)
   --dir DIRECTORY     A new directory for the history and the logs. A temporary one is kept on failure.
   --check FILE        Only check this recorded history
 LEASEHOLD_BINARY names the binary (target/release/leasehold).`;
 const DEFAULTS = { duration: 300, seed: 1, matches: 5000, executors: 4, tables: 48 };
+/** The background load that the proxy thread can carry, which cuts between executors require. */
+const MAX_PROXIED_MATCHES = 200;
 
 function getBinaryPath() {
   const defaultUrl = new URL("../../../target/release/leasehold", import.meta.url);
@@ -85,14 +91,23 @@ async function createClients(cluster, sockets) {
   const settings = parse(await readFile(`${directory}/client.toml`, "utf8"));
   await writeFile(`${directory}/audit.toml`, stringify({ ...settings, key: "audit.key" }));
   const createSocket = (url) => {
-    const socket = profile.createSocket(cluster.getProxyUrl(url));
+    const socket = profile.createSocket(cluster.getProxyUrl(url, "default"));
     sockets.add(socket);
     socket.addEventListener("close", () => sockets.delete(socket));
     return socket;
   };
   const key = await readFile(`${directory}/audit.key`, "utf8");
   const createClient = (key, timeoutMs) => new Client({ ...profile, createSocket, key, timeoutMs });
+  const createRouteClient = (route) => {
+    const createSocket = (url) => profile.createSocket(cluster.getProxyUrl(url, route));
+    return [route, new Client({ ...profile, createSocket, key })];
+  };
+  const { principals } = await fetchJson(
+    `${cluster.voters[0].http}/v1/principals?key=${publicKey}`,
+  );
   return {
+    ownerId: principals[0].id,
+    routeClients: Object.fromEntries(IMPAIRED_ROUTES.map(createRouteClient)),
     client: createClient(key),
     otherClient: createClient(key),
     playerClient: createClient(),
@@ -114,6 +129,7 @@ async function runCluster(cluster, recordEvent, options, context) {
   await cluster.start(
     options.executors,
     Math.max(1 << 20, Math.ceil((options.matches * 2 ** 28) / 40000)),
+    options.matches <= MAX_PROXIED_MATCHES,
   );
   const sockets = new Set();
   Object.assign(context, await createClients(cluster, sockets), {
@@ -124,7 +140,13 @@ async function runCluster(cluster, recordEvent, options, context) {
     recordEvent("failure", { message: error.stack, cause: error.cause?.message });
   const load = await startBackgroundLoad(context, options);
   startObservers(context).forEach((task) => task.catch(recordFailure));
-  const writers = [...startWorkload(context), dropConnections(context, sockets)];
+  const workerIndexes = [...Array(Math.ceil(options.tables / 6)).keys()];
+  const writers = [
+    ...startWorkload(context),
+    ...workerIndexes.flatMap((index) => [runMarkets(context, index), runPrograms(context, index)]),
+    ...IMPAIRED_ROUTES.map((route) => runRoute(context, route)),
+    dropConnections(context, sockets),
+  ];
   const tasks = writers.map((task) => task.catch(recordFailure));
   await sleep(2000);
   const workload = Promise.all([...tasks, runSlotHolders(context).catch(recordFailure)]);
@@ -147,7 +169,7 @@ async function recordHistory(options, directory) {
     if (!context.isDone) output.write(`${JSON.stringify(event)}\n`);
     return event;
   };
-  recordEvent("run", { version: 1, ...options, unixMs: performance.timeOrigin });
+  recordEvent("run", { version: 2, ...options, unixMs: performance.timeOrigin });
   const cluster = new Cluster(getBinaryPath(), `${directory}/cluster`, recordEvent);
   await mkdir(cluster.directory);
   await runCluster(cluster, recordEvent, options, context).catch((error) =>

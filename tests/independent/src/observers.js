@@ -93,9 +93,9 @@ async function watchTables({ otherClient, recordEvent }, stream) {
 
 async function followOutcomes(context) {
   for await (const entry of context.otherClient.followOutcomes(context.outcomeCursor)) {
-    const { cursor, name, number, outcome } = entry;
+    const { cursor, height, name, number, outcome } = entry;
     const result = outcome.type === "finished" ? Buffer.from(outcome.value).toString() : undefined;
-    context.recordEvent("outcome", { cursor, name, number, outcome: outcome.type, result });
+    context.recordEvent("outcome", { cursor, height, name, number, outcome: outcome.type, result });
     context.outcomeCursor = cursor;
   }
 }
@@ -103,6 +103,21 @@ async function followOutcomes(context) {
 async function sampleLoad({ client, recordEvent }) {
   const leases = await client.listLeases();
   recordEvent("load", { matchCount: leases.reduce((sum, l) => sum + l.delegationCount, 0) });
+}
+
+/** Records the primary and the standby of each delegation that asked for one, once per height. */
+async function pollPlacement(context, node) {
+  const url = `${node.http}/v1/delegations?owner=${context.ownerId}&limit=1000`;
+  const page = await fetchJson(url, 2000);
+  if (!page || page.height <= context.placementHeight) return;
+  context.placementHeight = page.height;
+  const entries = page.delegations
+    .filter((d) => d.standby_requested && d.ended_height === null)
+    .map((d) => [d.number, [d.executor, d.standby]]);
+  context.recordEvent("placement", {
+    height: page.height,
+    delegations: Object.fromEntries(entries),
+  });
 }
 
 /** Returns tasks that run until `context.isDone` is set. */
@@ -117,6 +132,7 @@ export function startObservers(context) {
   return [
     ...context.cluster.voters.flatMap((node) => [
       repeatAction(context, 50, () => pollStatus(context, node)),
+      repeatAction(context, 350, () => pollPlacement(context, node)),
       ...[0, 1].map(() => startReader(50, (table) => readOverHttp(context, table, node))),
     ]),
     startReader(20, (table) => readOverSdk(context, table)),
@@ -147,10 +163,11 @@ export async function recordFinalState(context) {
         return (response.ok || response.status === 404) && body;
       });
       if (body.error) return;
-      const { number, origin, name, executor, state, reason } = body;
+      const { number, origin, name, executor, state, reason, reassign } = body;
       const { start_height: startHeight, ended_height: endedHeight } = body;
       const progress = { startHeight, endedHeight, sequence: body.committed_sequence };
-      recordEvent("delegation", { number, origin, name, executor, state, reason, ...progress });
+      const identity = { number, origin, name, executor, reassign };
+      recordEvent("delegation", { ...identity, state, reason, ...progress });
     }
   };
   await Promise.all(Array.from({ length: 20 }, (_, i) => readDelegations(cluster.voters[i % 5])));

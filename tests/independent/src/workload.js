@@ -7,6 +7,7 @@ import {
   listTransferRules,
   MARK_COUNT,
 } from "./table.js";
+import { RECOVERY_TERMS } from "./names.js";
 import { createRandom, ignoreRefusal, sleep, waitUntil } from "./support.js";
 
 const MODES = [
@@ -70,7 +71,12 @@ class Match {
     const { transaction, fields } = buildTransfer(this.table, this.random, false);
     this.recordEvent("submit", { kind: "fee", name: this.name, ...fields });
     const durationMs = this.ending === "time_out" ? 8000 : 600000;
-    const terms = { keys: this.table.keys, transaction, durationMs };
+    const terms = {
+      keys: this.table.keys,
+      transaction,
+      durationMs,
+      ...this.random.pick(RECOVERY_TERMS),
+    };
     // Each repetition of the request, concurrent or late, must not charge the fee again.
     const repeatRequest = async () =>
       (await this.#delegate(this.context.otherClient, { ...terms, slot: null }))?.close();

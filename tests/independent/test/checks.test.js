@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { checkHistory, CHECKS } from "../src/checks.js";
+import { PLAYERS, RAKE, STAKE, TIP } from "../src/markets.js";
 
 const NAME = "audit/t/0";
 const VOTERS = [1, 2, 3, 4, 5].map((number) => `ledger-${number}`);
@@ -23,6 +24,91 @@ function addSlotHolders(add) {
   add("third", "delegation", 11002, {
     ...{ number: 3, origin: 3, name, executor: "executor-3", startHeight: 4, endedHeight: 6 },
     ...{ state: "returned", reason: "revoked", sequence: 2 },
+  });
+}
+
+/**
+ * Match 0 adds players 2 and 3, releases 3 and finishes, which pays player 0 while match 1 locks that
+ * wallet. Match 1 then times out.
+ */
+function addMarket(add) {
+  const names = [0, 1].map((match) => `market/m/${match}`);
+  for (const [match, name] of names.entries()) {
+    const fees = [{ player: 1, amount: 107 }];
+    add(`match${match}`, "market_match", 100, { market: "m", name, match, winner: 0, fees });
+    const [number, endedHeight] = [4 + match, 3 + match];
+    const [reason, executor] = [["finished", "timed_out"][match], "executor-4"];
+    add(`marketOutcome${match}`, "outcome", 8760 + match, {
+      ...{ cursor: 2 + match, height: endedHeight, name, number, outcome: reason },
+    });
+    add(`marketDelegation${match}`, "delegation", 11003, {
+      ...{ number, name, executor, startHeight: 1, endedHeight, state: "returned", reason },
+    });
+  }
+  add("join", "market_join", 8900, { name: names[0], player: 2, code: "ok" });
+  add("marketFinish", "market_finish", 8900, { name: names[0], code: "committed" });
+  const addListing = (label, height, changes, locks, isFinal) => {
+    const values = {
+      ...Object.fromEntries(PLAYERS.map((player) => [`wallet/${player}`, 1e6])),
+      ...Object.fromEntries(PLAYERS.map((player) => [`bag/${player}`, `item-${player}`])),
+      ...{ "wallet/2": 1e6 - STAKE, "wallet/3": 1e6 - STAKE - TIP, "arena/0/tip/3": TIP },
+      ...{ "stake/0/2": STAKE, "stake/0/3": STAKE, "arena/0/unit/2": "unit", ...changes },
+    };
+    const records = Object.fromEntries(Object.entries(values).map(([k, value]) => [k, { value }]));
+    [records["pool/0"].count, records["pool/1"].count] = [2, 0];
+    for (const [lock, pattern] of Object.entries(locks)) {
+      for (const key in records) if (pattern.test(key)) records[key].lock = lock;
+    }
+    return add(label, "market", 8950, { market: "m", height, records, isFinal });
+  };
+  const secondLock = { "5.0": /pool.1|stake.1|wallet.0/ };
+  const live = {
+    "wallet/0": 1e6 - STAKE,
+    "wallet/1": 1e6 - 214,
+    "pool/1": 107,
+    "stake/1/0": STAKE,
+  };
+  const paid = { "pool/0": 0, treasury: RAKE };
+  const refunded = { "wallet/0": 1e6 + 100, "wallet/1": 1e6 - 107, "pool/1": 0, "stake/1/0": 0 };
+  addListing(
+    "live",
+    2,
+    { ...live, "pool/0": 107 },
+    { 4.2: /pool.0|stake.0|arena|wallet.2/, ...secondLock },
+  );
+  addListing("held", 3, { ...live, ...paid }, secondLock).records["wallet/0"].held = 100;
+  addListing("settled", 4, { ...paid, ...refunded }, {}, true);
+}
+
+/** A program's match fails over from executor 1 to executor 2, beside a congested route's match. */
+function addProgramAndRoute(add) {
+  const name = "program/0/0";
+  for (const [index, vote] of [0, 100, 1].entries()) {
+    const reply = `1 of ${index + 1} votes`;
+    add(`call${index}`, "call", 8900, {
+      name,
+      vote,
+      start: 8800,
+      delegation: 6,
+      reply,
+      code: "committed",
+    });
+  }
+  add("forbidden", "forbidden_request", 8900, { name, request: "add", code: "unauthorized" });
+  add("votes", "votes", 9000, { name, votes: [0, 100, 1], balances: [100, 100] });
+  add("protected", "placement", 910, {
+    height: 2,
+    delegations: { 6: ["executor-1", "executor-2"] },
+  });
+  add("promoted", "placement", 7001, { height: 3, delegations: { 6: ["executor-2", null] } });
+  const lifetime = { startHeight: 1, endedHeight: 8, state: "returned", reason: "revoked" };
+  add("program", "delegation", 11004, { number: 6, name, executor: "executor-2", ...lifetime });
+  add("impairment", "impairment", 9000, { route: "congested", name: "route/0", start: 500 });
+  add("route", "delegation", 11005, {
+    number: 7,
+    name: "route/0",
+    executor: "executor-4",
+    ...lifetime,
   });
 }
 
@@ -69,7 +155,7 @@ function createHistory() {
   addTransaction(4, "apply", 8200, { at: 8201, code: "displaced" });
   events.submit4.writer = "old";
   addTransaction(5, "finish", 8300, { at: 8700, height: 6 });
-  add("outcome", "outcome", 8800, { cursor: 2, name: NAME, number: 2, outcome: "finished" });
+  add("outcome", "outcome", 8800, { cursor: 4, name: NAME, number: 2, outcome: "finished" });
   events.outcome.result = "5";
   addTransaction(6, "direct", 9100, { at: 9500, height: 7 });
   addRead("final", 9600, 7, "1110011", "null.null");
@@ -86,7 +172,10 @@ function createHistory() {
   Object.assign(events.first, { state: "reverted", reason: "lease_expired", sequence: 1 });
   add("second", "delegation", 11001, { ...delegation, number: 2, startHeight: 4, endedHeight: 6 });
   Object.assign(events.second, { state: "returned", reason: "finished", sequence: 3 });
+  events.first.reassign = true;
   addSlotHolders(add);
+  addMarket(add);
+  addProgramAndRoute(add);
   add("corruption", "corruption", 9000, {
     file: "0.log",
     offset: 90,
@@ -98,6 +187,24 @@ function createHistory() {
 
 const checkEvents = (events) =>
   checkHistory(Object.values(events).sort((left, right) => left.at - right.at)).violations;
+
+const EXPIRED = { state: "reverted", reason: "lease_expired" };
+
+/** The primary of the program's match is killed, and the match reverts instead of failing over. */
+function revertProtectedMatch(events) {
+  delete events.promoted;
+  Object.assign(events.program, { ...EXPIRED, executor: "executor-1", endedHeight: 3 });
+}
+
+/** A call waits for 25 blocks, in which `primary` serves its match. */
+function delayCall(events, primary) {
+  Object.assign(events.call2, { start: 20000, at: 31000 });
+  events.program.endedHeight = null;
+  for (let index = 1; index <= 25; index++) {
+    const sample = { height: 10 + index, delegations: { 6: [primary, null] } };
+    events[`sample${index}`] = { type: "placement", at: 20000 + 400 * index, ...sample };
+  }
+}
 
 const ALTERATIONS = [
   ["P1 outcomes", "no outcome", (e) => delete e.result2],
@@ -139,11 +246,42 @@ const ALTERATIONS = [
       e.first.endedHeight = null;
     },
   ],
+  [
+    "P4 recovery time",
+    "15 s",
+    (e) => ([e.promoted.delegations[6][0], e.program.endedHeight] = ["executor-1", null]),
+  ],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "cut_from_leader")],
+  ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "cut_from_executors")],
+  [
+    "P5 healthy reverts",
+    "healthy",
+    (e) => ([e.fault.action, e.first.reason] = ["cut_from_clients", "revoked"]),
+  ],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "cut_from_clients")],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.nodes = ["executor-2"])],
   ["P5 healthy reverts", "healthy", (e) => Object.assign(e.fault, { action: "pause", at: 3000 })],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "drain")],
+  ["P6 standbys", "other executor was healthy", revertProtectedMatch],
+  ["P6 standbys", "attached standby", revertProtectedMatch],
+  [
+    "P6 standbys",
+    "other executor was healthy",
+    (e) => {
+      revertProtectedMatch(e);
+      e.fault.nodes = ["executor-2"];
+    },
+  ],
+  ["handle continuity", "refused", (e) => (e.call2.code = "unauthorized")],
+  ["handle continuity", "waited", (e) => delayCall(e, "executor-2")],
+  ["reassignment", "no successor", (e) => (e.second.startHeight = 14)],
+  ["reassignment", "preceded", (e) => (e.second.startHeight = 8)],
+  [
+    "reassignment",
+    "after a revoke",
+    (e) => ([e.first.reason, e.second.startHeight] = ["revoked", 3]),
+  ],
+  ["impaired routes", "healthy match", (e) => (e.route.endedHeight = 5)],
   [
     "forwarding",
     "no commit",
@@ -158,8 +296,35 @@ const ALTERATIONS = [
   ["conservation", "expected wallets", (e) => e.checkpoint.wallets[2]++],
   ["conservation", "expected wallets", (e) => e.rollback.items.push(1)],
   ["conservation", "twice", (e) => (e.final.marks = "1120011")],
-  ["name outcomes", "several", (e) => (e.duplicate = { ...e.outcome, cursor: 3 })],
-  ["name outcomes", "cursor", (e) => (e.outcome.cursor = 3)],
+  ["payments", "expected the amount", (e) => delete e.held.records["wallet/0"].held],
+  ["payments", "expected the amount", (e) => (e.settled.records["wallet/0"].value += 100)],
+  ["payments", "expected the amount", (e) => (e.settled.records["wallet/1"].value += 107)],
+  ["payments", "expected the amount", (e) => (e.marketOutcome1.height = 5)],
+  ["payments", "expected the amount", (e) => delete e.settled.records.treasury],
+  ["payments", "free record", (e) => (e.settled.records["wallet/0"] = { value: 1e6, held: 100 })],
+  ["payments", "disagrees", (e) => (e.marketFinish.code = "rolled_back")],
+  [
+    "changing keys",
+    "each item once",
+    (e) => (e.live.records["arena/0/item/2"] = { value: "item-2" }),
+  ],
+  ["changing keys", "each item once", (e) => delete e.live.records["bag/2"]],
+  ["changing keys", "another checkpoint", (e) => delete e.live.records["arena/0/unit/2"]],
+  ["changing keys", "expected the lock", (e) => delete e.live.records["wallet/2"].lock],
+  ["changing keys", "expected the lock", (e) => (e.live.records["arena/0/unit/2"].lock = "4.1")],
+  ["changing keys", "expected the lock", (e) => (e.settled.records["stake/0/2"].lock = "4.2")],
+  ["changing keys", "still locked", (e) => (e.live.records["wallet/3"].lock = "4.2")],
+  ["changing keys", "addition", (e) => (e.join.code = "delegated")],
+  ["changing keys", "addition", (e) => (e.join.player = 4)],
+  ["programs", "each committed input once", (e) => e.votes.votes.push(1)],
+  ["programs", "each committed input once", (e) => e.votes.votes.pop()],
+  ["programs", "reordered", (e) => e.votes.votes.reverse()],
+  ["programs", "expected the reply", (e) => (e.call2.reply = "2 of 4 votes")],
+  ["programs", "without a revert", (e) => (e.call2.code = "rolled_back")],
+  ["token scopes", "beyond", (e) => (e.forbidden.code = "applied")],
+  ["token scopes", "balance", (e) => e.votes.balances[0]--],
+  ["name outcomes", "several", (e) => (e.duplicate = { ...e.outcome, cursor: 5 })],
+  ["name outcomes", "cursor", (e) => (e.outcome.cursor = 5)],
   ["name outcomes", "missing or wrong", (e) => delete e.outcome],
   ["name outcomes", "missing or wrong", (e) => (e.outcome.result = "4")],
   ["idempotent delegates", "one origin", (e) => (e.second.origin = 2)],
@@ -183,11 +348,43 @@ const ALTERATIONS = [
   ["agreement", "reads differ", (e) => (e.final.marks = "111001")],
   ["liveness", "failure", (e) => (e.exit = { type: "failure", at: 1, exited: "ledger-1" })],
   ["coverage", "writes per block", (e) => (e.run.matches = 5000)],
+  ["coverage", "refusals of a token", (e) => (e.forbidden.code = "displaced")],
   ["coverage", "block fraction", (e) => delete e.block3],
 ];
 
 test("the valid history passes", () => {
   assert.deepEqual(Object.values(checkEvents(createHistory())).flat(), []);
+});
+
+test("P6 allows a revert when both executors fail", () => {
+  const events = createHistory();
+  revertProtectedMatch(events);
+  events.pause = { type: "fault", at: 8000, start: 800, action: "pause", nodes: ["executor-2"] };
+  assert.deepEqual(checkEvents(events)["P6 standbys"], []);
+});
+
+test("an executor's fault may end the match of an impaired route", () => {
+  const events = createHistory();
+  Object.assign(events.route, { executor: "executor-1", endedHeight: 3 });
+  assert.deepEqual(checkEvents(events)["impaired routes"], []);
+});
+
+test("a call may wait for a faulty executor", () => {
+  const events = createHistory();
+  delayCall(events, "executor-1");
+  events.fault.at = 25000;
+  assert.deepEqual(checkEvents(events)["handle continuity"], []);
+});
+
+test("only a revoke of the reverted delegation excuses a missing replay", () => {
+  const events = createHistory();
+  events.result2.code = "rolled_back";
+  events.revoke = { type: "revoke", at: 1200, name: NAME };
+  assert.deepEqual(checkEvents(events)["P1 replay"], []);
+  for (const at of [100, 8001]) {
+    events.revoke.at = at;
+    assert.match(checkEvents(events)["P1 replay"].join(), /not replayed/);
+  }
 });
 
 test("time without three voters does not count toward P4", () => {

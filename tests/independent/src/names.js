@@ -1,0 +1,45 @@
+/** The start and the end of a name, for the workloads that do not test those themselves. */
+import { Transaction } from "@leasehold/client";
+import { ignoreRefusal, sleep, waitUntil } from "./support.js";
+
+/** The ways to recover from an executor's failure that the ledger offers. */
+export const RECOVERY_TERMS = [
+  {},
+  {},
+  { reassign: true },
+  { reassign: true },
+  { standby: true },
+  { standby: true },
+  { standby: true, reassign: true },
+];
+
+/** Repeats `delegate` until it has a definite result. Returns no handle if it was refused or ended. */
+export async function startName(client, name, options) {
+  for (let isUnknown = false; ; await sleep(100)) {
+    try {
+      return await client.delegate(name, options);
+    } catch (error) {
+      ignoreRefusal(error);
+      isUnknown ||= error.code === "outcome_unknown";
+      if (!isUnknown || error.code === "stale_delegation") return;
+    }
+  }
+}
+
+/** Abandons `name` unless it has an outcome. `integerKey` is one of its keys, with 8 bytes or more. */
+export function endName({ client, recordEvent }, name, integerKey) {
+  return waitUntil(`the outcome of ${name}`, 180000, async () => {
+    const info = await client.getDelegation(name).catch((error) => {
+      if (error.code !== "not_found") throw error;
+    });
+    if (!info || info.end?.continuation.type === "terminal") return true;
+    if (info.end) {
+      // A change to one of its keys abandons a resumable delegation.
+      await client.write(new Transaction().add(integerKey, 0));
+    } else {
+      recordEvent("revoke", { name });
+      const handle = await client.attach(name, { slot: null });
+      await handle.abandon().finally(() => handle.close());
+    }
+  });
+}

@@ -1,0 +1,125 @@
+/** The checks of standbys, reassignment and impaired routes. They yield what `checks.js` does. */
+import { isActiveAt, RESERVATION_BLOCKS } from "./history.js";
+
+const BLOCK_INTERVAL_MS = 400;
+const MAX_SERVED_WAIT_MS = 10000;
+
+const isExpired = ({ state, reason }) => state === "reverted" && reason === "lease_expired";
+const stopsProcess = ({ action }) => !action.startsWith("cut_from");
+
+/** Whether `executor` had a fault, or was recovering from one, between the times `start` and `end`. */
+function hasFault(history, executor, start, end, isRelevant = () => true) {
+  const overlaps = (fault) => fault.start < end && history.getQuorumTime(fault.at, start) < 2000;
+  return history.faultsByNode.get(executor).filter(isRelevant).some(overlaps);
+}
+
+/** Each executor fault that hit the primary or the standby of a delegation while it had both. */
+export function* listProtectedFaults(history) {
+  for (const fault of history.getEvents("fault")) {
+    const placement = history.getPlacement(fault.start);
+    for (const [number, executors] of Object.entries(placement?.delegations ?? {})) {
+      const [primary, standby] = executors;
+      if (!standby || !executors.includes(fault.nodes[0])) continue;
+      const delegation = history.delegationsByNumber.get(Number(number));
+      yield { fault, placement, delegation, primary, standby };
+    }
+  }
+}
+
+/** A delegation that had two executors when one failed may revert only if the other fails too. */
+export function* checkStandbys(history) {
+  const { timeline } = history;
+  for (const { fault, placement, delegation, primary, standby } of listProtectedFaults(history)) {
+    if (!isExpired(delegation)) continue;
+    const survivor = fault.nodes[0] === primary ? standby : primary;
+    const end = timeline.getTime(delegation.endedHeight);
+    const nextFault = history.faultsByNode
+      .get(delegation.executor)
+      .find(({ start }) => start > fault.start && start < end);
+    if (nextFault || hasFault(history, survivor, placement.at, end, stopsProcess)) continue;
+    // A primary may have asked for a detach just before it failed. That takes at most two blocks.
+    const laterHeight = timeline.getHeight(fault.start) + 2;
+    const later = history.getEvents("placement").findLast(({ height }) => height <= laterHeight);
+    if (later?.delegations[delegation.number]?.join() === `${primary},`) continue;
+    yield ["reverted although its other executor was healthy", delegation, fault, survivor];
+  }
+  // The ledger's own view: an expiry promotes an attached standby whose lease is live.
+  for (const delegation of history.delegations.filter(isExpired)) {
+    const last = history
+      .getEvents("placement")
+      .find((p) => p.height === delegation.endedHeight - 1);
+    const standby = last?.delegations[delegation.number]?.[1];
+    if (standby && !hasFault(history, standby, last.at - 15000, last.at, stopsProcess)) {
+      yield ["reverted with an attached standby", delegation, standby];
+    }
+  }
+}
+
+/** A handle follows its match: no permitted call is refused, or waits while the match is served. */
+export function* checkHandleContinuity(history) {
+  for (const call of history.getEvents("call")) {
+    const { name, start, code, appliedAt = call.at } = call;
+    if (!["committed", "rolled_back", "stale_delegation"].includes(code)) {
+      yield ["a permitted call was refused", call];
+    }
+    // Only a call that waited long needs the search for the time in which the match was served.
+    if (appliedAt - start < MAX_SERVED_WAIT_MS) continue;
+    const samples = history.getEvents("placement").filter(({ at }) => at > start && at < appliedAt);
+    let servedBlockCount = 0;
+    for (const { height, at } of samples) {
+      const holder = history.allDelegationsByName.get(name).find((d) => isActiveAt(d, height));
+      const isServed = holder && !hasFault(history, history.getPrimary(holder, height), at, at);
+      servedBlockCount = isServed ? servedBlockCount + 1 : 0;
+      if (servedBlockCount * BLOCK_INTERVAL_MS < MAX_SERVED_WAIT_MS) continue;
+      yield ["a call waited although a healthy executor served its match", call, height];
+      break;
+    }
+  }
+}
+
+export function* checkReassignment(history) {
+  const revokes = history.getEvents("revoke");
+  for (const delegations of history.allDelegationsByName.values()) {
+    for (const [index, delegation] of delegations.entries()) {
+      const { name, endedHeight, state, reason } = delegation;
+      const delay = delegations[index + 1]?.startHeight - endedHeight;
+      if (state === "reverted" && reason === "revoked" && delay === 0) {
+        yield ["reassigned after a revoke", delegation];
+      }
+      if (!delegation.reassign || !isExpired(delegation)) continue;
+      const lapseTime = history.timeline.getTime(endedHeight + RESERVATION_BLOCKS);
+      const isRevoked = revokes.some((revoke) => revoke.name === name && revoke.at < lapseTime);
+      const hasUsedRetries = index >= 3 && delegations.slice(index - 2, index).every(isExpired);
+      if (!(delay <= RESERVATION_BLOCKS) && !isRevoked && !hasUsedRetries) {
+        yield [`no successor within ${RESERVATION_BLOCKS} blocks`, delegation];
+      }
+      const isBetween = ({ kind, result }) =>
+        kind === "direct" && result?.height > endedHeight && result.height < endedHeight + delay;
+      const write = history.transactionsByTable.get(name.split("/")[1]).find(isBetween);
+      if (write) yield ["a direct write preceded the successor", delegation, write];
+    }
+  }
+}
+
+/** The impairments, each with the delegations that no executor fault could have ended during it. */
+export function* listImpairments(history) {
+  const { timeline } = history;
+  for (const impairment of history.getEvents("impairment")) {
+    const { name, start, at } = impairment;
+    const delegations = history.allDelegationsByName.get(name).filter((delegation) => {
+      const end = Math.min(at, timeline.getTime(delegation.endedHeight ?? Infinity));
+      const executors = history.listPrimaries(delegation);
+      return !executors.some((executor) => hasFault(history, executor, start - 8000, end));
+    });
+    if (delegations.length > 0) yield { impairment, delegations };
+  }
+}
+
+export function* checkImpairedRoutes(history) {
+  for (const { impairment, delegations } of listImpairments(history)) {
+    const lastHeight = history.timeline.getHeight(impairment.at);
+    for (const delegation of delegations.filter((d) => (d.endedHeight ?? Infinity) <= lastHeight)) {
+      yield ["an impaired route ended a healthy match", impairment, delegation];
+    }
+  }
+}
