@@ -112,6 +112,31 @@ A model that wrote none of these changes compared each changed test with its ear
 | `clients/typescript/test/faults.test.js` | A guarded transaction must now be replayed. | Right, but **loses coverage**: it was the only TypeScript test of a replay that the successor rejects. The Rust SDK has one. `replay.test.js` has since restored it. |
 | `tests/http/schemathesis.toml` | The two read endpoints get ASCII input only. | **Weaker**: other keys are no longer fuzzed there, for server errors either. `key_encoding.rs` has since covered them. |
 
+## Review of the test changes since `a4b9bbc`
+
+These verdicts are model-reviewed: a model that wrote none of the changes compared the tests with their earlier form, without running them.
+It read the changes that their authors named, and compared the lists of test names. Added tests and renames are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `bench`, `late_revert` | A lock counts beyond the fault's end unless its delegation served again. Only a refusal that names the interrupted delegation counts. | Stricter. A reassigned successor's lock is rightly exempt. A delegation that continues is still clamped. |
+| `scenarios/faults` | Three files gain `max_writable_s = 15`. No existing scenario has another change. | Stricter |
+| `confines_a_writer_to_its_scope` | Replaced by the tests of rules in `scopes.rs` and `engine/tokens.rs` | Stricter |
+| `withdrawn_prefix_can_be_handed_back_but_not_kept` | A withdrawal now revokes. | Follows the new rule |
+| `paces_a_backlog...`, `revokes_only_*` | The window widens only after acknowledgements. A report replaces the revoke. | Follow the new rules |
+| `sdk/handles.rs` | `attach_exactly` keeps the old assertion, and `attach_by_number` gets one. A move may emit `Connection`. | As strict |
+| The two tests of slow subscribers | The channel closes after an exact number of updates. The connection's limit has its own test. | Stricter |
+| `stale_messages.rs`, `node/leases.rs`, `serving.rs`, `queries.rs`, `handshake.rs`, `tls.rs` | Expect `Received`, the new errors for a position or a version, and identities. The certificate is still verified at 1970. | As strict |
+| `schedule.rs` | The order test uses one size class. | As strict within a class, which is now all that the order covers |
+| `economy` | Checks every block and each wallet's exact balance, instead of a count of payments. | Stricter |
+| `consensus/tests/scripted` | Expects a commit delay of 160 ms instead of 80 ms. | As strict: it pins the new constant. |
+| `operations/compatibility.rs` | Compares five nodes' hashes with each other, and records and outcomes with the release's output. Adds a second release. | **Weaker** in one respect, which the new format forces: replayed state that no command prints is no longer compared with the release's. |
+| `first-state-hash` | An inverted bit in the version byte may now be refused instead of recomputed. | **Weaker** for 8 bits, because a later version must not be overwritten. Such a voter needs the file deleted. |
+| `sim/src/checker/model.rs`, `check_locks` | Exempts an account that an addition wrote in the same block. | **Weaker**: it does not require that the account was released in that block, and matches keys by suffix. |
+| `sim`, a drained standby | Its lease gets the allowance of a suspended one, so a delegation without `applied` may revert on it. | **Weaker** for standbys only, which are new. No applied transaction may be lost. |
+| `clients/typescript/test` | Tests that rewrote wire messages were deleted with the TypeScript codec. `client-core` has the forgotten origin, the displaced holder, the expired checkpoint and the paused replay. | **Loses coverage**: no test was found for a granted delegation whose open is refused, a handle that closes after a rejected replay, linear resending when all is rejected, splitting a batch beyond the budget, or TypeScript's `CheckpointExpiredError`. |
+| `replay.test.js` | The reset follows the first response instead of the snapshot. | **Slightly weaker**: it no longer asserts that the reset interrupted the rollback's read. |
+
 ## The bound on locked time could not fail
 
 `late_revert` clamped the locked time to the fault's end, because a probe that is refused later may have met a match that continued. So a

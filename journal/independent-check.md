@@ -6,7 +6,7 @@ the TypeScript SDK, the HTTP API and the command line.
 ```sh
 npm ci && npm run independent-check -- --duration 300 --seed 1           # 5,000 background matches
 npm run independent-check -- --matches 40000 --executors 8 --dir peak    # Peak load; keeps the history
-npm run independent-check -- --upgrade-from OLD_BINARY                   # A rolling upgrade, then faults
+npm run independent-check -- --matches 100 --tables 24                   # Also cuts executors from each other
 npm run independent-check -- --check peak/history.jsonl                  # Checks a history again
 ```
 
@@ -23,11 +23,19 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | P2 acknowledgement after end | No `applied` for a transaction sent after any client saw the ending block. | P2 |
 | P3 whole checkpoints | A read has one lock, and exactly the first `sequence` transactions. | P3 |
 | P3 freshness | Ledger reads are linearizable on every node. An executor's read has what it acknowledged. | P3, SDK |
-| P4 recovery time | A failed executor's delegations end within 15 s. Only time without three voters is excluded. So do those of an executor that only their owner cannot reach. | P4 |
-| P5 healthy reverts | Every revert has an executor fault or an explicit revoke. A drain, an upgrade, a pause under 3 s or a cut from the leader is no cause. A cut from the clients allows only their revoke. | P5, operations |
+| P4 recovery time | A failed executor's delegations end within 15 s. Only time without three voters is excluded. So do those of an executor that only their owner cannot reach. A failover counts as an end. | P4 |
+| P5 healthy reverts | Every revert has an executor fault or an explicit revoke. A drain, a pause under 3 s, or a cut from the leader, the clients or the other executors is no cause. | P5, operations |
+| P6 standbys | A delegation that had a standby when one of its executors failed reverts only if the other has a fault too. | P6 |
+| handle continuity | No permitted call is refused, or waits 10 s while a healthy executor serves its match. | Standbys, connections |
+| reassignment | An expired delegation with `reassign` has a successor within 10 blocks, and no write precedes it. A revoked one is not reassigned. | Life cycle |
+| impaired routes | An owner's route that is congested, drops its connections silently, or is cut while another client plays ends no match. | Connections |
 | forwarding | An executor that is cut from the leader still commits. | Guarantees |
 | budget | Each charge follows the formula, a block has at most 800 writes, and seals are 400 ms apart. | Write budget |
 | conservation | Wallets and the item match the transactions in the same read. None applies twice or in part. | Transactions |
+| payments | In every listing, each balance plus its held credit equals the fees, tips, prizes and refunds up to that height. No credit is held for a free record. | Payments |
+| changing keys | Every listing has each item once, and the keys and locks of one checkpoint. An addition took effect as reported. | Keys |
+| programs | Each committed input is applied once, in its writer's order and with the right reply. No other is, and only a revert loses one. | Programs |
+| token scopes | None of nine kinds of request beyond a token's rules applies, also after a failover or on a successor. | Tokens |
 | name outcomes | One outcome per name, with the result of `finish`, in a feed without gaps. | Life cycle |
 | idempotent delegates | One fee and one origin per name, for concurrent and late repetitions. A refused request locked nothing. | Life cycle, SDK errors |
 | fencing | A displaced holder writes nothing. | Writer slots |
@@ -48,13 +56,19 @@ Matches are manual, auto-resumed, replayed with or without version guards, share
 resumed, are abandoned, or time out. Direct writes race with them, some with a 2 s timeout. `leasehold bench --profile` supplies load
 only, but P4 and P5 are checked on its delegations too.
 
+Three more workloads run beside those: markets, whose matches share wallets and items (`markets.js`); matches on the example program
+`tally` (`programs.js`); and matches on impaired routes (`routes.js`). Every match draws whether it has a standby, `reassign`, both or neither.
+The primaries and standbys are sampled once per block.
+
 Ledger faults and executor faults run concurrently: kills of one to five voters, two empty or old disks (also while all five are
 down), one inverted bit in the log or the snapshot of two voters (likewise), pauses, drains, silent partitions through loopback proxies,
-an executor that is cut from the last two leaders or from the recorded clients, and dropped client connections.
-`test/checks.test.js` alters a valid history in 62 ways, and each check must report its own.
+an executor that is cut from the last two leaders or from the recorded clients, and dropped client connections. With at most 200 background
+matches, an executor is also cut from the other executors, or from them and the ledger, while clients still reach it.
+`test/checks.test.js` alters a valid history in 98 ways, and each check must report its own.
 
 Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way partitions, loss of large packets only, three
-damaged voters, a rollback that is learned 10 minutes late, replicas, TLS, permissions and token scopes, backups, the scheduler's shares, and
+damaged voters, a rollback that is learned 10 minutes late, replicas, TLS, permissions, a token's rates and `readable`, a program's timer and traps, the length of
+a failover's pause, a reservation that outlasts its block, backups, the scheduler's shares, and
 the Rust SDK's outcomes other than through `leasehold apply`. `items` and `delegations` of a charge are the node's own figures, because
 the encoding is not public; `bytes` is measured. Seal times are the leader's. A run has only 1 to 45 replays among the recorded matches.
 
@@ -195,3 +209,21 @@ A few TypeScript holders of the contested slot get `invalid`: 1, 3 and 2 in thes
 takes the slot at that moment, the executor closes the channel without applying the transaction, and the SDK rejects it with the handle's
 first reason for closing, which is `close()` and not `displaced`. Two clients that competed for a slot without faults reproduced it in 9 of
 300 opens, never while waiting, and the counter equalled the 283 commits. The refusal is true, but its code does not name the displacement.
+
+## Standbys, payments, changing keys and programs
+
+These runs used a debug build from shortly after `2dd2263`, with `--matches 100 --tables 24`, at a load average of 50 to 80.
+Seed 23 ran before the eight new checks existed.
+
+| Seed | Seconds | Faults | Committed on executors | Protected delegations that a fault hit | Keys added; released | Calls | Longest lock (P4) | Result |
+|---|---|---|---|---|---|---|---|---|
+| 23 | 150 | 22 | 21,638 | | | | 7.2 s | Passed |
+| 3 | 200 | 32 | 31,175 | 138 | 622; 382 | 11,314 | 6.8 s | **Two handles did not follow a failover**; `P1 replay` was wrong |
+
+- **The defect.** A standby restarted at the same address, was attached again under its new lease, and took over from a primary that was cut
+  from the ledger. The owner's handle then failed with `unauthorized`, and the player's calls waited for 37 s, until the match was abandoned.
+  Nothing was lost or applied twice, so no check failed: only the summary's count of refused calls showed it. `handle continuity` now checks that.
+  Short scripts with the same faults did not reproduce it.
+- **The error in the check.** `P1 replay` required a replay from a handle that had revoked its delegation while the executor was cut from the
+  ledger. The SDK's manual says that it reports the rollback instead. The check now exempts a revoke between that delegation's start and the result.
+- `P5 healthy reverts` is stricter: a cut from the clients used to excuse the revert of an automatic revoke.
