@@ -26,7 +26,7 @@ impl NodeIdentity {
         }
     }
 
-    pub(crate) fn to_server_name(self) -> ServerName<'static> {
+    pub fn to_server_name(self) -> ServerName<'static> {
         self.to_dns_name().try_into().expect("the name has only letters, digits and hyphens")
     }
 
@@ -36,7 +36,7 @@ impl NodeIdentity {
     }
 }
 
-pub(crate) fn check_certificate_name(
+pub fn check_certificate_name(
     certificate: &CertificateDer<'_>,
     name: &ServerName<'_>,
 ) -> io::Result<()> {

@@ -18,7 +18,7 @@ pub mod websocket;
 pub use connector::*;
 pub use frame::*;
 pub use handshake::*;
-pub use identity::{IDENTITY_DOMAIN, NodeIdentity};
+pub use identity::{IDENTITY_DOMAIN, NodeIdentity, check_certificate_name};
 pub use limiter::*;
 pub use listener::*;
 pub use public_certificate::PublicTlsFiles;

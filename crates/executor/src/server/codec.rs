@@ -60,6 +60,13 @@ impl Codec {
         Self { tls: tls.map(Box::new), framing, input: Vec::new() }
     }
 
+    /// Checks that the peer's certificate also names `host`, if TLS is on.
+    pub fn check_peer_host(&self, host: &ServerName<'_>) -> io::Result<()> {
+        let Some(session) = &self.tls else { return Ok(()) };
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        leasehold_net::check_certificate_name(certificate.ok_or(io::ErrorKind::InvalidData)?, host)
+    }
+
     pub fn has_partial_payload(&self) -> bool {
         !self.input.is_empty()
             || matches!(&self.framing, Framing::WebSocket(decoder) if decoder.has_partial_message())

@@ -9,7 +9,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use leasehold_net::rustls::ClientConfig;
-use leasehold_net::{configure_socket, parse_server_name};
+use leasehold_net::rustls::pki_types::ServerName;
+use leasehold_net::{NodeIdentity, configure_socket, parse_server_name};
 use leasehold_protocol::wire::Hello;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -28,6 +29,8 @@ const FIRST_TOKEN: usize = usize::MAX / 2;
 struct Connection {
     socket: TcpStream,
     codec: Codec,
+    host: ServerName<'static>,
+    /// Set once the peer has also proved to be `host`. Until then its other payloads are ignored.
     has_hello: bool,
     /// Output that the socket did not accept. A writable event will follow.
     unsent: Vec<u8>,
@@ -107,12 +110,15 @@ impl Streams {
             configure_socket(&socket)?;
             let token = Token(FIRST_TOKEN + id as usize);
             registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-            let mut codec = Codec::for_client(self.tls.as_ref(), parse_server_name(&address)?)?;
+            // For its host's name, the standby may serve a certificate that only clients trust.
+            let (name, host) =
+                (NodeIdentity::Executor.to_server_name(), parse_server_name(&address)?);
+            let mut codec = Codec::for_client(self.tls.as_ref(), name)?;
             // A client's nonce challenges nothing.
             let (hello, mut unsent) =
                 (Hello { chain_id: context.chain_id, nonce: [0; 16] }, Vec::new());
             codec.encode_payload(&mut unsent, |payload| payload.extend(hello.encode()));
-            let connection = Connection { socket, codec, has_hello: false, unsent };
+            let connection = Connection { socket, codec, host, has_hello: false, unsent };
             self.streams.insert(id, Stream::Connected(Box::new(connection)));
             Ok(())
         });
@@ -150,18 +156,22 @@ impl Connection {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 result => result?,
             };
+            let mut is_hello_new = false;
             let handle_payload = |payload: &[u8]| {
                 if self.has_hello {
                     engine.handle_stream_payload(id, payload, *now);
-                } else {
+                } else if !std::mem::replace(&mut is_hello_new, true) {
                     Hello::decode(payload, *chain_id)?;
-                    self.has_hello = true;
-                    engine.handle_stream_connected(id, *now);
                 }
                 Ok(())
             };
             (self.codec.decode_payloads(&read_buffer[..length], &mut self.unsent, handle_payload))
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+            if is_hello_new {
+                self.codec.check_peer_host(&self.host)?;
+                self.has_hello = true;
+                engine.handle_stream_connected(id, *now);
+            }
             if length < read_buffer.len() && !is_closing {
                 return Ok(());
             }
