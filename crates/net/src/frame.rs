@@ -45,6 +45,14 @@ impl FrameBudget {
     }
 }
 
+/// A frame that arrives at this rate never times out. A slower drip would only hold its buffer.
+pub const MIN_FRAME_BYTES_PER_S: u32 = 4096;
+
+/// Returns the time that `byte_count` more bytes add to an incomplete frame's deadline.
+pub fn compute_frame_extension(byte_count: usize) -> Duration {
+    Duration::from_millis(byte_count as u64 * 1000 / u64::from(MIN_FRAME_BYTES_PER_S))
+}
+
 #[derive(Debug)]
 pub struct FrameReader<R> {
     input: R,
@@ -70,7 +78,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
-    /// Limits the time from a frame's first byte to its last. An idle connection never times out.
+    /// Limits the time by which a frame may fall behind `MIN_FRAME_BYTES_PER_S`. An idle connection never times out.
     pub fn set_frame_timeout(&mut self, frame_timeout: Option<Duration>) {
         self.frame_timeout = frame_timeout;
     }
@@ -108,6 +116,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                     )??
                 }
             };
+            if let (Some(deadline), Some(timeout)) = (&mut self.deadline, self.frame_timeout) {
+                *deadline =
+                    (*deadline + compute_frame_extension(byte_count)).min(Instant::now() + timeout);
+            }
             if byte_count == 0 && self.buffer.is_empty() {
                 return Ok(None);
             } else if byte_count == 0 {

@@ -109,3 +109,23 @@ async fn completes_concurrent_frames_that_together_exceed_the_budget() {
     }
     assert_eq!(timeout(FRAME_TIMEOUT, readers.join_all()).await.unwrap(), [MAX_FRAME_BYTES; 20]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_frame_outlasts_its_timeout_only_at_the_minimum_rate() {
+    use tokio::io::AsyncWriteExt;
+    const FRAME_BYTES: usize = 100 * leasehold_net::MIN_FRAME_BYTES_PER_S as usize;
+    for (piece_count, is_expected) in [(100, true), (200, false)] {
+        let (mut sender, receiver) = tokio::io::duplex(FRAME_BYTES);
+        let mut reader = FrameReader::new(receiver, FRAME_BYTES);
+        reader.set_frame_timeout(Some(leasehold_net::FRAME_TIMEOUT));
+        tokio::spawn(async move {
+            sender.write_u32_le(FRAME_BYTES as u32).await?;
+            for _ in 0..piece_count {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                sender.write_all(&vec![0; FRAME_BYTES / piece_count]).await?;
+            }
+            std::io::Result::Ok(())
+        });
+        assert_eq!(reader.read_frame().await.is_ok(), is_expected, "{piece_count} pieces");
+    }
+}

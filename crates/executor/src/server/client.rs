@@ -4,7 +4,10 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::time::Duration;
 
-use leasehold_net::{ConnectionPermit, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT};
+use leasehold_net::{
+    ConnectionPermit, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT, MIN_FRAME_BYTES_PER_S,
+    compute_frame_extension,
+};
 use leasehold_os::read_clock;
 use leasehold_protocol::wire::{ExecutorResponse, Hello, append_value};
 use leasehold_protocol::{ChainId, Error, Time};
@@ -14,8 +17,6 @@ use super::codec::Codec;
 use super::congestion::CongestionMeter;
 use crate::engine::{ConnectionId, Engine};
 
-/// A frame that arrives at this rate never times out. A slower drip would only hold its buffer.
-const MIN_FRAME_BYTES_PER_S: u32 = 1024;
 /// How long a disconnected client may take to read its last messages.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Above this much unsent output, nothing is read. Otherwise pings could grow it without bound.
@@ -165,7 +166,7 @@ impl Client {
             } else if has_progress || self.deadline == Time::MAX {
                 self.deadline = *now + FRAME_TIMEOUT;
             } else {
-                let extension = Duration::from_secs(length as u64) / MIN_FRAME_BYTES_PER_S;
+                let extension = compute_frame_extension(length);
                 self.deadline = (self.deadline + extension).min(*now + FRAME_TIMEOUT);
             }
         }

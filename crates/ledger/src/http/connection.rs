@@ -14,12 +14,12 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Body as _;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use leasehold_net::{FRAME_TIMEOUT, Stream};
+use leasehold_net::{FRAME_TIMEOUT, Stream, compute_frame_extension};
 use leasehold_protocol::limits::MAX_TRANSACTION_BYTES;
 use leasehold_protocol::{Error, check_limit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_util::sync::PollSemaphore;
 use tower::Layer;
 
@@ -152,7 +152,12 @@ impl AsyncRead for LimitedStream {
         }
         let previous_length = buffer.filled().len();
         ready!(Pin::new(stream).poll_read(context, buffer))?;
-        input.byte_count += buffer.filled().len() - previous_length;
+        let byte_count = buffer.filled().len() - previous_length;
+        input.byte_count += byte_count;
+        if let Some(timer) = &mut input.deadline {
+            let deadline = timer.deadline() + compute_frame_extension(byte_count);
+            timer.as_mut().reset(deadline.min(Instant::now() + FRAME_TIMEOUT));
+        }
         Poll::Ready(Ok(()))
     }
 }

@@ -8,10 +8,10 @@ use axum::extract::{Request, State};
 use bytes::{Buf, Bytes, BytesMut};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use leasehold_net::FRAME_TIMEOUT;
 use leasehold_net::websocket::{
     Decoded, MAX_PIECE_BYTES, MessageDecoder, append_close_frame, append_message_header,
 };
+use leasehold_net::{FRAME_TIMEOUT, compute_frame_extension};
 use leasehold_protocol::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
@@ -99,7 +99,12 @@ impl Socket {
         }
         self.stream.flush().await?;
         self.input.reserve(READ_BUFFER_BYTES - self.input.len());
-        self.stream.read_buf(&mut self.input).await
+        let byte_count = self.stream.read_buf(&mut self.input).await?;
+        if let Some(deadline) = &mut self.deadline {
+            *deadline = (*deadline + compute_frame_extension(byte_count))
+                .min(Instant::now() + FRAME_TIMEOUT);
+        }
+        Ok(byte_count)
     }
 
     /// Sends the pending control frames, and then the frame of `payload` unless that is empty.
