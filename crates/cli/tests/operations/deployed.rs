@@ -94,12 +94,16 @@ impl Deployment {
         Ok(())
     }
 
-    fn start_executor(&mut self) -> Result<()> {
+    fn load_executor_config(&self) -> Result<ExecutorConfig> {
         let mut config = ExecutorConfig::load(&self.get_node_file("games", "node.toml"))?;
         let host = format!("{}.6", self.network).parse()?;
         config.listen.set_ip(host);
         config.http_listen.set_ip(host);
-        self.start_node("executor", "games", &config)
+        Ok(config)
+    }
+
+    fn start_executor(&mut self) -> Result<()> {
+        self.start_node("executor", "games", &self.load_executor_config()?)
     }
 
     fn kill_nodes(&mut self) {
@@ -200,6 +204,15 @@ async fn serves_and_reloads_the_operators_certificates_on_every_client_port() ->
     // The executor trusts only the deployment's authority, and the profile both.
     wait_until(|| run_leasehold(&path, &format!("delegate item/a --name a {SHOP}")).is_ok());
     deployment.run_command(&format!("apply 1 --put item/a=1 --wait committed {SHOP}"));
+
+    // So does a primary, on its connection to a standby.
+    let standby = deployment.load_executor_config()?.derive_instance(2.try_into()?)?;
+    deployment.start_node("executor", "games-2", &standby)?;
+    deployment.run_command(&format!("delegate item/b --name b --standby {SHOP}"));
+    wait_until(|| {
+        let output = deployment.run_command(&format!("delegation 2 --json {SHOP}"));
+        serde_json::from_str::<serde_json::Value>(&output).unwrap()["standby"].is_string()
+    });
 
     install_certificates(&second);
     wait_for_issuer("second").await;
