@@ -223,7 +223,22 @@ Seed 23 ran before the eight new checks existed.
 - **The defect.** A standby restarted at the same address, was attached again under its new lease, and took over from a primary that was cut
   from the ledger. The owner's handle then failed with `unauthorized`, and the player's calls waited for 37 s, until the match was abandoned.
   Nothing was lost or applied twice, so no check failed: only the summary's count of refused calls showed it. `handle continuity` now checks that.
-  Short scripts with the same faults did not reproduce it.
+  It needs a client that has asked the standby's earlier lease about a promotion. With two executors under traffic: pause both for 600 ms,
+  continue the primary, kill and restart the standby, wait 5 s, and cut the primary from the ledger. That broke 32 of 32 handles, and none
+  without the pause. `dd128ee` and `7dc0376` fix it: on `2cd484d` the same steps broke none of 32.
 - **The error in the check.** `P1 replay` required a replay from a handle that had revoked its delegation while the executor was cut from the
   ledger. The SDK's manual says that it reports the rollback instead. The check now exempts a revoke between that delegation's start and the result.
 - `P5 healthy reverts` is stricter: a cut from the clients used to excuse the revert of an automatic revoke.
+
+## On `2cd484d`
+
+A release build. Each seed ran once for 300 s, the two concurrently, and passed all 31 checks. Seed 3 had `--matches 100 --tables 24`, and so the
+cuts between executors. Seed 1 had the defaults, and 800 writes in its median block. The check was not run at 40,000 matches.
+
+| Seed | Median matches | Faults | Committed on executors | Protected delegations that a fault hit | Reassigned | Keys added; released | Listings with held credits | Calls | Forbidden requests refused | Impaired routes | Longest lock (P4) |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3 | 133 | 51 | 50,030 | 193 | 43 | 910; 545 | 510 | 16,744 | 2,119 | 38 | 7.6 s |
+| 1 | 5,089 | 41 | 87,888 | 238 | 30 | 1,812; 1,120 | 879 | 30,472 | 3,860 | 27 | 8.5 s |
+
+"Keys added; released" counts players who joined and left, with several keys each. The cuts between executors alone hit only standbys; the cuts from
+both the executors and the ledger hit 8 primaries. Each new check is shown to fail on an altered history, and none was run against an injected bug.
