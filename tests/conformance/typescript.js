@@ -33,6 +33,8 @@ function addHandle(name, game) {
   const emitter = new EventEmitter();
   handles.set(name, { game, events: on(emitter, "event") });
   game.addListener((event) => emitter.emit("event", event));
+  // The other SDKs queue the events that precede the handle. Here they show in its properties.
+  if (game.standby !== null) emitter.emit("event", { type: "standby", standby: game.standby });
   return [game.number];
 }
 

@@ -33,6 +33,11 @@ export class Delegation {
     return this.#handle.connectionState;
   }
 
+  /** The attached standby. One may be attached before a listener can be added. */
+  get standby(): string | null {
+    return this.#handle.standby;
+  }
+
   /** Resolves to the reason once the handle has closed and every transaction has its outcome. */
   get closed(): Promise<Error> {
     return this.#handle.closed.promise;

@@ -32,6 +32,7 @@ type Notice =
   | { type: "started"; assignment: Assignment }
   | { type: "opened" | "rolled_back" | "state_replaced"; state: StateFields }
   | { type: "connection"; connectionState: ConnectionState }
+  | { type: "standby"; standby: string | null }
   | ({ type: "update"; writer: number | null } & Changes)
   | { type: "replied"; number: number; value: Uint8Array }
   | { type: "replayed"; first: number; last: number; delegation: number }
@@ -55,6 +56,7 @@ export class Handle implements HandleListener {
   assignment!: Assignment;
   state!: State;
   connectionState: ConnectionState = "connected";
+  standby: string | null = null;
   /** By transaction number, in increasing order. */
   readonly #pending = new Map<number, PendingTransaction>();
 
@@ -118,6 +120,10 @@ export class Handle implements HandleListener {
         break;
       case "connection":
         this.connectionState = notice.connectionState;
+        this.#emitEvent(notice);
+        break;
+      case "standby":
+        this.standby = notice.standby;
         this.#emitEvent(notice);
         break;
       case "update": {
