@@ -22,6 +22,21 @@ of those mechanisms are measured by removing them, not against this tag.
 
 ## Two comparisons with the result
 
-`docs/performance.md` has the alternating runs on `c84b94f`, where 8 of 9 passed. The series before it, on the code of `89e2020` and a quieter host,
+[The runs of `a4b9bbc`](runs-of-a4b9bbc.md) have the alternating runs on `c84b94f`, where 8 of 9 passed. The series before it, on the code of `89e2020` and a quieter host,
 passed 9 of 9 with the same commit lags, a p99 ack of 1.3 to 2.1 ms and a p99 read of 5.0 to 8.5 ms. The acks of the quiet runs are about 0.4 ms
 higher now, because an idle generator reads its sockets only at its pulse.
+
+## `a4b9bbc` and `17d7c22`, alternately
+
+Three runs each, with a warm-up of 32 s and a window of 20 s, and `one-core` on two executor cores. `17d7c22` has the shared SDK core, and also byte limits, standbys, changing
+keys, models and programs, so the difference is not attributed to one of them. The aim was 5%, which the executor's CPU time misses.
+
+| | p99 lag, s | p99 ack, ms | p99 read, ms | Executor cores | Passed |
+|---|---|---|---|---|---|
+| `peak-hot`, `a4b9bbc` | 3.35, 3.29, 3.30 | 2.87, 1.98, 2.20 | 25.6, 7.6, 8.0 | 2.81, 2.84, 2.83 | 2 of 3 |
+| `peak-hot`, `17d7c22` | 3.29, 3.31, 3.29 | 1.91, 5.57, 2.02 | 7.6, 12.0, 7.4 | 3.04, 2.99, 2.99 | 2 of 3 |
+| `one-core`, `a4b9bbc` | 3.29, 3.31, 3.31 | 1.98, 2.08, 2.13 | 7.3, 7.6, 7.8 | 0.61, 0.66, 0.71 | 3 of 3 |
+| `one-core`, `17d7c22` | 3.33, 3.31, 3.31 | 2.22, 2.14, 2.19 | 7.9, 7.6, 7.8 | 0.72, 0.73, 0.72 | 3 of 3 |
+
+Each failed run was on a contended host: its virtual CPUs waited 25 and 43 s, against 1 to 13 s in the others. In the engine alone, a transaction of 50 updates
+takes 1.03 to 1.05 times as long as before, one of a single update 1.12 to 1.28 times, and a guarded one half.

@@ -152,3 +152,17 @@ the leader, although four followers answered it. The check missed this too, beca
 fault now also has `max_writable_s = 15`, which both runs would have failed.
 
 With the limit on `lease_ttl_blocks` lifted and a lease of 22 s, `quick` now fails with `late_revert` at 22.2 s.
+
+## After standbys, changing keys and programs
+
+On `2cd484d`, each run on its own 8-core machine. The seven 5,000-match files named above passed once each. `random-standbys` passed with seeds 7 to 10, with
+at most 8.4 s until writable.
+
+Seed 11 was **invalid**: the host withheld 28% of the machine's CPU time, and the generator fell 123 s behind. It reported 3 `second_writer` violations
+and 2,341 healthy reverts. The ledger's own data refutes the violations: the three successors ran from height 1,007 to 1,083, and the writes are
+at 1,143 and 1,144. The starved generator received the writes' receipts before the successors' starts, and `handle_successor` takes any later
+change for one before the resume. That rule is not corrected yet. Reverts are attributed by the time at which the generator sees them, and each lease that ended
+after the generator fell behind did so during a fault of an executor.
+
+`random` with seeds 2 and 3 ended after about 18 and 15 of its 30 minutes, because five ledger nodes shared one 8 GiB disk, which was an error of the
+set-up. So no run of `random` is complete on this code.
