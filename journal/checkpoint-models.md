@@ -81,6 +81,9 @@ decode within the 80 ms for which a commit waits for followers. Reads then waite
 Such a block now decodes on up to eight threads with long time slices, and a commit waits up to 160 ms. Raising that limit showed that
 the wait had always ended at the next heartbeat, because the follower's repeated acknowledgement released the held one.
 
+Afterwards `trace-json` passed, with a p99 read of 11 ms instead of 97. `trace-struct` had a p99 lag of 1.37 s and a p99 read of 26 ms, in a run that was
+invalid because the generator was scheduled late. It committed 58,900 checkpoints a second with 6.3 MB/s.
+
 ## Whose model
 
 | Option | Against it |
