@@ -6,12 +6,12 @@ use leasehold_protocol::{
     Time, TransactionId,
 };
 
-use super::checkpointer::{Checkpointer, CommitContext};
-use super::delegations::DelegationIndex;
-use super::feed::{Feed, FeedItem};
-use super::loader::Loaded;
-use super::schedule::Urgency;
+use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
+use super::ledger::feed::{Feed, FeedItem};
+use super::ledger::loader::Loaded;
 use super::standby::Standby;
+use super::state::delegations::DelegationIndex;
+use super::state::schedule::Urgency;
 use super::unreachable::sign_revoke;
 use super::{Engine, LedgerAction};
 

@@ -6,8 +6,8 @@ use leasehold_protocol::{
     DelegationNumber, Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time,
 };
 
-use super::delegations::DelegationIndex;
 use super::standby::{Standby, StandbyContext};
+use super::state::delegations::DelegationIndex;
 use super::{ConnectionId, Engine, StreamAction, StreamId};
 
 impl Engine {

@@ -15,41 +15,17 @@
 //! | `Delegations` | Each delegation's machine and committed state, the schedule and the capacity |
 //! | `Feed`, `Voters` | Received blocks; the links to the ledger |
 
-mod authorization;
-mod capacity;
-mod channel_output;
-mod channels;
-mod checkpointer;
-mod commits;
-mod committed;
-mod connection;
-mod connections;
-mod delegation;
-mod delegations;
+mod checkpoints;
+mod clients;
 mod events;
 mod failover;
-mod feed;
-mod flow_window;
-mod gate;
-mod lease;
-mod loader;
-mod lookahead;
-mod message_queue;
-mod modeler;
-mod opening;
-mod packer;
+mod ledger;
 mod programs;
-mod rate_limit;
-mod registration;
-mod schedule;
+mod requests;
 mod standby;
+mod state;
 mod status;
-mod tokens;
-mod turn;
 mod unreachable;
-mod uplink;
-mod upload;
-mod voters;
 
 use std::time::Duration;
 
@@ -58,22 +34,22 @@ use leasehold_machine::Transition;
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest};
 use leasehold_protocol::{ChainId, Error, LeaseId, NodeIndex, SigningKey, Time};
 
-use self::channels::Channels;
-use self::checkpointer::Checkpointer;
-pub use self::connection::ConnectionId;
-use self::delegations::Delegations;
-use self::feed::Feed;
-use self::lease::LeaseKeeper;
-pub use self::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
+use self::checkpoints::checkpointer::Checkpointer;
+pub use self::checkpoints::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
+use self::clients::channels::Channels;
+pub use self::clients::connection::ConnectionId;
+use self::ledger::feed::Feed;
+use self::ledger::lease::LeaseKeeper;
+use self::ledger::voters::Voters;
 pub use self::programs::{Compilation, CompilationJob};
 use self::programs::{Programs, TickContext};
+pub use self::requests::turn::MAX_QUEUE_DELAY;
+use self::requests::turn::Turn;
 use self::standby::Standby;
 pub use self::standby::{StreamAction, StreamId};
+use self::state::delegations::Delegations;
 pub use self::status::{Counters, EngineStatus};
-pub use self::turn::MAX_QUEUE_DELAY;
-use self::turn::Turn;
 use self::unreachable::UnreachableReports;
-use self::voters::Voters;
 
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
@@ -270,7 +246,7 @@ impl Engine {
             now,
             lease: self.lease.get_id(),
             height: self.feed.get_height(),
-            refusal: turn::find_refusal(
+            refusal: requests::turn::find_refusal(
                 self.lease.is_suspended(now),
                 queue_delay.unwrap_or_default(),
             ),
@@ -290,7 +266,7 @@ impl Engine {
     /// To be called before reading from each of `ids`.
     pub fn prefetch_connections(&self, ids: impl Iterator<Item = ConnectionId> + Clone) {
         let connections = ids.map(|id| &self.channels.connections[id]);
-        lookahead::prefetch_connections(connections, &self.delegations);
+        requests::lookahead::prefetch_connections(connections, &self.delegations);
     }
 
     /// Returns a connection on which a client waits for a response.

@@ -11,9 +11,9 @@ use leasehold_protocol::{
 };
 
 use super::EngineConfig;
-use super::channels::Channels;
-use super::delegations::Delegations;
-use super::schedule::Urgency;
+use super::clients::channels::Channels;
+use super::state::delegations::Delegations;
+use super::state::schedule::Urgency;
 
 /// A revoke that the feed has not shown after this many blocks is void, and is decided again.
 const REVOKE_VALIDITY_BLOCKS: u64 = 4;

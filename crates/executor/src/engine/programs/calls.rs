@@ -9,7 +9,7 @@ use leasehold_runtime::Cause;
 
 use super::Programs;
 use super::shares::{CALL_BURST, MATCH_PERMILLE};
-use crate::engine::turn::{Turn, admit_submission};
+use crate::engine::requests::turn::{Turn, admit_submission};
 
 /// A call that takes longer is slow, and the next ones are expected to be for `SLOW_PERIOD`.
 const SLOW_CALL: Duration = Duration::from_micros(200);

@@ -26,9 +26,9 @@ use self::shares::{Bucket, Shares};
 pub(super) use self::timers::TickContext;
 use self::timers::Timer;
 use super::Counters;
-use super::delegation::Delegation;
-use super::delegations::{DelegationIndex, Delegations};
-use super::schedule::Urgency;
+use super::state::delegation::Delegation;
+use super::state::delegations::{DelegationIndex, Delegations};
+use super::state::schedule::Urgency;
 
 /// A call is charged its duration, but no more than these explain: the thread may be preempted.
 const MAX_FIXED_NANOS: u64 = 20_000;

@@ -11,7 +11,7 @@ use leasehold_protocol::{Consistency, Error, Height, PrincipalId, ProgramHash, Q
 use leasehold_runtime::Program;
 use slab::Slab;
 
-use crate::engine::voters::Voters;
+use crate::engine::ledger::voters::Voters;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// Programs without a match are kept for the next one, and for a standby's promotion.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use leasehold_protocol::{DelegationNumber, Error, PrincipalId, Time};
 
-use crate::engine::delegations::DelegationIndex;
+use crate::engine::state::delegations::DelegationIndex;
 
 /// The rest of the core is for sockets, checkpoints, and delegations without a program.
 const PROGRAM_PERMILLE: u32 = 800;

@@ -13,9 +13,9 @@ use leasehold_runtime::Cause;
 
 use super::{Programs, abandon_match};
 use crate::engine::Counters;
-use crate::engine::channels::Channels;
-use crate::engine::delegations::{DelegationIndex, Delegations};
-use crate::engine::lookahead::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
+use crate::engine::clients::channels::Channels;
+use crate::engine::requests::lookahead::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
+use crate::engine::state::delegations::{DelegationIndex, Delegations};
 
 /// The work of one call to `run_ticks`, for which clients wait.
 const SLICE: Duration = Duration::from_micros(200);

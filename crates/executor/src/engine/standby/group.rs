@@ -8,10 +8,10 @@ use leasehold_protocol::{GroupAction, GroupChange, GroupEpoch, GroupInfo, LeaseI
 use slab::Slab;
 
 use super::{SETUP_TIMEOUT_TICKS, StandbyContext, StreamId, TIMEOUT_TICKS};
-use crate::engine::channels::Channels;
-use crate::engine::delegation::{Delegation, MemberState};
-use crate::engine::delegations::DelegationIndex;
-use crate::engine::gate::{Gate, GateIndex, Membership};
+use crate::engine::clients::channels::Channels;
+use crate::engine::clients::gate::{Gate, GateIndex, Membership};
+use crate::engine::state::delegation::{Delegation, MemberState};
+use crate::engine::state::delegations::DelegationIndex;
 
 /// Copying waits while this much of the stream is unacknowledged. It fills 1 Gbit/s at a round
 /// trip of 4 ms, and delays the live entries by 40 ms at 100 Mbit/s.

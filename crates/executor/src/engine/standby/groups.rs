@@ -9,9 +9,9 @@ use rustc_hash::FxHashMap;
 use super::StandbyContext;
 use super::candidates::Candidates;
 use super::group::Group;
-use crate::engine::channels::Channels;
-use crate::engine::delegations::DelegationIndex;
-use crate::engine::gate::Membership;
+use crate::engine::clients::channels::Channels;
+use crate::engine::clients::gate::Membership;
+use crate::engine::state::delegations::DelegationIndex;
 
 /// Never reused by one engine.
 pub type StreamId = u64;

@@ -21,10 +21,10 @@ use leasehold_protocol::{
 use self::groups::Groups;
 pub use self::groups::{StreamAction, StreamId};
 use self::replicas::Replicas;
-use super::channels::Channels;
-use super::delegations::Delegations;
+use super::clients::channels::Channels;
+use super::ledger::voters::Voters;
 use super::programs::Programs;
-use super::voters::Voters;
+use super::state::delegations::Delegations;
 use super::{Counters, EngineConfig};
 
 /// Every timeout of a stream counts ticks. A tick that is late counts once, and the driver reads

@@ -10,8 +10,10 @@ use leasehold_protocol::{
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::engine::delegation::MemberState;
-use crate::engine::lookahead::{BATCH_LENGTH, prefetch_written_buffers, prefetch_written_pages};
+use crate::engine::requests::lookahead::{
+    BATCH_LENGTH, prefetch_written_buffers, prefetch_written_pages,
+};
+use crate::engine::state::delegation::MemberState;
 
 /// Above any member's state, and any write set: a transfer of 6 bytes becomes two patches.
 const MAX_RECORD_BYTES: usize = 4 * 1024 * 1024;

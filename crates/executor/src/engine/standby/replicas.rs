@@ -13,7 +13,7 @@ use super::groups::Groups;
 use super::replica::Replica;
 use super::{SETUP_TIMEOUT_TICKS, StandbyContext, TIMEOUT_TICKS};
 use crate::engine::ConnectionId;
-use crate::engine::delegation::MemberState;
+use crate::engine::state::delegation::MemberState;
 
 /// Anyone can send `OpenStream`, and each one costs the ledger a query.
 const MAX_PENDING_STREAMS: usize = 256;

@@ -1,0 +1,422 @@
+//! Reports demand, and spends credits and renewals on commits.
+
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
+use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::{
+    Body, Commit, Credit, DelegationNumber, Ending, Height, LeaseId, SizeClass, Time, Transaction,
+};
+
+use super::commits::{Commits, SentCheckpoint, SentCommit};
+use super::modeler::{Modeler, PUBLICATION_VALIDITY_BLOCKS};
+use super::packer::{CheckpointSize, Packer, count_minimum_writes};
+use crate::engine::clients::gate::{Gate, Gates};
+use crate::engine::ledger::lease::Renewal;
+use crate::engine::ledger::voters::Voters;
+use crate::engine::state::delegations::{DelegationIndex, Delegations};
+use crate::engine::state::schedule::{Candidate, Schedule};
+use crate::engine::{Counters, EngineConfig};
+
+/// A commit stays valid for this many blocks after the one that it is meant for.
+const VALIDITY_BLOCKS: u64 = 3;
+/// The record bytes that one call encodes, which take about 0.1 ms.
+const SLICE_BYTES: usize = 48 * 1024;
+/// What a checkpoint counts toward a slice, besides its record bytes.
+const CHECKPOINT_BYTES: usize = 512;
+/// A record's byte counts this many times if a model encodes it.
+const MODELED_WORK_FACTOR: usize = 4;
+/// A step ends after this many encoded checkpoints did not fit.
+const MAX_OVERSIZED_CHECKPOINTS: u32 = 8;
+/// Covers scheduling delays between the planned start and the leader's receipt.
+const START_MARGIN: Duration = Duration::from_millis(10);
+/// A missed deadline can leave part of a block unused, and an early start only adds itself to
+/// the commit lag. So the margin grows by a step with each miss, and halves in about 90 blocks.
+const MARGIN_STEP: Duration = Duration::from_millis(20);
+const MARGIN_DECAY_BLOCKS: u32 = 128;
+/// Separates reports of urgent work, each of which scans the schedule.
+const DEMAND_PERIOD: Duration = Duration::from_millis(40);
+
+/// What the checkpointer borrows from the engine for one call.
+pub(in crate::engine) struct CommitContext<'a> {
+    pub now: Time,
+    pub lease: LeaseId,
+    /// The last block that the executor has processed.
+    pub height: Height,
+    pub is_draining: bool,
+    pub config: &'a EngineConfig,
+    pub gates: &'a Gates,
+    pub voters: &'a mut Voters,
+    pub delegations: &'a mut Delegations,
+    pub counters: &'a mut Counters,
+}
+
+impl CommitContext<'_> {
+    /// Returns the credit that the link can carry. More would be lost to the other executors.
+    fn count_uplink_writes(&self, min_write_count: u32) -> u32 {
+        let max_write_bytes = self.delegations.get_budget().max_write_bytes as usize;
+        match self.voters.uplink.get_block_bytes() {
+            None => u32::MAX,
+            Some(0) => 0,
+            Some(byte_count) => min_write_count.max(byte_count.div_ceil(max_write_bytes) as u32),
+        }
+    }
+}
+
+/// A plan spends its writes in these steps, each in order of urgency and age.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    /// Small checkpoints, without the writes that were granted for large ones.
+    Small,
+    Large,
+    /// Small checkpoints again, with whatever is left.
+    Remainder,
+}
+
+/// The spending of one credit or of one renewal.
+struct Plan {
+    target_height: Height,
+    is_renewal: bool,
+    /// The writes that no sealed commit has used.
+    write_count: u32,
+    large_write_count: u32,
+    start_at: Time,
+    step: Step,
+    /// Set by the first slice of each step.
+    candidates: Option<BinaryHeap<Candidate>>,
+    /// Whether the first step passed over a large checkpoint.
+    has_large_candidates: bool,
+    started_at: Time,
+    spent_write_count: u32,
+    oversized_count: u32,
+    packer: Packer,
+}
+
+impl Plan {
+    fn new(target_height: Height, write_count: u32, start_at: Time) -> Self {
+        Self {
+            target_height,
+            is_renewal: false,
+            write_count,
+            large_write_count: 0,
+            start_at,
+            step: Step::Small,
+            candidates: None,
+            has_large_candidates: false,
+            started_at: start_at,
+            spent_write_count: 0,
+            oversized_count: 0,
+            packer: Packer::default(),
+        }
+    }
+
+    fn get_step_writes(&self) -> u32 {
+        let is_reserving = self.step == Step::Small && self.has_large_candidates;
+        self.write_count.saturating_sub(if is_reserving { self.large_write_count } else { 0 })
+    }
+
+    fn list_candidates(&mut self, schedule: &Schedule, now: Time) -> BinaryHeap<Candidate> {
+        let class = if self.step == Step::Large { SizeClass::Large } else { SizeClass::Small };
+        let is_selected = |candidate: &Candidate| {
+            self.has_large_candidates |= candidate.get_size_class() == SizeClass::Large;
+            candidate.get_size_class() == class
+        };
+        schedule.iterate_candidates(now).filter(is_selected).collect()
+    }
+
+    /// Returns false if the plan has ended.
+    fn start_next_step(&mut self) -> bool {
+        self.oversized_count = 0;
+        self.step = match self.step {
+            Step::Small if self.has_large_candidates => Step::Large,
+            Step::Large => Step::Remainder,
+            Step::Small | Step::Remainder => return false,
+        };
+        self.write_count > 0
+    }
+}
+
+#[derive(Default)]
+pub(in crate::engine) struct Checkpointer {
+    pub commits: Commits,
+    plan: Option<Plan>,
+    pub modeler: Modeler,
+    /// The elapsed time per write of recent plans, transactions in between included.
+    time_per_write: Option<Duration>,
+    /// Is added to `START_MARGIN`.
+    extra_margin: Duration,
+    next_demand_at: Time,
+    /// The sum over the backlogs of the last report.
+    min_write_count: u32,
+    commit_count: u64,
+}
+
+impl Checkpointer {
+    pub fn get_deadline(&self, delegations: &Delegations) -> Time {
+        let is_stale = delegations.schedule.is_demand_stale();
+        let demand_at = if is_stale { self.next_demand_at } else { Time::MAX };
+        self.plan.as_ref().map_or(Time::MAX, |plan| plan.start_at).min(demand_at)
+    }
+
+    pub fn has_plan(&self) -> bool {
+        self.plan.is_some()
+    }
+
+    pub fn run_due_work(&mut self, context: &mut CommitContext<'_>) {
+        context.delegations.schedule.measure_commit_lag(context.now);
+        if context.delegations.schedule.is_demand_stale() && context.now >= self.next_demand_at {
+            self.report_demand(context);
+        }
+        if let Some(mut plan) = self.plan.take_if(|plan| context.now >= plan.start_at) {
+            // A late plan continues until the next credit: its commits go into the next block.
+            if self.run_slice(context, &mut plan) {
+                self.plan = Some(plan);
+            } else {
+                self.finish_plan(context, plan);
+            }
+        }
+    }
+
+    /// Returns whether any checkpoint is due.
+    pub fn report_demand(&mut self, context: &mut CommitContext<'_>) -> bool {
+        self.next_demand_at = context.now + DEMAND_PERIOD;
+        let budget = context.delegations.get_budget();
+        let mut demand = context.delegations.schedule.compute_demand(context.now, |milliwrites| {
+            count_minimum_writes(&budget, milliwrites).min(budget.get_max_transaction_writes())
+        });
+        demand.height = context.height;
+        self.min_write_count = 0;
+        for backlog in [&mut demand.backlogs.small, &mut demand.backlogs.large] {
+            backlog.limit_writes(context.count_uplink_writes(backlog.min_write_count));
+            self.min_write_count += backlog.min_write_count;
+        }
+        context.voters.send_to_leader(LedgerRequest::Demand(demand));
+        self.min_write_count > 0
+    }
+
+    pub fn accept_credit(&mut self, context: &mut CommitContext<'_>, credit: Credit) {
+        if credit.height <= context.height {
+            return;
+        }
+        if let Some(plan) = self.plan.take() {
+            self.finish_plan(context, plan);
+        }
+        let has_renewal = self.commits.has_renewal(credit.height);
+        let write_count = credit.write_count.saturating_sub(has_renewal.into());
+        let write_count = write_count.min(context.count_uplink_writes(self.min_write_count));
+        let deadline = context.now + Duration::from_micros(credit.deadline_in_us.into())
+            - context.voters.get_leader_round_trip();
+        let margin = self.update_margin();
+        let start_at = match self.time_per_write {
+            Some(time_per_write) => deadline - margin - time_per_write * write_count * 3 / 2,
+            None => context.now,
+        };
+        let plan = Plan {
+            large_write_count: credit.large_write_count,
+            ..Plan::new(credit.height, write_count, start_at)
+        };
+        self.plan = (write_count > 0).then_some(plan);
+    }
+
+    /// Advances the training once per block, and publishes its result. If that transaction is
+    /// lost, the present model stays until the next training.
+    pub fn maintain_model(&mut self, context: &mut CommitContext<'_>) {
+        let &mut CommitContext { lease, height, config, .. } = context;
+        let budget = context.delegations.get_budget();
+        let Some((slot, encoding)) = (config.training_bytes).and_then(|training_bytes| {
+            self.modeler.complete_block(height, training_bytes, &budget)
+        }) else {
+            return;
+        };
+        context.counters.published_model_bytes += encoding.len() as u64;
+        let transaction = Transaction {
+            chain_id: config.chain_id,
+            signer: config.key.get_public_key(),
+            valid_until_height: height + PUBLICATION_VALIDITY_BLOCKS,
+            nonce: 0,
+            body: Body::PublishModel { lease, slot, encoding },
+        };
+        let (id, transaction) =
+            (context.voters.allocate_request_id(), transaction.sign(&config.key).encoding);
+        context.voters.send_to_leader(LedgerRequest::Submit { id, transaction });
+    }
+
+    /// Ignores the results of checkpoints of delegations that have left, and that may return.
+    pub fn forget_checkpoints(&mut self, has_left: impl Fn(DelegationNumber) -> bool) {
+        self.commits.forget_checkpoints(&has_left);
+        if let Some(plan) = &mut self.plan {
+            plan.packer.states.retain(|sent| !has_left(sent.number));
+        }
+    }
+
+    /// Returns how long before its deadline the next plan should end.
+    fn update_margin(&mut self) -> Duration {
+        if self.commits.take_missed_deadline() {
+            self.extra_margin = (self.extra_margin + MARGIN_STEP).min(BLOCK_TIME / 2);
+        }
+        self.extra_margin -= self.extra_margin / MARGIN_DECAY_BLOCKS;
+        START_MARGIN + self.extra_margin
+    }
+
+    /// Sends the commit of one write that needs no credit, with the due checkpoints that fit.
+    pub fn send_renewal(&mut self, context: &mut CommitContext<'_>) {
+        // It may be too late for the next block, so it counts as pending for one more.
+        let mut plan = Plan { is_renewal: true, ..Plan::new(context.height + 2, 1, context.now) };
+        let max_bytes = context.delegations.get_budget().max_write_bytes as usize;
+        if context.voters.uplink.is_quick(max_bytes, context.now) {
+            self.run_slice(context, &mut plan);
+        }
+        if plan.packer.is_empty() && self.commits.upload.is_stalled() {
+            return tracing::warn!(
+                "not renewing the lease, because checkpoints do not reach the ledger"
+            );
+        }
+        self.seal_commit(context, &mut plan);
+    }
+
+    fn finish_plan(&mut self, context: &mut CommitContext<'_>, mut plan: Plan) {
+        if !plan.packer.is_empty() {
+            self.seal_commit(context, &mut plan);
+        }
+        if plan.spent_write_count > 0 {
+            // A missed block costs more than an early snapshot, so the estimate falls slowly.
+            let sample = (context.now - plan.started_at) / plan.spent_write_count;
+            let estimate = self.time_per_write.get_or_insert(sample);
+            *estimate = sample.max((*estimate * 7 + sample) / 8);
+            // If commits are late, so is the report after the next block. The leader would then
+            // grant the work of this plan a second time, ahead of other executors' older work.
+            if self.extra_margin > MARGIN_STEP {
+                context.delegations.schedule.request_demand_report();
+            }
+        }
+    }
+
+    /// Encodes the next checkpoints of `plan`. Returns whether it has more.
+    fn run_slice(&mut self, context: &mut CommitContext<'_>, plan: &mut Plan) -> bool {
+        let budget = context.delegations.get_budget();
+        let mut candidates = plan.candidates.take().unwrap_or_else(|| {
+            if plan.step == Step::Small {
+                plan.started_at = context.now;
+            }
+            plan.list_candidates(&context.delegations.schedule, context.now)
+        });
+        let mut work_bytes = 0;
+        while work_bytes < SLICE_BYTES {
+            let write_count = plan.get_step_writes();
+            let has_room = write_count > 0 && plan.oversized_count < MAX_OVERSIZED_CHECKPOINTS;
+            let Some(candidate) = candidates.pop().filter(|_| has_room) else {
+                return plan.start_next_step();
+            };
+            (candidates.peek().and_then(|next| context.delegations.get(next.get_index())))
+                .inspect(|delegation| delegation.prefetch_checkpoint_pages());
+            let free_milliwrites = plan.packer.get_free_milliwrites(&budget, write_count);
+            if candidate.milliwrites <= free_milliwrites {
+                work_bytes += self.pack_checkpoint(context, plan, candidate.get_index());
+            } else {
+                candidates.retain(|other| other.milliwrites <= free_milliwrites);
+            }
+        }
+        plan.candidates = Some(candidates);
+        true
+    }
+
+    /// Snapshots a delegation into the plan's commit, if it fits. Returns the work in bytes.
+    fn pack_checkpoint(
+        &mut self,
+        context: &mut CommitContext<'_>,
+        plan: &mut Plan,
+        index: DelegationIndex,
+    ) -> usize {
+        let Some(urgency) = context.delegations.schedule.get_due_urgency(index, context.now) else {
+            return 0;
+        };
+        let (budget, delegation) = (context.delegations.get_budget(), &context.delegations[index]);
+        let number = delegation.machine.get_number();
+        let gate = delegation.get_gate().map(|gate| &context.gates[gate.into()]);
+        let barrier = gate.and_then(Gate::find_barrier);
+        // A renewal waits for no standby, and no commit waits for one that has stalled.
+        let is_blocked =
+            barrier.is_some() && (plan.is_renewal || gate.is_some_and(|gate| gate.is_stalled));
+        if is_blocked || !self.commits.upload.permits_checkpoint(number) {
+            return 0;
+        }
+        let (mut checkpoint, state) =
+            delegation.committed.encode_checkpoint(&delegation.machine, &mut self.modeler, &budget);
+        let work_factor = if checkpoint.model.is_some() { MODELED_WORK_FACTOR } else { 1 };
+        let work_bytes = CHECKPOINT_BYTES + work_factor * delegation.get_value_bytes();
+        context.counters.modeled_checkpoints += u64::from(checkpoint.model.is_some());
+        if context.delegations.schedule.is_ending(index) {
+            checkpoint.ending.get_or_insert(Ending::Moved);
+        }
+        let size = CheckpointSize::new(&checkpoint);
+        context.delegations.schedule.set_cost(index, size.count_milliwrites(&budget));
+        if !plan.is_renewal && plan.packer.is_oversized_with(&budget, size) {
+            self.seal_commit(context, plan);
+        }
+        if plan.packer.count_writes_with(&budget, size) > plan.get_step_writes() {
+            plan.oversized_count += 1;
+            return work_bytes;
+        }
+        context.delegations.start_checkpoint(index, urgency, checkpoint.ending.as_ref());
+        plan.packer.push_checkpoint(checkpoint, size, SentCheckpoint { number, index, state });
+        barrier.inspect(|&barrier| plan.packer.add_barrier(barrier));
+        if plan.packer.is_full(&budget) {
+            self.seal_commit(context, plan);
+        }
+        work_bytes
+    }
+
+    fn seal_commit(&mut self, context: &mut CommitContext<'_>, plan: &mut Plan) {
+        let upload_time = match plan.is_renewal {
+            true => Duration::ZERO,
+            false => context.voters.uplink.estimate_upload_time(plan.packer.get_byte_count()),
+        };
+        let Packer { checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
+        barriers.retain(|barrier| !barrier.is_passed(context.gates));
+        let &mut CommitContext { lease, height: reference_height, is_draining, config, .. } =
+            context;
+        // A plan can outlast its block, and a commit that has expired would never be resolved.
+        let target_height = plan.target_height.max(reference_height + 1);
+        let upload_blocks = upload_time.div_duration_f64(BLOCK_TIME) as u64;
+        let valid_until_height = (target_height + VALIDITY_BLOCKS + upload_blocks)
+            .min((reference_height + MAX_VALIDITY_BLOCKS).max(target_height));
+        let intake_limit = context.voters.loader.get_intake_limit();
+        let commit_lag_ms = context.delegations.schedule.take_commit_lag_ms();
+        self.commit_count += 1;
+        let transaction = Transaction {
+            chain_id: config.chain_id,
+            signer: config.key.get_public_key(),
+            valid_until_height,
+            nonce: self.commit_count,
+            body: Body::Commit(Commit {
+                lease,
+                reference_height,
+                is_draining,
+                intake_limit,
+                commit_lag_ms,
+                checkpoints,
+            }),
+        }
+        .sign(&config.key);
+        let write_count =
+            context.delegations.get_budget().count_writes(transaction.get_footprint());
+        plan.write_count = plan.write_count.saturating_sub(write_count);
+        plan.spent_write_count += write_count;
+        context.counters.commit_writes += u64::from(write_count);
+        context.counters.commit_bytes += transaction.encoding.len() as u64;
+        let commit = SentCommit {
+            id: transaction.id,
+            encoding: transaction.encoding,
+            target_height,
+            valid_until_height,
+            intake_limit,
+            commit_lag_ms,
+            is_renewal: plan.is_renewal,
+            renewal: Renewal { send_time: context.now, reference_height, is_draining },
+            checkpoints: states,
+            barriers,
+        };
+        self.commits.send_commit(context.voters, commit, context.now);
+    }
+}

@@ -1,0 +1,7 @@
+//! Builds checkpoints, and tracks the commits that carry them.
+
+pub(super) mod checkpointer;
+pub(super) mod commits;
+pub(super) mod modeler;
+pub(super) mod packer;
+pub(super) mod upload;

@@ -1,0 +1,244 @@
+//! Encodes deltas, with the lease's model if that is shorter, and decides when to learn a better one.
+//!
+//! The ledger keeps two models per lease. The executor uses the one that its feed named last, and
+//! publishes into the other slot, so a checkpoint in flight keeps its model.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_model::{Change, MAX_SAMPLE_BYTES, Model, ModelEncoder, Sample, improve_model};
+use leasehold_protocol::limits::ITEMS_PER_WRITE;
+use leasehold_protocol::{Budget, DeltaEncoder, Height, ModelSlot};
+
+/// Sixteen times the largest model, so models take at most about 6% of what deltas do.
+pub const DEFAULT_TRAINING_BYTES: u64 = 1024 * 1024;
+/// A larger delegation would hold up the event loop for more than about a millisecond.
+const MAX_MODELED_BYTES: usize = 64 * 1024;
+/// What a checkpoint usually has besides its delta.
+const HEADER_BYTES: usize = 14;
+/// The pause before sampling quadruples while trainings find no better model. With the sampling, it
+/// outlasts both a `PublishModel` and the commits that name the model which that replaces.
+const MIN_PAUSE_BLOCKS: u64 = 8;
+const MAX_PAUSE_BLOCKS: u64 = 1500;
+/// The checkpoints of one block are all about as old. A model needs to see several ages.
+const SAMPLING_BLOCKS: u64 = 12;
+pub(in crate::engine) const PUBLICATION_VALIDITY_BLOCKS: u64 = 10;
+
+/// Work for another thread: see [`Engine::poll_training_job`](crate::engine::Engine::poll_training_job).
+pub struct TrainingJob {
+    samples: Vec<Sample>,
+    present: Option<Arc<Model>>,
+    free_bytes: usize,
+}
+
+impl TrainingJob {
+    /// Takes up to a few seconds. Returns the encoding of a better model, if it finds one.
+    pub fn run(self) -> Option<Bytes> {
+        let model = improve_model(self.samples, self.present.as_deref(), self.free_bytes)?;
+        Some(model.get_encoding().clone())
+    }
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Waiting,
+    Sampling(Sampler),
+    /// The driver has yet to take the job.
+    Ready(TrainingJob),
+    Training,
+    Trained(Option<Bytes>),
+}
+
+/// Keeps every `stride`th checkpoint, and doubles the stride whenever the samples grow too large.
+struct Sampler {
+    start_height: Height,
+    samples: Vec<Sample>,
+    byte_count: usize,
+    stride: u64,
+    offered_count: u64,
+}
+
+impl Sampler {
+    fn new(start_height: Height) -> Self {
+        Self { start_height, samples: Vec::new(), byte_count: 0, stride: 1, offered_count: 0 }
+    }
+
+    fn offer_change(&mut self, Change { base, current, transaction_count }: Change<'_>) {
+        self.offered_count += 1;
+        if !self.offered_count.is_multiple_of(self.stride) {
+            return;
+        }
+        let sample = Sample { base: base.clone(), current: current.clone(), transaction_count };
+        self.byte_count += sample.count_bytes();
+        self.samples.push(sample);
+        if self.byte_count > MAX_SAMPLE_BYTES {
+            let mut is_kept = true;
+            self.samples.retain(|_| {
+                is_kept = !is_kept;
+                is_kept
+            });
+            self.byte_count = self.samples.iter().map(Sample::count_bytes).sum();
+            self.stride *= 2;
+        }
+    }
+}
+
+/// Totals of some checkpoints.
+#[derive(Clone, Copy, Default)]
+struct Traffic {
+    checkpoint_count: u64,
+    delta_bytes: u64,
+}
+
+impl Traffic {
+    fn get_mean_bytes(self) -> u64 {
+        self.delta_bytes / self.checkpoint_count.max(1)
+    }
+}
+
+#[derive(Default)]
+pub(in crate::engine) struct Modeler {
+    model: Option<(ModelSlot, Arc<Model>)>,
+    plain_encoder: DeltaEncoder,
+    model_encoder: ModelEncoder,
+    buffer: Vec<u8>,
+    phase: Phase,
+    /// Since the last training began.
+    traffic: Traffic,
+    /// Since the last check for a change of the data, and the mean that it found.
+    recent_traffic: Traffic,
+    recent_mean_bytes: u64,
+    /// The last training, or the last switch to another model.
+    last_height: Height,
+    /// Consecutive trainings that found no better model.
+    failure_count: u32,
+}
+
+impl Modeler {
+    /// Returns the delta, and the slot of its model unless it is plain.
+    pub fn encode_delta(
+        &mut self,
+        change: Change<'_>,
+        budget: &Budget,
+    ) -> (Bytes, Option<ModelSlot>) {
+        let Change { base, current, .. } = change;
+        if base.get_value_bytes().max(current.get_value_bytes()) > MAX_MODELED_BYTES {
+            return (self.encode_plain(change), None);
+        }
+        if let Phase::Sampling(sampler) = &mut self.phase {
+            sampler.offer_change(change);
+        }
+        let (delta, slot) = self.encode_shorter(change, count_free_bytes(budget));
+        for traffic in [&mut self.traffic, &mut self.recent_traffic] {
+            traffic.checkpoint_count += 1;
+            traffic.delta_bytes += delta.len() as u64;
+        }
+        (delta, slot)
+    }
+
+    /// Either encoding takes about as long, so the changed bytes decide when one of them suffices.
+    fn encode_shorter(
+        &mut self,
+        change: Change<'_>,
+        free_bytes: usize,
+    ) -> (Bytes, Option<ModelSlot>) {
+        let Some((slot, model)) = &self.model else { return (self.encode_plain(change), None) };
+        let (slot, changed_bytes) = (*slot, change.count_changed_bytes());
+        if 2 * changed_bytes <= free_bytes {
+            return (self.encode_plain(change), None);
+        }
+        self.buffer.clear();
+        self.model_encoder.encode_delta(model, change, &mut self.buffer);
+        let modeled = Bytes::copy_from_slice(&self.buffer);
+        let may_be_longer = modeled.len() > free_bytes.max(changed_bytes / 2);
+        match may_be_longer.then(|| self.encode_plain(change)) {
+            Some(plain) if plain.len() <= modeled.len() => (plain, None),
+            _ => (modeled, Some(slot)),
+        }
+    }
+
+    fn encode_plain(&mut self, change: Change<'_>) -> Bytes {
+        self.buffer.clear();
+        self.plain_encoder.encode_delta(change.base, change.current, &mut self.buffer);
+        Bytes::copy_from_slice(&self.buffer)
+    }
+
+    /// Switches to the model that the block at `height` stored.
+    pub fn install_model(&mut self, slot: ModelSlot, encoding: Bytes, height: Height) {
+        let model = Model::from_encoding(encoding).expect("the ledger checked the model");
+        tracing::info!(?model, "using a new checkpoint model");
+        (self.model, self.last_height) = (Some((slot, Arc::new(model))), height);
+    }
+
+    /// Returns a model to publish now. A training needs `training_bytes` of deltas before it, which
+    /// bounds the share of the budget that models take.
+    pub fn complete_block(
+        &mut self,
+        height: Height,
+        training_bytes: u64,
+        budget: &Budget,
+    ) -> Option<(ModelSlot, Bytes)> {
+        if self.recent_traffic.delta_bytes >= training_bytes {
+            let mean_bytes = std::mem::take(&mut self.recent_traffic).get_mean_bytes();
+            // The data has changed its shape, so earlier failures say nothing.
+            if mean_bytes > 2 * std::mem::replace(&mut self.recent_mean_bytes, mean_bytes) {
+                self.failure_count = 0;
+            }
+        }
+        let waited_blocks = height.0.saturating_sub(self.last_height.0);
+        let has_traffic = self.traffic.delta_bytes >= training_bytes;
+        let backoff = MAX_PAUSE_BLOCKS.min(MIN_PAUSE_BLOCKS << (2 * self.failure_count.min(8)));
+        match &mut self.phase {
+            Phase::Waiting if has_traffic && waited_blocks >= backoff => {
+                self.traffic = Traffic::default();
+                self.phase = Phase::Sampling(Sampler::new(height));
+            }
+            Phase::Sampling(sampler)
+                if height >= sampler.start_height + SAMPLING_BLOCKS
+                    && (has_traffic || sampler.stride > 1) =>
+            {
+                let present = self.model.as_ref().map(|(_, model)| model.clone());
+                let (samples, free_bytes) =
+                    (std::mem::take(&mut sampler.samples), count_free_bytes(budget));
+                self.phase = Phase::Ready(TrainingJob { samples, present, free_bytes });
+            }
+            Phase::Trained(result) => {
+                let encoding = result.take();
+                self.failure_count = if encoding.is_some() { 0 } else { self.failure_count + 1 };
+                (self.phase, self.last_height) = (Phase::Waiting, height);
+                // The ledger may give a lease without models one in the first slot at any time.
+                let used_slot = self.model.as_ref().map_or(ModelSlot::First, |&(slot, _)| slot);
+                return Some((used_slot.get_other(), encoding?));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn poll_training_job(&mut self) -> Option<TrainingJob> {
+        let Phase::Ready(_) = self.phase else { return None };
+        let Phase::Ready(job) = std::mem::replace(&mut self.phase, Phase::Training) else {
+            unreachable!("the phase was matched")
+        };
+        Some(job)
+    }
+
+    /// Ignores the result of an earlier lease's job, unless this one waits for a result too.
+    pub fn finish_training(&mut self, encoding: Option<Bytes>) {
+        if let Phase::Training = self.phase {
+            self.phase = Phase::Trained(encoding);
+        }
+    }
+
+    pub fn get_model_bytes(&self) -> usize {
+        self.model.as_ref().map_or(0, |(_, model)| model.get_encoding().len())
+    }
+}
+
+/// A write holds a limited number of checkpoints, so a delta of up to this size costs no more than
+/// an empty one.
+fn count_free_bytes(budget: &Budget) -> usize {
+    let checkpoints_per_write = budget.max_delegations_per_write.clamp(1, ITEMS_PER_WRITE);
+    ((budget.max_write_bytes / checkpoints_per_write) as usize).saturating_sub(HEADER_BYTES)
+}

@@ -1,0 +1,134 @@
+//! Accounts for the size of a commit while checkpoints are added to it.
+
+use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS};
+use leasehold_protocol::{Budget, Checkpoint, Footprint};
+
+use super::commits::SentCheckpoint;
+use crate::engine::clients::gate::Barrier;
+
+/// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach.
+pub(in crate::engine) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 144;
+/// From this size on, a commit is sealed as soon as its last write is nearly full.
+const TARGET_WRITES: u32 = 24;
+const MAX_UNUSED_MILLIWRITES: u32 = 30;
+/// A commit is sealed at either size, however full its last write is.
+const MAX_WRITES: u32 = 48;
+const MAX_BYTES: u32 = 256 * 1024;
+
+const _: () = assert!((MAX_WRITES * ITEMS_PER_WRITE) as usize <= MAX_BATCH_DELEGATIONS);
+
+/// Returns the share of a write that `bytes` of `checkpoint_count` checkpoints cost.
+pub(in crate::engine) fn count_milliwrites(
+    budget: &Budget,
+    bytes: u32,
+    checkpoint_count: u32,
+) -> u32 {
+    let by_bytes = (u64::from(bytes) * 1000).div_ceil(budget.max_write_bytes.into()) as u32;
+    let checkpoints_per_write = budget.max_delegations_per_write.min(ITEMS_PER_WRITE);
+    by_bytes.max((checkpoint_count * 1000).div_ceil(checkpoints_per_write))
+}
+
+/// Returns the writes of a commit with one checkpoint that costs `milliwrites`.
+pub(in crate::engine) fn count_minimum_writes(budget: &Budget, milliwrites: u32) -> u32 {
+    (milliwrites + count_milliwrites(budget, MAX_COMMIT_OVERHEAD_BYTES, 0)).div_ceil(1000)
+}
+
+/// What one checkpoint adds to a commit.
+#[derive(Clone, Copy)]
+pub(in crate::engine) struct CheckpointSize {
+    bytes: u32,
+    item_count: u32,
+}
+
+impl CheckpointSize {
+    pub fn new(checkpoint: &Checkpoint) -> Self {
+        let bytes = checkpoint.get_encoded_length() as u32;
+        Self { bytes, item_count: checkpoint.count_items() as u32 }
+    }
+
+    pub fn count_milliwrites(self, budget: &Budget) -> u32 {
+        count_milliwrites(budget, self.bytes, 1).max(count_item_milliwrites(self.item_count))
+    }
+}
+
+fn count_item_milliwrites(item_count: u32) -> u32 {
+    (item_count * 1000).div_ceil(ITEMS_PER_WRITE)
+}
+
+/// A commit that is being filled.
+#[derive(Default)]
+pub(in crate::engine) struct Packer {
+    pub checkpoints: Vec<Checkpoint>,
+    /// Parallel to `checkpoints`.
+    pub states: Vec<SentCheckpoint>,
+    /// At most one per group.
+    pub barriers: Vec<Barrier>,
+    checkpoint_bytes: u32,
+    item_count: u32,
+}
+
+impl Packer {
+    pub fn is_empty(&self) -> bool {
+        self.checkpoints.is_empty()
+    }
+
+    /// Replaces an earlier barrier of the same group.
+    pub fn add_barrier(&mut self, barrier: Barrier) {
+        self.barriers.retain(|other| other.group != barrier.group);
+        self.barriers.push(barrier);
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.checkpoint_bytes as usize
+    }
+
+    pub fn push_checkpoint(
+        &mut self,
+        checkpoint: Checkpoint,
+        size: CheckpointSize,
+        state: SentCheckpoint,
+    ) {
+        self.checkpoints.push(checkpoint);
+        self.states.push(state);
+        self.checkpoint_bytes += size.bytes;
+        self.item_count += size.item_count;
+    }
+
+    /// Returns the commit's cost with one more checkpoint of `size`.
+    pub fn count_writes_with(&self, budget: &Budget, size: CheckpointSize) -> u32 {
+        let count = self.checkpoints.len() as u32 + 1;
+        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes + size.bytes;
+        budget.count_writes(Footprint {
+            bytes,
+            items: self.item_count + size.item_count,
+            delegations: count,
+        })
+    }
+
+    /// Returns whether one more checkpoint of `size` would make the commit too large.
+    pub fn is_oversized_with(&self, budget: &Budget, size: CheckpointSize) -> bool {
+        !self.is_empty()
+            && (self.checkpoint_bytes + size.bytes > MAX_BYTES
+                || self.count_writes_with(budget, size)
+                    > MAX_WRITES.min(budget.get_max_transaction_writes()))
+    }
+
+    /// Returns the highest cost of a checkpoint that may still fit into `write_count` writes.
+    pub fn get_free_milliwrites(&self, budget: &Budget, write_count: u32) -> u32 {
+        let used = if self.is_empty() { 0 } else { self.get_milliwrites(budget) };
+        (write_count * 1000).saturating_sub(used)
+    }
+
+    fn get_milliwrites(&self, budget: &Budget) -> u32 {
+        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes;
+        count_milliwrites(budget, bytes, self.checkpoints.len() as u32)
+            .max(count_item_milliwrites(self.item_count))
+    }
+
+    /// Returns whether sealing now would waste almost nothing.
+    pub fn is_full(&self, budget: &Budget) -> bool {
+        let milliwrites = self.get_milliwrites(budget);
+        milliwrites > (TARGET_WRITES - 1) * 1000
+            && milliwrites.next_multiple_of(1000) - milliwrites <= MAX_UNUSED_MILLIWRITES
+    }
+}

@@ -1,0 +1,398 @@
+//! Channels, which bind connections to delegations: sending on them, and closing them.
+//!
+//! A delegation lists a channel exactly while its connection has it. Every message that reveals
+//! a delegation's state leaves through [`Channels::send_through_gate`].
+
+use std::borrow::Cow;
+
+use leasehold_protocol::wire::{
+    CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, append_value, get_update_cost,
+};
+use leasehold_protocol::{
+    AdditionEntry, ChainId, Error, GroupId, GroupInfo, Height, LogEntry, Origin, PrincipalId,
+    PublicKey, Time, TransactionEntry,
+};
+
+use super::connection::{Channel, ChannelAddress, ConnectionId, MessageKind, Overflow};
+use super::connections::{Connections, Priority};
+use super::gate::{Gate, GateIndex, Gates, Membership};
+use super::tokens::Tokens;
+use crate::engine::state::delegation::Delegation;
+use crate::engine::state::delegations::{DelegationIndex, Delegations};
+
+/// A subscriber may get an input's update together with the next tick, if that is this near.
+const MAX_AWAITED_TICK_MS: u32 = 100;
+
+pub(in crate::engine) struct Channels {
+    pub connections: Connections,
+    pub tokens: Tokens,
+    /// One per group whose primary this executor is.
+    pub gates: Gates,
+    /// The `OpenStream` requests of the last turn.
+    pub stream_requests: Vec<(ConnectionId, Box<OpenStream>)>,
+    /// Connections that may hold more output than their limits allow.
+    overflowing: Vec<ConnectionId>,
+    slow_consumer_count: u64,
+}
+
+impl Channels {
+    pub fn new(chain_id: ChainId) -> Self {
+        Self {
+            connections: Connections::default(),
+            tokens: Tokens::new(chain_id),
+            gates: Gates::new(),
+            stream_requests: Vec::new(),
+            overflowing: Vec::new(),
+            slow_consumer_count: 0,
+        }
+    }
+
+    pub fn count_slow_consumers(&self) -> u64 {
+        self.slow_consumer_count
+    }
+
+    /// Returns when bytes last arrived from a writer of `delegation` that hears the executor.
+    pub fn get_writer_contact_time(&self, delegation: &Delegation) -> Time {
+        let writers = (delegation.channels.iter())
+            .filter(|&&address| self.connections.get_channel(address).slot.is_some());
+        writers
+            .filter_map(|address| self.connections[address.connection].contact_time)
+            .fold(delegation.former_writer_contact, Time::max)
+    }
+
+    pub fn bind_channel(
+        &mut self,
+        delegation: &mut Delegation,
+        address: ChannelAddress,
+        channel: Channel,
+        is_subscribed: bool,
+    ) {
+        self.connections[address.connection].insert_channel(address.channel, channel);
+        delegation.channels.push(address);
+        if is_subscribed {
+            delegation.subscribers.push(address);
+        }
+    }
+
+    /// Sends a message on an open channel. `close_slow_consumers` must follow.
+    #[inline(always)]
+    pub fn send_message(&mut self, address: ChannelAddress, message: &ExecutorResponse<'_>) {
+        self.send_through_gate(self.connections.get_channel(address).gate, address, message);
+    }
+
+    /// The same for a channel that need not be open. `gate` is that of its delegation.
+    #[inline(always)]
+    pub fn send_through_gate(
+        &mut self,
+        gate: Option<GateIndex>,
+        address: ChannelAddress,
+        message: &ExecutorResponse<'_>,
+    ) {
+        self.send_as_kind(gate, address, message, MessageKind::from_message(message));
+    }
+
+    #[inline(always)]
+    fn send_as_kind(
+        &mut self,
+        gate: Option<GateIndex>,
+        address: ChannelAddress,
+        message: &ExecutorResponse<'_>,
+        kind: MessageKind,
+    ) {
+        let connection = &mut self.connections[address.connection];
+        let append_encoding = |output: &mut _| append_value(output, message);
+        let gate = gate.map(|gate| &mut self.gates[gate.into()]).filter(|gate| gate.is_holding());
+        let is_held = gate.is_some();
+        match gate {
+            Some(gate) => {
+                connection.held_bytes +=
+                    gate.hold_message((address, connection.serial), kind, append_encoding);
+            }
+            None => connection.append_on_channel(address.channel, kind, append_encoding),
+        }
+        if connection.find_overflow().is_some() {
+            self.overflowing.push(address.connection);
+        }
+        if !is_held {
+            self.connections.queue_output(address.connection, kind.into());
+        }
+    }
+
+    /// Passes an entry of the delegation's log to its standby. It must precede the entry's outputs.
+    #[inline(always)]
+    pub fn replicate_entry(&mut self, delegation: &Delegation, entry: LogEntry<'_>) {
+        if let Some(Membership { gate, member }) = delegation.membership {
+            self.gates[gate.into()].append_entry(member, entry);
+        }
+    }
+
+    /// Sends the messages that a gate no longer holds.
+    pub fn release_messages(&mut self, delegations: &mut Delegations, gate: GateIndex) {
+        while let Some((held, encoding)) = self.gates[gate.into()].pop_released() {
+            let ChannelAddress { connection: id, channel } = held.address;
+            let Some(connection) = self.connections.find_serial(id, held.connection_serial) else {
+                continue;
+            };
+            connection.held_bytes -= encoding.len();
+            connection
+                .append_on_channel(channel, held.kind, |output| output.extend_from_slice(encoding));
+            if connection.find_overflow().is_some() {
+                self.overflowing.push(id);
+            }
+            self.connections.queue_output(id, held.kind.into());
+        }
+        self.close_slow_consumers(delegations);
+    }
+
+    /// Adds the gate of a group whose primary this executor has become.
+    pub fn insert_gate(&mut self, info: GroupInfo) -> GateIndex {
+        let GroupInfo { id: group, term, primary: lease, .. } = info;
+        for id in self.connections.take_awaiting(group) {
+            self.connections.send_response(id, &ExecutorResponse::Promoted { group, term, lease });
+        }
+        self.gates.insert(Gate::new(info)).try_into().expect("a lease has few groups")
+    }
+
+    /// Discards what the gate holds, because the standby may lack the entries behind it. The
+    /// clients learn only that their channels are closed.
+    pub fn remove_gate(&mut self, gate: GateIndex) {
+        let mut gate = self.gates.remove(gate.into());
+        gate.stop_holding();
+        while let Some((held, encoding)) = gate.pop_released() {
+            let ChannelAddress { connection: id, channel } = held.address;
+            let Some(connection) = self.connections.find_serial(id, held.connection_serial) else {
+                continue;
+            };
+            connection.held_bytes -= encoding.len();
+            if let MessageKind::Closed { is_departure } = held.kind {
+                let error = Error::Suspended;
+                let closed = ExecutorResponse::Closed {
+                    channel,
+                    reason: Box::new(CloseReason::Error(error)),
+                };
+                connection.append_on_channel(channel, held.kind, |output| match is_departure {
+                    true => output.extend_from_slice(encoding),
+                    false => append_value(output, &closed),
+                });
+            }
+            self.connections.queue_output(id, Priority::Response);
+        }
+    }
+
+    pub fn await_promotion(&mut self, id: ConnectionId, group: GroupId) {
+        if let Some((_, &Gate { term, primary: lease, .. })) =
+            self.gates.iter().find(|(_, gate)| gate.group == group)
+        {
+            return self
+                .connections
+                .send_response(id, &ExecutorResponse::Promoted { group, term, lease });
+        }
+        let awaited = &mut self.connections[id].awaited_groups;
+        awaited.retain(|&other| other != group);
+        awaited.drain(..awaited.len().saturating_sub(MAX_AWAITED_GROUPS - 1));
+        awaited.push(group);
+    }
+
+    /// Returns the work in bytes.
+    pub fn publish_update(
+        &mut self,
+        delegation: &Delegation,
+        entry: &TransactionEntry<'_>,
+    ) -> usize {
+        let &TransactionEntry { sequence, origin, writes, .. } = entry;
+        // Otherwise each input would cost a write per player, as many as the ticks cost.
+        let tick_period_ms = delegation.terms.program.and_then(|program| program.tick_period_ms);
+        let awaits_tick = matches!(origin, Origin::Slot { .. })
+            && tick_period_ms.is_some_and(|period_ms| period_ms <= MAX_AWAITED_TICK_MS);
+        for &address in &delegation.subscribers {
+            let (channel, writes) =
+                (address.channel, &*self.filter_writes(delegation, address, writes));
+            self.send_as_kind(
+                self.connections.get_channel(address).gate,
+                address,
+                &ExecutorResponse::Update { channel, sequence, origin, writes },
+                MessageKind::Update { cost: get_update_cost(writes), awaits_tick },
+            );
+        }
+        delegation.subscribers.len() * get_update_cost(writes) as usize
+    }
+
+    pub fn publish_addition(
+        &mut self,
+        delegations: &mut Delegations,
+        index: DelegationIndex,
+        entry: &AdditionEntry<'_>,
+    ) {
+        let delegation @ Delegation { subscribers, machine, .. } = &delegations[index];
+        let (sequence, &AdditionEntry { id, writes, .. }) = (machine.get_sequence(), entry);
+        for &address @ ChannelAddress { channel, .. } in subscribers {
+            let writes = &*self.filter_writes(delegation, address, writes);
+            self.send_message(
+                address,
+                &ExecutorResponse::Addition { channel, sequence, id, writes },
+            );
+        }
+        self.close_slow_consumers(delegations);
+    }
+
+    /// Returns the part of `writes` that the channel's token may read.
+    #[inline]
+    fn filter_writes<'a>(
+        &self,
+        delegation: &Delegation,
+        address: ChannelAddress,
+        writes: &'a [u8],
+    ) -> Cow<'a, [u8]> {
+        let filter = self.connections.get_channel(address).authorization.get_read_filter();
+        filter.map_or(writes.into(), |filter| {
+            let filtered = filter.filter_writes(delegation.machine.get_keys(), writes);
+            filtered.expect("an applied write set is valid").into()
+        })
+    }
+
+    pub fn announce_watermark(&mut self, delegations: &mut Delegations, index: DelegationIndex) {
+        let Delegation { channels, committed, .. } = &delegations[index];
+        for &address in channels {
+            let watermark = committed.get_watermark(self.connections.get_channel(address).slot);
+            let channel = address.channel;
+            self.send_message(address, &ExecutorResponse::Committed { channel, watermark });
+        }
+        self.close_slow_consumers(delegations);
+    }
+
+    #[inline]
+    pub fn close_slow_consumers(&mut self, delegations: &mut Delegations) {
+        while let Some(connection) = self.overflowing.pop() {
+            while let Some(overflow) =
+                self.connections.get(connection).and_then(|c| c.find_overflow())
+            {
+                self.slow_consumer_count += 1;
+                match overflow {
+                    Overflow::Channel(channel) => {
+                        let reason = CloseReason::Error(Error::SlowConsumer);
+                        self.close_channel(
+                            delegations,
+                            ChannelAddress { connection, channel },
+                            reason,
+                        );
+                    }
+                    Overflow::Connection => {
+                        self.disconnect_client(delegations, connection, Error::SlowConsumer);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does nothing if the channel is not open.
+    pub fn close_channel(
+        &mut self,
+        delegations: &mut Delegations,
+        address: ChannelAddress,
+        reason: CloseReason,
+    ) {
+        let connection = &mut self.connections[address.connection];
+        if let Some(channel) = connection.remove_channel(address.channel, &reason) {
+            unlist_channel(delegations, &channel, address, connection.contact_time);
+            let closed =
+                ExecutorResponse::Closed { channel: address.channel, reason: Box::new(reason) };
+            self.send_through_gate(channel.gate, address, &closed);
+            self.connections.queue_output(address.connection, Priority::Notice);
+        }
+    }
+
+    pub fn close_delegation(
+        &mut self,
+        delegations: &mut Delegations,
+        index: DelegationIndex,
+        reason: &CloseReason,
+    ) {
+        delegations[index].subscribers.clear();
+        for address in std::mem::take(&mut delegations[index].channels) {
+            self.close_channel(delegations, address, reason.clone());
+        }
+    }
+
+    pub fn disconnect_client(
+        &mut self,
+        delegations: &mut Delegations,
+        id: ConnectionId,
+        error: Error,
+    ) {
+        if !std::mem::replace(&mut self.connections[id].is_disconnecting, true) {
+            tracing::debug!(%error, "disconnecting a client");
+            self.unbind_connection(delegations, id);
+            self.connections.send_response(id, &ExecutorResponse::Disconnect(Box::new(error)));
+        }
+    }
+
+    pub fn close_connection(&mut self, delegations: &mut Delegations, id: ConnectionId) {
+        self.unbind_connection(delegations, id);
+        self.connections.remove(id);
+    }
+
+    fn unbind_connection(&mut self, delegations: &mut Delegations, connection: ConnectionId) {
+        let contact_time = self.connections[connection].contact_time;
+        for (id, channel) in self.connections[connection].take_channels() {
+            let address = ChannelAddress { connection, channel: id };
+            unlist_channel(delegations, &channel, address, contact_time);
+        }
+    }
+
+    /// Closes the delegation's channels whose tokens are not valid at `height`.
+    pub fn recheck_tokens(
+        &mut self,
+        delegations: &mut Delegations,
+        index: DelegationIndex,
+        height: Height,
+    ) {
+        for address in delegations[index].channels.clone() {
+            let authorization = &self.connections.get_channel(address).authorization;
+            if let Err(error) =
+                self.tokens.check_validity(authorization, &delegations[index], height)
+            {
+                self.close_channel(delegations, address, CloseReason::Error(error));
+            }
+        }
+    }
+
+    pub fn set_owner_keys(
+        &mut self,
+        delegations: &mut Delegations,
+        owner: PrincipalId,
+        keys: Vec<PublicKey>,
+        height: Height,
+    ) {
+        for index in self.tokens.set_owner_keys(&self.connections, owner, keys) {
+            self.recheck_tokens(delegations, index, height);
+        }
+    }
+
+    /// Follows the events of the block at `height`.
+    pub fn complete_block(&mut self, delegations: &mut Delegations, height: Height) {
+        for index in self.tokens.find_expired(&self.connections, height) {
+            self.recheck_tokens(delegations, index, height);
+        }
+        self.connections.retry_deferred_opens();
+    }
+
+    /// Follows the closing of all delegations of a lease that has ended.
+    pub fn forget_lease(&mut self) {
+        self.tokens.clear_owner_keys();
+        self.connections.retry_deferred_opens();
+        self.connections.force_heartbeats();
+    }
+}
+
+fn unlist_channel(
+    delegations: &mut Delegations,
+    channel: &Channel,
+    address: ChannelAddress,
+    contact_time: Option<Time>,
+) {
+    let delegation = &mut delegations[channel.delegation];
+    let writer_contact = channel.slot.and(contact_time).unwrap_or_default();
+    delegation.former_writer_contact = delegation.former_writer_contact.max(writer_contact);
+    delegation.channels.retain(|other| *other != address);
+    delegation.subscribers.retain(|other| *other != address);
+}

@@ -1,0 +1,262 @@
+//! One client connection: its channels and its buffers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_machine::SlotPosition;
+use leasehold_protocol::Error;
+use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
+use leasehold_protocol::wire::{
+    ChannelId, CloseReason, ExecutorResponse, append_value, get_update_cost,
+};
+use leasehold_protocol::{GroupId, Time};
+
+use super::authorization::{Authorization, VerifiedToken};
+use super::channel_output::{BlockedChannels, Window};
+use super::gate::GateIndex;
+use crate::engine::state::delegations::DelegationIndex;
+
+/// Reused after `Engine::close_connection`.
+pub type ConnectionId = usize;
+
+/// Above this much unsent output, a connection's requests wait.
+const PAUSE_OUTPUT_BYTES: usize = 256 * 1024;
+/// The same for output that waits for standbys. One stalled group's acknowledgements stay far
+/// below it, so they do not pause the connection's other groups.
+const PAUSE_HELD_BYTES: usize = 4 * 1024 * 1024;
+/// Above this much in the queues of a connection's blocked channels, the longest is closed.
+const MAX_BLOCKED_BYTES: usize = 8 * 1024 * 1024;
+/// Notices cannot wait, so above this much unsent output the connection is closed.
+const MAX_OUTPUT_BYTES: usize = 2 * MAX_BLOCKED_BYTES;
+/// An empty buffer keeps at most this capacity.
+const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::engine) struct ChannelAddress {
+    pub connection: ConnectionId,
+    pub channel: ChannelId,
+}
+
+pub(in crate::engine) struct Channel {
+    pub delegation: DelegationIndex,
+    /// `None` for an observer.
+    pub slot: Option<SlotPosition>,
+    pub authorization: Authorization,
+    pub window: Window,
+    /// That of the delegation's group, if it has one.
+    pub gate: Option<GateIndex>,
+}
+
+/// What the output path must know about an encoded message of a channel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::engine) enum MessageKind {
+    Answer,
+    Snapshot,
+    Update {
+        cost: u32,
+        /// The delegation's next tick follows soon, so this may share its write.
+        awaits_tick: bool,
+    },
+    Watermark,
+    Notice,
+    /// With `is_departure`, the reason is only that the delegation has left this executor.
+    Closed {
+        is_departure: bool,
+    },
+}
+
+impl MessageKind {
+    /// Returns the message's share of its channel's window.
+    #[inline(always)]
+    pub fn get_cost(self) -> u32 {
+        if let Self::Update { cost, .. } = self { cost } else { 0 }
+    }
+
+    /// Whether a subscriber would see a gap if this message followed a dropped update.
+    pub fn reveals_state(self) -> bool {
+        matches!(self, Self::Update { .. } | Self::Snapshot)
+    }
+
+    #[inline(always)]
+    pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
+        match message {
+            ExecutorResponse::Update { writes, .. } | ExecutorResponse::Addition { writes, .. } => {
+                Self::Update { cost: get_update_cost(writes), awaits_tick: false }
+            }
+            ExecutorResponse::Snapshot { .. } => Self::Snapshot,
+            ExecutorResponse::Committed { .. } => Self::Watermark,
+            ExecutorResponse::Standby { .. } => Self::Notice,
+            ExecutorResponse::Closed { reason, .. } => Self::Closed {
+                is_departure: matches!(
+                    **reason,
+                    CloseReason::Error(Error::StaleDelegation(_) | Error::LeaseEnded(_))
+                ),
+            },
+            _ => Self::Answer,
+        }
+    }
+}
+
+/// What must be closed because the client does not read.
+pub(in crate::engine) enum Overflow {
+    Channel(ChannelId),
+    Connection,
+}
+
+#[derive(Default)]
+pub(in crate::engine) struct Connection {
+    channels: Vec<Option<Channel>>,
+    output: Vec<u8>,
+    blocked: BlockedChannels,
+    /// Whole requests that were received but not handled yet.
+    pub backlog: Bytes,
+    /// Encoded `Open` requests for delegations that the feed has not reached.
+    pub deferred_opens: Vec<u8>,
+    /// The last valid token, so that its signature is verified once.
+    pub verified_token: Option<Arc<VerifiedToken>>,
+    /// The groups of its `AwaitPromotion` requests that are not answered.
+    pub awaited_groups: Vec<GroupId>,
+    /// The size of its messages that wait in gates.
+    pub held_bytes: usize,
+    /// Differs from that of the previous connection with the same ID.
+    pub serial: u32,
+    /// It has sent `OpenStream`.
+    pub is_stream: bool,
+    pub is_disconnecting: bool,
+    pub received_bytes: u64,
+    /// The last input. `None` before the first `Ping`, which shows that the client hears us.
+    pub contact_time: Option<Time>,
+    pub timing: OutputTiming,
+}
+
+/// Belongs to `Connections`, which decides when each connection is served.
+#[derive(Default)]
+pub(in crate::engine) struct OutputTiming {
+    pub heartbeat_time: Option<Time>,
+    pub output_time: Time,
+    /// The output has a `Committed` for which the connection is in no queue.
+    pub has_delayed_output: bool,
+    pub is_in_response_queue: bool,
+    pub is_in_notice_queue: bool,
+    pub is_in_backlog_queue: bool,
+}
+
+impl Connection {
+    pub fn new(serial: u32) -> Self {
+        Self { serial, ..Self::default() }
+    }
+
+    pub fn has_had_channels(&self) -> bool {
+        !self.channels.is_empty() || !self.deferred_opens.is_empty()
+    }
+
+    #[inline]
+    pub fn record_input(&mut self, byte_count: usize, now: Time) {
+        self.received_bytes += byte_count as u64;
+        self.contact_time = self.contact_time.map(|_| now);
+    }
+
+    #[inline]
+    pub fn get_channel(&self, channel: ChannelId) -> Option<&Channel> {
+        self.channels.get(channel as usize)?.as_ref()
+    }
+
+    /// Returns the channel of a connection that has never had another, as a player's.
+    pub fn get_only_channel(&self) -> Option<&Channel> {
+        self.get_channel(0).filter(|_| self.channels.len() == 1)
+    }
+
+    pub fn iterate_channels(&self) -> impl Iterator<Item = (ChannelId, &Channel)> {
+        (0..).zip(&self.channels).filter_map(|(id, channel)| Some((id, channel.as_ref()?)))
+    }
+
+    pub fn insert_channel(&mut self, id: ChannelId, channel: Channel) {
+        self.channels.resize_with(self.channels.len().max(id as usize + 1), || None);
+        self.channels[id as usize] = Some(channel);
+    }
+
+    /// Removes the channel, and passes its queue to the output. The caller sends `Closed`.
+    pub fn remove_channel(&mut self, channel: ChannelId, reason: &CloseReason) -> Option<Channel> {
+        let removed = self.channels.get_mut(channel as usize)?.take()?;
+        let keeps_updates =
+            !matches!(reason, CloseReason::Requested | CloseReason::Error(Error::SlowConsumer));
+        self.blocked.flush_channel(channel, keeps_updates, &mut self.output);
+        Some(removed)
+    }
+
+    /// Removes all channels without a `Closed`, and all requests that wait.
+    pub fn take_channels(&mut self) -> impl Iterator<Item = (ChannelId, Channel)> + use<> {
+        let channels = std::mem::take(&mut self.channels);
+        for id in 0..channels.len() as ChannelId {
+            self.blocked.flush_channel(id, false, &mut self.output);
+        }
+        (self.backlog, self.deferred_opens) = (Bytes::new(), Vec::new());
+        (0..).zip(channels).filter_map(|(id, channel)| Some((id, channel?)))
+    }
+
+    /// For a message that belongs to no open channel.
+    pub fn append_message(&mut self, message: &ExecutorResponse<'_>) {
+        append_value(&mut self.output, message);
+    }
+
+    /// Sends a message under the channel's flow control. A gate may release messages after their
+    /// channel has closed. Updates and snapshots are then dropped.
+    #[inline(always)]
+    pub fn append_on_channel(
+        &mut self,
+        id: ChannelId,
+        kind: MessageKind,
+        append_encoding: impl FnOnce(&mut Vec<u8>),
+    ) {
+        if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
+            self.blocked.send_message((id, window), kind, append_encoding, &mut self.output);
+        } else if !kind.reveals_state() && !self.is_disconnecting {
+            append_encoding(&mut self.output);
+        }
+    }
+
+    pub fn release_window(&mut self, id: ChannelId, cost: u32) {
+        if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
+            self.blocked.release_window((id, window), cost, &mut self.output);
+        }
+    }
+
+    /// Whether the client must read before more of its requests are handled.
+    #[inline]
+    pub fn is_output_full(&self) -> bool {
+        self.output.len() >= PAUSE_OUTPUT_BYTES || self.held_bytes >= PAUSE_HELD_BYTES
+    }
+
+    #[inline]
+    pub fn find_overflow(&self) -> Option<Overflow> {
+        if self.output.len() + self.held_bytes > MAX_OUTPUT_BYTES && !self.is_disconnecting {
+            Some(Overflow::Connection)
+        } else if self.blocked.count_bytes() > MAX_BLOCKED_BYTES {
+            self.blocked.find_longest().map(Overflow::Channel)
+        } else {
+            None
+        }
+    }
+
+    pub fn move_output(&mut self, output: &mut Vec<u8>) {
+        output.append(&mut self.output);
+        if self.output.capacity() > RETAINED_BUFFER_BYTES {
+            self.output = Vec::new();
+        }
+    }
+
+    /// Prefetches the first channel, and the position of the next output.
+    pub fn prefetch_buffers(&self) {
+        self.channels.first().inspect(|channel| prefetch_memory(*channel));
+        prefetch_address(self.output.as_ptr().wrapping_add(self.output.len()));
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.output.capacity()
+            + self.blocked.count_bytes()
+            + self.held_bytes
+            + self.backlog.len()
+            + self.deferred_opens.capacity()
+            + self.channels.capacity() * size_of::<Option<Channel>>()
+    }
+}

@@ -1,0 +1,11 @@
+//! Client connections, their channels and tokens, and the outputs that wait for a standby.
+
+pub(super) mod authorization;
+pub(super) mod channel_output;
+pub(super) mod channels;
+pub(super) mod connection;
+pub(super) mod connections;
+pub(super) mod gate;
+pub(super) mod message_queue;
+pub(super) mod rate_limit;
+pub(super) mod tokens;

@@ -1,0 +1,64 @@
+//! The received blocks of the lease's feed, which are consumed in order and in slices.
+
+use std::collections::VecDeque;
+
+use leasehold_protocol::{FeedBlock, Height, LeaseEvent};
+
+/// A drain ends within the 30 s that service managers commonly allow. After these 20 s its
+/// remaining delegations move at once, and wait on their new executors until they are loaded.
+const MAX_PACED_DRAIN_BLOCKS: u64 = 50;
+
+pub(in crate::engine) enum FeedItem {
+    Event(Height, LeaseEvent),
+    EndOfBlock(Height),
+}
+
+#[derive(Default)]
+pub(in crate::engine) struct Feed {
+    /// The last block whose events have all been consumed.
+    height: Height,
+    /// Received blocks, from `height + 1` on, with their remaining events.
+    blocks: VecDeque<(Height, std::vec::IntoIter<LeaseEvent>)>,
+    /// That of the last received block.
+    move_bytes: u64,
+    drain_height: Option<Height>,
+}
+
+impl Feed {
+    pub fn new(height: Height) -> Self {
+        Self { height, ..Self::default() }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
+    pub fn push_block(&mut self, block: FeedBlock) {
+        self.move_bytes = block.move_bytes;
+        self.blocks.push_back((block.height, block.events.into_iter()));
+    }
+
+    pub fn start_drain(&mut self) {
+        self.drain_height.get_or_insert(self.height);
+    }
+
+    /// Returns the bytes of grants that may be on their way from this executor to others.
+    pub fn get_move_bytes(&self) -> u64 {
+        let is_paced = |start| self.height < start + MAX_PACED_DRAIN_BLOCKS;
+        if self.drain_height.is_some_and(is_paced) { self.move_bytes } else { u64::MAX }
+    }
+
+    pub fn has_pending_blocks(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    pub fn poll_item(&mut self) -> Option<FeedItem> {
+        let (height, events) = self.blocks.front_mut()?;
+        if let Some(event) = events.next() {
+            return Some(FeedItem::Event(*height, event));
+        }
+        self.height = *height;
+        self.blocks.pop_front();
+        Some(FeedItem::EndOfBlock(self.height))
+    }
+}

@@ -1,0 +1,228 @@
+//! The lease: when it must be renewed, and the self-fence.
+//!
+//! Any included commit renews it. A `pending_reference` parameter is the greatest
+//! `reference_height` of the commits that are in flight and not late.
+
+use std::time::Duration;
+
+use leasehold_protocol::limits::{BLOCK_TIME, RENEWAL_BLOCKS};
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{Effect, Height, LeaseId, Receipt, Time};
+
+use super::loader::Loader;
+use super::registration::Registration;
+use super::voters::Voters;
+use crate::engine::EngineConfig;
+
+/// A block time on this clock if it runs 1% slow and the leader's 1% fast, less a margin.
+const SAFE_BLOCK_TIME: Duration = Duration::from_micros(BLOCK_TIME.as_micros() as u64 * 975 / 1000);
+/// How long after a block a due renewal waits for a credit, so that one commit can serve both.
+const CREDIT_TIMEOUT: Duration = Duration::from_millis(260);
+/// A higher intake limit should arrive just before the leader executes the queued transactions.
+const INTAKE_UPDATE_DELAY: Duration = Duration::from_millis(120);
+/// A promotion that is requested this far ahead of the expiry precedes the primary's self-fence.
+const HANDOVER_BLOCKS: u64 = 5;
+
+/// What a commit means for the lease.
+#[derive(Clone, Copy)]
+pub(in crate::engine) struct Renewal {
+    /// Read before the first transmission.
+    pub send_time: Time,
+    pub reference_height: Height,
+    pub is_draining: bool,
+}
+
+struct Lease {
+    id: LeaseId,
+    /// The ledger cannot have expired the lease before this time.
+    fence: Time,
+    /// The greatest `reference_height` of an included commit, or the height of the registration.
+    reference_height: Height,
+    expiry_height: Height,
+    /// `Time::MAX` unless a renewal is due.
+    renew_at: Time,
+    is_drain_committed: bool,
+    /// What `poll_suspension_change` last reported.
+    was_suspended: bool,
+}
+
+impl Lease {
+    /// A credit's commits renew the lease too, but an overdue renewal waits for nothing.
+    fn get_renewal_time(&self, has_plan: bool) -> Time {
+        if has_plan && self.renew_at > Time::ZERO { Time::MAX } else { self.renew_at }
+    }
+
+    fn count_unrenewed_blocks(&self, height: Height, pending_reference: Option<Height>) -> u64 {
+        height.count_since(self.reference_height.max(pending_reference.unwrap_or_default()))
+    }
+}
+
+pub(in crate::engine) struct LeaseKeeper {
+    pub registration: Registration,
+    lease: Option<Lease>,
+    is_draining: bool,
+}
+
+impl LeaseKeeper {
+    pub fn new(config: EngineConfig) -> Self {
+        Self { registration: Registration::new(config), lease: None, is_draining: false }
+    }
+
+    #[inline]
+    pub fn get_id(&self) -> Option<LeaseId> {
+        self.lease.as_ref().map(|lease| lease.id)
+    }
+
+    /// Whether the delegations may have ended on the ledger by `now`.
+    #[inline]
+    pub fn is_suspended(&self, now: Time) -> bool {
+        self.lease.as_ref().is_none_or(|lease| now >= lease.fence)
+    }
+
+    /// Returns what `poll_suspension_change` last found.
+    pub fn is_reported_suspended(&self) -> bool {
+        self.lease.as_ref().is_none_or(|lease| lease.was_suspended)
+    }
+
+    /// Returns the time until the self-fence.
+    pub fn get_margin(&self, now: Time) -> Duration {
+        self.lease.as_ref().map_or(Duration::ZERO, |lease| lease.fence - now)
+    }
+
+    /// Returns the height from which a standby takes over, unless a renewal is included first.
+    pub fn get_handover_height(&self) -> Height {
+        self.lease.as_ref().map_or(Height::ZERO, |lease| {
+            let overdue_height = lease.reference_height + RENEWAL_BLOCKS + 4;
+            lease.expiry_height.saturating_sub(HANDOVER_BLOCKS).max(overdue_height)
+        })
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
+        if let Some(lease) = &mut self.lease {
+            lease.renew_at = Time::ZERO;
+        }
+    }
+
+    /// Whether a drain has started, and the ledger places nothing more here.
+    pub fn is_drained(&self) -> bool {
+        self.is_draining
+            && !self.registration.is_pending()
+            && self.lease.as_ref().is_none_or(|l| l.is_drain_committed || l.was_suspended)
+    }
+
+    /// `has_plan` says that a credit is about to be spent.
+    pub fn get_deadline(&self, voters: &Voters, has_plan: bool) -> Time {
+        match &self.lease {
+            None if self.is_draining && !self.registration.is_pending() => Time::MAX,
+            None if !voters.has_leader() => Time::MAX,
+            None => self.registration.get_deadline(),
+            Some(lease) if lease.was_suspended => lease.get_renewal_time(has_plan),
+            Some(lease) => lease.get_renewal_time(has_plan).min(lease.fence),
+        }
+    }
+
+    pub fn run_registration(&mut self, voters: &mut Voters, now: Time) {
+        if self.lease.is_none() && now >= self.get_deadline(voters, false) {
+            self.registration.send_step(voters, now);
+        }
+    }
+
+    /// Returns the new lease, if `receipt` is that of the registration.
+    pub fn handle_receipt(
+        &mut self,
+        id: RequestId,
+        receipt: &Receipt,
+        now: Time,
+    ) -> Option<LeaseId> {
+        if let Err(error) = &receipt.result {
+            self.registration.handle_refusal(id, error, now);
+        }
+        let Ok(Effect::Registered { lease, expiry_height }) = receipt.result else { return None };
+        let send_time = self.registration.handle_success(id)?;
+        tracing::info!(%lease, height = %receipt.height, "registered a lease");
+        self.lease = Some(Lease {
+            id: lease,
+            fence: Time::ZERO,
+            reference_height: receipt.height,
+            expiry_height,
+            renew_at: Time::MAX,
+            is_drain_committed: false,
+            was_suspended: false,
+        });
+        let renewal = Renewal { send_time, reference_height: receipt.height, is_draining: false };
+        self.confirm_renewal(&renewal, receipt.height, expiry_height);
+        Some(lease)
+    }
+
+    /// The block at `height` was sealed after `send_time`, and blocks are a block time apart.
+    pub fn confirm_renewal(&mut self, renewal: &Renewal, height: Height, expiry_height: Height) {
+        let Some(lease) = &mut self.lease else { return };
+        let block_count = expiry_height.count_since(height) as u32;
+        lease.fence = lease.fence.max(renewal.send_time + SAFE_BLOCK_TIME * block_count);
+        lease.reference_height = lease.reference_height.max(renewal.reference_height);
+        lease.expiry_height = lease.expiry_height.max(expiry_height);
+        lease.is_drain_committed |= renewal.is_draining;
+    }
+
+    /// Returns `is_suspended`, if it has changed since the last call.
+    pub fn poll_suspension_change(&mut self, now: Time) -> Option<bool> {
+        let is_suspended = self.is_suspended(now);
+        let lease = self.lease.as_mut().filter(|lease| lease.was_suspended != is_suspended)?;
+        tracing::warn!(lease = %lease.id, is_suspended, "the self-fence changed state");
+        lease.was_suspended = is_suspended;
+        Some(is_suspended)
+    }
+
+    /// Returns whether the caller must send a renewal now.
+    pub fn poll_renewal(
+        &mut self,
+        height: Height,
+        pending_reference: Option<Height>,
+        has_plan: bool,
+        loader: &Loader,
+        now: Time,
+    ) -> bool {
+        let Some(lease) = self.lease.as_mut().filter(|l| now >= l.get_renewal_time(has_plan))
+        else {
+            return false;
+        };
+        lease.renew_at = Time::MAX;
+        (self.is_draining && !lease.is_drain_committed)
+            || loader.needs_intake_update()
+            || lease.count_unrenewed_blocks(height, pending_reference) >= RENEWAL_BLOCKS
+    }
+
+    /// Decides, after the block at `height`, when the next renewal goes out.
+    pub fn schedule_renewal(
+        &mut self,
+        height: Height,
+        pending_reference: Option<Height>,
+        has_demand: bool,
+        loader: &Loader,
+        now: Time,
+    ) {
+        let Some(lease) = &mut self.lease else { return };
+        lease.renew_at = match lease.count_unrenewed_blocks(height, pending_reference) {
+            _ if self.is_draining && !lease.is_drain_committed => Time::ZERO,
+            ..=RENEWAL_BLOCKS if loader.is_intake_low() => now + INTAKE_UPDATE_DELAY,
+            ..RENEWAL_BLOCKS => Time::MAX,
+            RENEWAL_BLOCKS if has_demand => now + CREDIT_TIMEOUT,
+            _ => Time::ZERO,
+        };
+    }
+
+    pub fn is_renewal_overdue(&self, height: Height) -> bool {
+        self.lease.as_ref().is_some_and(|l| height >= l.reference_height + RENEWAL_BLOCKS + 2)
+    }
+
+    /// Forgets a lease that has ended on the ledger, and starts to register another.
+    pub fn abandon_lease(&mut self) {
+        self.lease = None;
+        self.registration.retry_now();
+    }
+}

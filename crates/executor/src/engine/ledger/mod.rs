@@ -1,0 +1,9 @@
+//! The executor's side of the ledger: its links, its lease, its feed and its loads.
+
+pub(super) mod feed;
+pub(super) mod flow_window;
+pub(super) mod lease;
+pub(super) mod loader;
+pub(super) mod registration;
+pub(super) mod uplink;
+pub(super) mod voters;

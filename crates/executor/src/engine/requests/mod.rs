@@ -1,0 +1,5 @@
+//! The path of a client's requests.
+
+pub(super) mod lookahead;
+pub(super) mod opening;
+pub(super) mod turn;

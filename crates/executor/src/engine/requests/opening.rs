@@ -1,0 +1,192 @@
+//! Handles one `Open`: finds its delegation, checks its token, and claims its slot.
+
+use leasehold_machine::SlotPosition;
+use leasehold_protocol::limits::{MAX_LEASE_TTL_BLOCKS, MAX_TOKEN_BYTES};
+use leasehold_protocol::wire::{
+    CloseReason, ExecutorRequest, ExecutorResponse, MAX_CHANNELS, Open, Opened, SlotClaim,
+    SlotGrant, append_value,
+};
+use leasehold_protocol::{Error, Height, LeaseId, Time, check_limit};
+
+use crate::engine::clients::authorization::Authorization;
+use crate::engine::clients::channel_output::Window;
+use crate::engine::clients::channels::Channels;
+use crate::engine::clients::connection::{Channel, ChannelAddress, ConnectionId};
+use crate::engine::ledger::loader::Loader;
+use crate::engine::state::delegations::{DelegationIndex, Delegations};
+
+/// Per connection. The opens of one block's resumed delegations take a fraction of it.
+const MAX_DEFERRED_BYTES: usize = 2 * 1024 * 1024;
+/// What an open counts toward its connection's turn, besides its snapshot.
+const OPEN_BYTES: usize = 512;
+/// The same for matching one key against one rule of a token.
+const RULE_KEY_BYTES: usize = 16;
+
+pub(in crate::engine) struct Opening<'a> {
+    pub connection: ConnectionId,
+    pub open: Box<Open>,
+    /// The open is refused while another holder has a channel on the slot.
+    pub needs_vacancy: bool,
+    pub now: Time,
+    pub lease: Option<LeaseId>,
+    pub height: Height,
+    pub loader: &'a Loader,
+    pub channels: &'a mut Channels,
+    pub delegations: &'a mut Delegations,
+}
+
+impl Opening<'_> {
+    /// Returns the work that the open caused, in bytes.
+    pub fn open_channel(mut self) -> usize {
+        let (id, channel) = (self.connection, self.open.channel);
+        if channel >= MAX_CHANNELS || self.channels.connections[id].get_channel(channel).is_some() {
+            let reason = format!("channel {channel} is open already or not below {MAX_CHANNELS}");
+            self.channels.disconnect_client(self.delegations, id, Error::Invalid(reason));
+            return 0;
+        }
+        let (mut work_bytes, index) = (OPEN_BYTES, self.find_delegation());
+        let gate = index.as_ref().ok().and_then(|index| self.delegations[(*index)?].get_gate());
+        let result = match index {
+            Ok(Some(index)) => (self.authorize_open(index, &mut work_bytes))
+                .and_then(|authorization| self.bind_channel(index, authorization)),
+            Ok(None) => self.defer_open(),
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            let reason = Box::new(CloseReason::Error(error));
+            let closed = ExecutorResponse::Closed { channel, reason };
+            self.channels.send_through_gate(
+                gate,
+                ChannelAddress { connection: id, channel },
+                &closed,
+            );
+        }
+        work_bytes
+    }
+
+    /// Returns `None` if the delegation's grant has yet to arrive.
+    fn find_delegation(&self) -> Result<Option<DelegationIndex>, Error> {
+        check_limit("the token's size in bytes", self.open.token.len(), MAX_TOKEN_BYTES)?;
+        let (assignment, height) = (&self.open.assignment, self.height);
+        match (self.lease, self.delegations.find_index(assignment.number)) {
+            (None, _) => Err(Error::Unavailable("the executor has no lease".to_owned())),
+            // The delegation may have returned here after a restart. The token would then be refused
+            // permanently, although the client only has to learn the new lease.
+            (Some(lease), _) if lease != assignment.lease => {
+                Err(Error::StaleDelegation(assignment.number))
+            }
+            (_, Some(index)) => Ok(Some(index)),
+            _ if self.loader.is_loading(assignment.number) => Ok(None),
+            _ if assignment.start_height <= height => {
+                Err(Error::StaleDelegation(assignment.number))
+            }
+            _ if assignment.start_height - height <= MAX_LEASE_TTL_BLOCKS => Ok(None),
+            _ => Err(Error::Unavailable(format!(
+                "the executor is at height {height}, far below start_height {}",
+                assignment.start_height
+            ))),
+        }
+    }
+
+    fn defer_open(&mut self) -> Result<(), Error> {
+        let deferred_opens = self.channels.connections.get_deferred_opens(self.connection);
+        if deferred_opens.len() >= MAX_DEFERRED_BYTES {
+            let reason = "too many opens wait for the executor's feed".to_owned();
+            return Err(Error::Overloaded { reason, retry_after_ms: 400 });
+        }
+        let create_request =
+            if self.needs_vacancy { ExecutorRequest::OpenIfVacant } else { ExecutorRequest::Open };
+        append_value(deferred_opens, &create_request(self.open.clone()));
+        Ok(())
+    }
+
+    fn authorize_open(
+        &mut self,
+        index: DelegationIndex,
+        work_bytes: &mut usize,
+    ) -> Result<Authorization, Error> {
+        let Channels { connections, tokens, .. } = self.channels;
+        let connection = &mut connections[self.connection];
+        let verified = tokens.verify_token(connection, &self.open.token, work_bytes)?;
+        let delegation = &self.delegations[index];
+        let (keys, claim) =
+            (delegation.machine.get_keys().get_original_keys(), self.open.writer.as_ref());
+        let rule_count = verified
+            .token
+            .access
+            .get_scope()
+            .map_or(0, |scope| scope.rules.len() + usize::from(scope.readable.is_some()));
+        let snapshot_bytes = delegation.count_snapshot_bytes();
+        *work_bytes += snapshot_bytes + rule_count * keys.len() * RULE_KEY_BYTES;
+        let authorization =
+            Authorization::from_token(verified, &delegation.assignment, keys, claim, self.height)?;
+        tokens.check_validity(&authorization, delegation, self.height)?;
+        match claim {
+            Some(_) if authorization.is_owner() => {}
+            Some(claim) => delegation.machine.check_epoch_reserve(claim)?,
+            None => {
+                let channels =
+                    delegation.channels.iter().map(|&open| connections.get_channel(open));
+                let observers = channels.filter(|channel| channel.slot.is_none());
+                authorization.check_observer_count(observers.map(|other| &other.authorization))?;
+            }
+        }
+        authorization.admit_read(&mut tokens.limiter, snapshot_bytes, self.now)?;
+        Ok(authorization)
+    }
+
+    fn bind_channel(
+        &mut self,
+        index: DelegationIndex,
+        authorization: Authorization,
+    ) -> Result<(), Error> {
+        let &Open { channel: id, writer: claim, is_subscribed, .. } = &*self.open;
+        let (slot, writer) = claim.map(|claim| self.take_slot(index, &claim)).transpose()?.unzip();
+        let delegation = &mut self.delegations[index];
+        let address = ChannelAddress { connection: self.connection, channel: id };
+        let gate = delegation.get_gate();
+        let snapshot = authorization.filter_snapshot(delegation.machine.take_snapshot());
+        let channel =
+            Channel { delegation: index, slot, authorization, window: Window::default(), gate };
+        self.channels.bind_channel(delegation, address, channel, is_subscribed);
+        let opened = Box::new(Opened {
+            snapshot,
+            watermark: delegation.committed.get_watermark(slot),
+            writer,
+            standby: gate.and_then(|gate| self.channels.gates[gate.into()].standby.clone()),
+        });
+        self.channels.send_message(address, &ExecutorResponse::Opened { channel: id, opened });
+        Ok(())
+    }
+
+    /// Claims the slot, and closes the channel that held it.
+    fn take_slot(
+        &mut self,
+        index: DelegationIndex,
+        claim: &SlotClaim,
+    ) -> Result<(SlotPosition, SlotGrant), Error> {
+        let delegation = &mut self.delegations[index];
+        let previous = delegation.machine.find_slot(claim.slot).and_then(|position| {
+            let is_holder = |address: &_| {
+                self.channels.connections.get_channel(*address).slot == Some(position)
+            };
+            let slot = &delegation.machine.get_slots()[usize::from(position)];
+            let address = delegation.channels.iter().copied().find(is_holder)?;
+            Some((address, !slot.is_held_by(claim.holder_id)))
+        });
+        if self.needs_vacancy && previous.is_some_and(|(_, is_other_holder)| is_other_holder) {
+            return Err(Error::Unavailable(format!("slot {} has another holder", claim.slot)));
+        }
+        let (entry, position, grant) = delegation.machine.claim_slot(claim)?;
+        self.channels.replicate_entry(delegation, entry);
+        if let Some((address, is_other_holder)) = previous {
+            let error = if is_other_holder {
+                Error::Displaced
+            } else {
+                Error::Unavailable("the holder opened the slot on another channel".to_owned())
+            };
+            self.channels.close_channel(self.delegations, address, CloseReason::Error(error));
+        }
+        Ok((position, grant))
+    }
+}

@@ -1,0 +1,126 @@
+//! Limits the growth of records: per executor by its capacity, and per owner by the ledger's
+//! allowance. Applied state must be committable, so growth is refused before it is applied.
+
+use leasehold_protocol::{Error, PrincipalId};
+use rustc_hash::FxHashMap;
+
+/// A delegation can grow this far beyond its grant on a full executor. So one that another owner
+/// has filled still accepts a match's ordinary changes and its last transaction.
+const RESERVED_GROWTH_BYTES: usize = 4096;
+
+/// The sums of one delegation's value lengths.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(in crate::engine) struct Usage {
+    pub applied_bytes: usize,
+    pub committed_bytes: usize,
+}
+
+impl Usage {
+    /// Is 0 for a delegation that shrank, since another's growth may commit first.
+    fn get_uncommitted_growth(self) -> u64 {
+        self.applied_bytes.saturating_sub(self.committed_bytes) as u64
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct OwnerGrowth {
+    /// The sum over the owner's delegations.
+    uncommitted_bytes: u64,
+    /// The limit on that sum. `None` is unlimited.
+    allowance: Option<u64>,
+}
+
+pub(in crate::engine) struct Capacity {
+    max_bytes: u64,
+    /// May exceed `max_bytes`: a grant is never refused.
+    used_bytes: u64,
+    owners: FxHashMap<PrincipalId, OwnerGrowth>,
+}
+
+impl Capacity {
+    pub fn new(max_bytes: u64) -> Self {
+        Self { max_bytes, used_bytes: 0, owners: FxHashMap::default() }
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    /// Limits the sum of the uncommitted growth of `owner`'s delegations.
+    pub fn set_allowance(&mut self, owner: PrincipalId, allowance: u64) {
+        self.owners.entry(owner).or_default().allowance = Some(allowance);
+    }
+
+    /// To be called when no delegation is left.
+    pub fn clear_owners(&mut self) {
+        self.owners.clear();
+    }
+
+    /// Checks that a delegation that started with `granted_bytes` may grow to `new_bytes`.
+    pub fn check_growth(
+        &self,
+        owner: PrincipalId,
+        granted_bytes: usize,
+        usage: Usage,
+        new_bytes: usize,
+    ) -> Result<(), Error> {
+        let create_error = |subject: &str, size, limit| {
+            Err(Error::QuotaExceeded { subject: subject.to_owned(), size, limit })
+        };
+        let used_bytes = self.used_bytes + (new_bytes - usage.applied_bytes) as u64;
+        if used_bytes > self.max_bytes && new_bytes > granted_bytes + RESERVED_GROWTH_BYTES {
+            let subject = "all records on the executor";
+            return create_error(subject, used_bytes, self.max_bytes);
+        }
+        let grown = Usage { applied_bytes: new_bytes, ..usage };
+        let added_bytes = grown.get_uncommitted_growth() - usage.get_uncommitted_growth();
+        match self.owners.get(&owner) {
+            Some(&OwnerGrowth { uncommitted_bytes, allowance: Some(allowance) })
+                if added_bytes > 0 && uncommitted_bytes + added_bytes > allowance =>
+            {
+                let subject = "the owner's uncommitted growth on the executor";
+                create_error(subject, uncommitted_bytes + added_bytes, allowance)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Replaces one delegation's usage. That of an absent delegation is the default.
+    #[inline]
+    pub fn update_usage(&mut self, owner: PrincipalId, old: Usage, new: Usage) {
+        if old != new {
+            self.used_bytes = self.used_bytes + new.applied_bytes as u64 - old.applied_bytes as u64;
+            let growth = &mut self.owners.entry(owner).or_default().uncommitted_bytes;
+            *growth = *growth + new.get_uncommitted_growth() - old.get_uncommitted_growth();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWNER: PrincipalId = PrincipalId(1);
+
+    fn create_usage(applied_bytes: usize, committed_bytes: usize) -> Usage {
+        Usage { applied_bytes, committed_bytes }
+    }
+
+    #[test]
+    fn limits_an_owners_uncommitted_growth_to_its_allowance() {
+        let mut capacity = Capacity::new(u64::MAX);
+        capacity.set_allowance(OWNER, 100);
+        let (grown, shrunk) = (create_usage(70, 10), create_usage(0, 500));
+        capacity.update_usage(OWNER, Usage::default(), grown);
+        capacity.update_usage(OWNER, Usage::default(), shrunk);
+        assert!(capacity.check_growth(OWNER, 10, grown, 110).is_ok());
+        assert!(capacity.check_growth(OWNER, 10, grown, 111).is_err());
+        assert!(capacity.check_growth(PrincipalId(2), 10, grown, 111).is_ok());
+
+        capacity.set_allowance(OWNER, 0);
+        assert!(capacity.check_growth(OWNER, 500, shrunk, 500).is_ok());
+        capacity.set_allowance(OWNER, 100);
+        capacity.update_usage(OWNER, grown, create_usage(70, 70));
+        assert!(capacity.check_growth(OWNER, 10, create_usage(70, 70), 170).is_ok());
+    }
+}

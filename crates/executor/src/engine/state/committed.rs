@@ -1,0 +1,167 @@
+//! A delegation's last committed checkpoint, which is the base of the next.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress};
+use leasehold_model::Change;
+use leasehold_protocol::wire::Watermark;
+use leasehold_protocol::{
+    Budget, Checkpoint, Grant, Height, KeyTable, PromotedMember, RecordIndex, RecordSet, Sequence,
+    apply_delta_in_place, truncate_checksum,
+};
+use smallvec::SmallVec;
+
+use crate::engine::checkpoints::modeler::Modeler;
+use crate::engine::requests::lookahead::{PREFETCH_RATIO, prefetch_record_pages, prefetch_records};
+
+/// The hardware's prefetcher keeps up with a scan of a larger buffer.
+const MAX_PREFETCH_BYTES: usize = 16 * 1024;
+
+/// By `SlotPosition`. A slot beyond the end has no progress.
+type SlotProgresses = SmallVec<[SlotProgress; 1]>;
+
+pub(in crate::engine) struct CommittedState {
+    /// Both are empty from a promotion until the ledger has supplied them.
+    keys: KeyTable,
+    records: RecordSet,
+    /// The size of the values and of the named keys, or meanwhile an estimate.
+    value_bytes: u32,
+    sequence: Sequence,
+    height: Height,
+    slots: SlotProgresses,
+}
+
+/// What becomes the committed state if a checkpoint commits.
+pub(in crate::engine) struct PendingState {
+    records: PendingRecords,
+    /// The new keys if they differ, and the index that each has in the committed ones.
+    keys: Option<Box<(KeyTable, Vec<RecordIndex>)>>,
+    sequence: Sequence,
+    slots: SlotProgresses,
+}
+
+enum PendingRecords {
+    /// A plain delta is smaller than a copy, and lets the committed records stay where they are.
+    Delta(Bytes),
+    /// Copying takes less time than decoding a modeled delta.
+    Copy(Box<RecordSet>),
+}
+
+impl CommittedState {
+    pub fn new(grant: Grant, machine: &DelegationMachine) -> Self {
+        let get_progress = |slot: &Slot| {
+            let state = grant.slots.iter().find(|state| state.slot == slot.get_index())?;
+            Some(SlotProgress { count: state.count, epoch_count: state.epoch_starts.len() })
+        };
+        Self {
+            slots: machine
+                .get_slots()
+                .iter()
+                .map(|slot| get_progress(slot).unwrap_or_default())
+                .collect(),
+            value_bytes: (grant.records.get_value_bytes() + grant.keys.get_named_bytes()) as u32,
+            keys: grant.keys,
+            records: Arc::unwrap_or_clone(grant.records),
+            sequence: grant.sequence,
+            height: grant.assignment.start_height,
+        }
+    }
+
+    /// Suffices for watermarks, but not for a checkpoint: `install_base` must precede that.
+    pub fn from_promotion(member: &PromotedMember, machine: &DelegationMachine) -> Self {
+        let get_progress = |slot: &Slot| {
+            let count = member.committed_counts.iter().find(|count| count.0 == slot.get_index());
+            SlotProgress { count: count.map_or(0, |count| count.1), epoch_count: 0 }
+        };
+        Self {
+            keys: KeyTable::default(),
+            records: RecordSet::default(),
+            value_bytes: machine.get_byte_count() as u32,
+            sequence: member.committed_sequence,
+            height: member.committed_height,
+            slots: machine.get_slots().iter().map(get_progress).collect(),
+        }
+    }
+
+    pub fn install_base(&mut self, grant: Grant, machine: &DelegationMachine) {
+        *self = Self { height: self.height, ..Self::new(grant, machine) };
+    }
+
+    pub fn get_value_bytes(&self) -> usize {
+        self.value_bytes as usize
+    }
+
+    fn get_slot_progress(&self, position: usize) -> SlotProgress {
+        self.slots.get(position).copied().unwrap_or_default()
+    }
+
+    pub fn get_watermark(&self, slot: Option<SlotPosition>) -> Watermark {
+        let count = slot.map_or(0, |position| self.get_slot_progress(position.into()).count);
+        Watermark { sequence: self.sequence, height: self.height, count }
+    }
+
+    pub fn prefetch_pages(&self) {
+        prefetch_record_pages(&self.records);
+    }
+
+    /// Encodes the change from this state to that of `machine`.
+    pub fn encode_checkpoint(
+        &self,
+        machine: &DelegationMachine,
+        modeler: &mut Modeler,
+        budget: &Budget,
+    ) -> (Checkpoint, PendingState) {
+        let (records, sequence) = (machine.get_records(), machine.get_sequence());
+        prefetch_records(&self.records, MAX_PREFETCH_BYTES);
+        prefetch_records(records, MAX_PREFETCH_BYTES);
+        let transaction_count = sequence - self.sequence;
+        let (key_changes, sources) = machine.compare_keys(&self.keys, self.sequence).unzip();
+        let mut base = Cow::Borrowed(&self.records);
+        sources.iter().for_each(|sources| base.to_mut().select_records(sources));
+        let change = Change { base: &base, current: records, transaction_count };
+        let (delta, model) = modeler.encode_delta(change, budget);
+        let mut slots: Vec<_> = (machine.get_slots().iter().enumerate())
+            .filter_map(|(position, slot)| slot.compute_update(self.get_slot_progress(position)))
+            .collect();
+        slots.sort_unstable_by_key(|update| update.slot);
+        let checkpoint = Checkpoint {
+            delegation: machine.get_number(),
+            base_sequence: self.sequence,
+            transaction_count,
+            last_tick: machine.get_last_tick(),
+            slots,
+            checksum: truncate_checksum(records.compute_checksum()),
+            ending: machine.get_ending().cloned(),
+            key_changes,
+            model,
+            delta,
+        };
+        let slots = machine.get_slots().iter().map(Slot::get_progress).collect();
+        let records = match model {
+            None => PendingRecords::Delta(checkpoint.delta.clone()),
+            Some(_) => PendingRecords::Copy(Box::new(records.to_compact())),
+        };
+        let keys = sources.map(|sources| Box::new((machine.get_keys().clone(), sources)));
+        let state = PendingState { records, keys, sequence, slots };
+        (checkpoint, state)
+    }
+
+    pub fn commit_state(&mut self, state: PendingState, height: Height) {
+        if let Some((keys, sources)) = state.keys.map(|keys| *keys) {
+            self.records.select_records(&sources);
+            self.keys = keys;
+        }
+        match state.records {
+            PendingRecords::Delta(delta) => {
+                prefetch_records(&self.records, delta.len() * PREFETCH_RATIO);
+                apply_delta_in_place(&mut self.records, &delta)
+                    .expect("the ledger applied this delta to the same records");
+            }
+            PendingRecords::Copy(records) => self.records = *records,
+        }
+        self.value_bytes = (self.records.get_value_bytes() + self.keys.get_named_bytes()) as u32;
+        (self.sequence, self.slots, self.height) = (state.sequence, state.slots, height);
+    }
+}

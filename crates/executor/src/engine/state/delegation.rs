@@ -1,0 +1,147 @@
+//! What the executor keeps per delegation.
+
+use leasehold_machine::DelegationMachine;
+use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
+use leasehold_protocol::{Assignment, PrincipalId, ProgramHash, Terms, Time};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::capacity::Usage;
+use super::committed::CommittedState;
+use crate::engine::clients::connection::ChannelAddress;
+use crate::engine::clients::gate::{GateIndex, Membership};
+use crate::engine::requests::lookahead::prefetch_record_pages;
+
+/// The cost of a snapshot without records, in bytes of other work.
+const SNAPSHOT_BYTES: usize = 512;
+
+/// What a standby keeps of a delegation. The ledger tells it the rest at a promotion.
+#[derive(Serialize, Deserialize)]
+pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
+    pub machine: Machine,
+    pub assignment: Assignment,
+    pub owner: PrincipalId,
+    /// The standby compiles it ahead of a promotion.
+    pub program: Option<ProgramHash>,
+    /// When the last tick arrived, from which the timer keeps its phase.
+    #[serde(skip)]
+    pub last_tick_time: Option<Time>,
+}
+
+impl<Machine> MemberState<Machine> {
+    pub fn new(
+        machine: Machine,
+        assignment: Assignment,
+        owner: PrincipalId,
+        terms: &Terms,
+    ) -> Self {
+        let program = terms.program.map(|program| program.hash);
+        Self { machine, assignment, owner, program, last_tick_time: None }
+    }
+}
+
+/// The fields that every transaction uses come first, and only they are prefetched.
+#[repr(C)]
+pub(in crate::engine) struct Delegation {
+    pub machine: DelegationMachine,
+    pub changes: ChangeMeter,
+    /// `None` unless the delegation asked for a standby.
+    pub membership: Option<Membership>,
+    /// A subset of `channels`.
+    pub subscribers: Vec<ChannelAddress>,
+    pub committed: CommittedState,
+    pub channels: SmallVec<[ChannelAddress; 1]>,
+    pub assignment: Assignment,
+    pub owner: PrincipalId,
+    pub terms: Terms,
+    pub granted_bytes: u32,
+    /// The last contact on a writer's channel that has since closed.
+    pub former_writer_contact: Time,
+}
+
+impl Delegation {
+    pub fn new(state: MemberState, committed: CommittedState, terms: Terms) -> Self {
+        let MemberState { machine, assignment, owner, .. } = state;
+        let value_bytes = machine.get_byte_count() as u32;
+        Self {
+            machine,
+            committed,
+            changes: ChangeMeter { snapshot_bytes: value_bytes, ..ChangeMeter::default() },
+            membership: None,
+            subscribers: Vec::new(),
+            channels: SmallVec::new(),
+            assignment,
+            owner,
+            terms,
+            granted_bytes: value_bytes,
+            former_writer_contact: Time::ZERO,
+        }
+    }
+
+    pub fn get_gate(&self) -> Option<GateIndex> {
+        self.membership.map(|membership| membership.gate)
+    }
+
+    #[inline]
+    pub fn get_value_bytes(&self) -> usize {
+        self.machine.get_byte_count()
+    }
+
+    #[inline]
+    pub fn get_usage(&self) -> Usage {
+        let committed_bytes = self.committed.get_value_bytes();
+        Usage { applied_bytes: self.get_value_bytes(), committed_bytes }
+    }
+
+    /// Estimates the work of sending a snapshot, in bytes.
+    pub fn count_snapshot_bytes(&self) -> usize {
+        SNAPSHOT_BYTES
+            + self.machine.get_keys().get_keys().get_text_bytes()
+            + self.get_value_bytes()
+            + size_of_val(self.machine.get_version_buffer())
+    }
+
+    #[inline(always)]
+    pub fn prefetch_transaction_fields(&self) {
+        let start = std::ptr::from_ref(self).cast::<u8>();
+        prefetch_range(start, std::mem::offset_of!(Self, committed));
+    }
+
+    /// Starts translating the addresses that a checkpoint reads.
+    pub fn prefetch_checkpoint_pages(&self) {
+        prefetch_memory(self);
+        prefetch_record_pages(self.machine.get_records());
+        self.committed.prefetch_pages();
+    }
+}
+
+/// Notices when the next checkpoint will be larger than the last one suggests, without encoding it.
+#[derive(Default)]
+pub(in crate::engine) struct ChangeMeter {
+    /// The size of the largest write set since the last snapshot, plus 1. 0 if there was none.
+    largest_write: u32,
+    /// The same between the last two snapshots, which the last checkpoint's cost reflects.
+    previous_largest_write: u32,
+    /// The sum of the value lengths at the last snapshot.
+    snapshot_bytes: u32,
+}
+
+impl ChangeMeter {
+    /// Counts a transaction that left `value_bytes`. Returns the checkpoint bytes to expect at
+    /// least, unless the transaction adds nothing to what earlier calls returned.
+    #[inline(always)]
+    pub fn record_transaction(&mut self, write_bytes: usize, value_bytes: usize) -> Option<u32> {
+        let (write_size, value_bytes) = (write_bytes as u32 + 1, value_bytes as u32);
+        if write_size <= self.largest_write && value_bytes <= self.snapshot_bytes {
+            return None;
+        }
+        self.largest_write = self.largest_write.max(write_size);
+        let excess = write_size.saturating_sub(self.previous_largest_write).min(value_bytes);
+        Some(excess.max(value_bytes.saturating_sub(self.snapshot_bytes)))
+    }
+
+    pub fn record_snapshot(&mut self, value_bytes: usize) {
+        self.previous_largest_write = std::mem::take(&mut self.largest_write);
+        self.snapshot_bytes = value_bytes as u32;
+    }
+}

@@ -1,0 +1,379 @@
+//! The table of active delegations, with the schedule and the capacity that must agree with it.
+
+use std::collections::BTreeSet;
+use std::ops::{Index, IndexMut};
+
+use leasehold_machine::{Applied, DelegationMachine, Submission, Transition, Writer};
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{
+    AdditionEntry, Budget, DelegationNumber, Ending, Error, Grant, Height, KeyAddition,
+    KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, Terms, Time,
+    check_credits, check_limit, count_grant_bytes, iterate_credits,
+};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::capacity::{Capacity, Usage};
+use super::committed::{CommittedState, PendingState};
+use super::delegation::{Delegation, MemberState};
+use super::schedule::{Schedule, Urgency};
+use crate::engine::checkpoints::packer::count_milliwrites;
+
+/// A delegation may have been idle since its last checkpoint, so more is not assumed.
+const MAX_INHERITED_AGE_BLOCKS: u64 = 10;
+
+/// A delegation's position in the engine's tables. Reused after the delegation ends.
+pub(in crate::engine) type DelegationIndex = usize;
+
+pub(in crate::engine) struct Delegations {
+    table: Slab<Delegation>,
+    indexes: FxHashMap<DelegationNumber, DelegationIndex>,
+    /// The delegations that have not reached their `end_height`.
+    end_heights: BTreeSet<(Height, DelegationIndex)>,
+    pub schedule: Schedule,
+    pub capacity: Capacity,
+    /// Those of the keys that each owner may credit.
+    pub write_prefixes: FxHashMap<PrincipalId, Vec<String>>,
+    /// Replaced by the chain's before the first registration.
+    budget: Budget,
+}
+
+impl Delegations {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            table: Slab::new(),
+            indexes: FxHashMap::default(),
+            end_heights: BTreeSet::new(),
+            schedule: Schedule::default(),
+            capacity: Capacity::new(capacity_bytes),
+            write_prefixes: FxHashMap::default(),
+            budget: Budget::default(),
+        }
+    }
+
+    #[inline]
+    pub fn get_budget(&self) -> Budget {
+        self.budget
+    }
+
+    pub fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    #[inline]
+    pub fn get(&self, index: DelegationIndex) -> Option<&Delegation> {
+        self.table.get(index)
+    }
+
+    pub fn find_index(&self, number: DelegationNumber) -> Option<DelegationIndex> {
+        self.indexes.get(&number).copied()
+    }
+
+    pub fn list_indexes(&self) -> Vec<DelegationIndex> {
+        self.table.iter().map(|(index, _)| index).collect()
+    }
+
+    /// A revert can end a delegation while its checkpoint is in flight, and free its index.
+    pub fn is_active(&self, number: DelegationNumber, index: DelegationIndex) -> bool {
+        self.get(index).is_some_and(|delegation| delegation.machine.get_number() == number)
+    }
+
+    pub fn insert_grant(&mut self, grant: Grant, terms: Terms) -> DelegationIndex {
+        let (machine, assignment, owner) =
+            (DelegationMachine::new(&grant), grant.assignment, grant.owner);
+        let committed = CommittedState::new(grant, &machine);
+        self.insert(Delegation::new(
+            MemberState::new(machine, assignment, owner, &terms),
+            committed,
+            terms,
+        ))
+    }
+
+    /// Serves a standby's replica, in which the block at `height` promoted `lease`. It has no
+    /// checkpoints until `install_base`.
+    pub fn insert_promoted(
+        &mut self,
+        mut state: MemberState,
+        member: &PromotedMember,
+        (lease, height): (LeaseId, Height),
+        now: Time,
+    ) -> DelegationIndex {
+        state.assignment.lease = lease;
+        let is_finished = state.machine.resume_applying();
+        let is_changed = state.machine.get_sequence() > member.committed_sequence;
+        let (committed, terms) =
+            (CommittedState::from_promotion(member, &state.machine), member.notice.terms);
+        // The writers need time to arrive before a report of an unreachable executor counts.
+        let index = self.insert(Delegation {
+            former_writer_contact: now,
+            ..Delegation::new(state, committed, terms)
+        });
+        self.schedule.set_awaiting_base(index, true);
+        if is_changed {
+            // The uncommitted transactions are at most as old as the last checkpoint.
+            let block_count =
+                height.count_since(member.committed_height).min(MAX_INHERITED_AGE_BLOCKS);
+            self.schedule.mark_changed(index, 0, now - BLOCK_TIME * block_count as u32);
+        }
+        if is_finished {
+            self.schedule.raise_urgency(index, Urgency::Final);
+        }
+        if member.is_revoked {
+            self.end_delegation(index, Ending::Revoked, Urgency::Revoked);
+        }
+        index
+    }
+
+    /// Completes `insert_promoted` with the committed state. Returns `index`.
+    pub fn install_base(
+        &mut self,
+        index: DelegationIndex,
+        grant: Grant,
+        now: Time,
+    ) -> DelegationIndex {
+        let delegation = &mut self.table[index];
+        // The predecessor may have released or declined keys, which are waiting to be unlocked.
+        if let Some((changes, _)) = delegation.machine.compare_keys(&grant.keys, grant.sequence)
+            && (!changes.released.is_empty()
+                || changes.addition_count > grant.keys.get_addition_count())
+        {
+            self.schedule.request_unlock(index, now);
+        }
+        let usage = delegation.get_usage();
+        delegation.committed.install_base(grant, &delegation.machine);
+        self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
+        self.schedule.set_awaiting_base(index, false);
+        index
+    }
+
+    fn insert(&mut self, delegation: Delegation) -> DelegationIndex {
+        let index = self.table.insert(delegation);
+        let delegation = &self.table[index];
+        self.indexes.insert(delegation.assignment.number, index);
+        self.end_heights.insert((delegation.terms.end_height, index));
+        self.capacity.update_usage(delegation.owner, Usage::default(), delegation.get_usage());
+        // Until its first checkpoint, a delegation is expected to rewrite every byte.
+        let milliwrites = count_milliwrites(&self.budget, delegation.granted_bytes, 1);
+        self.schedule.insert(index, &delegation.terms, milliwrites);
+        index
+    }
+
+    /// The delegation's channels must be closed.
+    pub fn remove(&mut self, index: DelegationIndex) {
+        let delegation = self.table.remove(index);
+        self.indexes.remove(&delegation.assignment.number);
+        self.end_heights.remove(&(delegation.terms.end_height, index));
+        self.capacity.update_usage(delegation.owner, delegation.get_usage(), Usage::default());
+        self.schedule.remove(index);
+    }
+
+    pub fn set_terms(&mut self, index: DelegationIndex, terms: Terms) {
+        let previous = std::mem::replace(&mut self.table[index].terms, terms);
+        if self.end_heights.remove(&(previous.end_height, index)) {
+            self.end_heights.insert((terms.end_height, index));
+        }
+        self.schedule.set_terms(index, &terms);
+    }
+
+    #[inline(always)]
+    pub fn borrow_for_writing(&mut self, index: DelegationIndex) -> DelegationWriter<'_> {
+        let Self { table, schedule, capacity, budget, write_prefixes, .. } = self;
+        DelegationWriter {
+            delegation: &mut table[index],
+            index,
+            schedule,
+            capacity,
+            budget,
+            write_prefixes,
+        }
+    }
+
+    /// Applies the delegation's next addition. The ledger has its records, so it needs a checkpoint
+    /// only to unlock them if they do not fit.
+    pub fn apply_addition<'a>(
+        &mut self,
+        index: DelegationIndex,
+        addition: &KeyAddition,
+        buffer: &'a mut Vec<u8>,
+        now: Time,
+    ) -> Option<AdditionEntry<'a>> {
+        let delegation = &mut self.table[index];
+        let (usage, max_bytes) = (delegation.get_usage(), self.budget.get_max_delegation_bytes());
+        let entry = delegation.machine.apply_addition(addition, max_bytes, buffer)?;
+        self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
+        if entry.writes.is_empty() {
+            self.schedule.request_unlock(index, now);
+        }
+        Some(entry)
+    }
+
+    /// Stops applying to a delegation, and schedules its final checkpoint.
+    pub fn end_delegation(&mut self, index: DelegationIndex, ending: Ending, urgency: Urgency) {
+        self.table[index].machine.stop_applying(ending);
+        self.schedule.raise_urgency(index, urgency);
+    }
+
+    pub fn end_overdue_delegations(&mut self, height: Height) {
+        while let Some(&(end_height, index)) = self.end_heights.first()
+            && end_height <= height
+        {
+            self.end_heights.pop_first();
+            self.end_delegation(index, Ending::TimedOut, Urgency::Final);
+        }
+    }
+
+    /// Starts moves until grants of `move_bytes` are on their way to other executors. A moving
+    /// delegation keeps applying until its snapshot.
+    pub fn request_moves(&mut self, move_bytes: u64) {
+        let count_bytes = |delegation: &Delegation| {
+            let keys = delegation.machine.get_keys().get_keys();
+            u64::from(count_grant_bytes(keys, delegation.get_value_bytes()))
+        };
+        let (ending, serving): (Vec<_>, Vec<_>) = (self.table.iter())
+            .map(|(index, delegation)| (index, count_bytes(delegation)))
+            .partition(|(index, _)| self.schedule.is_ending(*index));
+        let mut moving_bytes: u64 = ending.iter().map(|(_, byte_count)| byte_count).sum();
+        for (index, byte_count) in serving {
+            if moving_bytes < move_bytes {
+                moving_bytes += byte_count;
+                self.schedule.raise_urgency(index, Urgency::Moved);
+            }
+        }
+    }
+
+    /// Notes that a checkpoint of the delegation's present state, with `ending`, is being sent.
+    pub fn start_checkpoint(
+        &mut self,
+        index: DelegationIndex,
+        urgency: Urgency,
+        ending: Option<&Ending>,
+    ) {
+        let delegation = &mut self.table[index];
+        ending.inspect(|&ending| delegation.machine.stop_applying(ending.clone()));
+        delegation.changes.record_snapshot(delegation.get_value_bytes());
+        self.schedule.start_checkpoint(index, urgency);
+    }
+
+    pub fn prefetch_committed(&self, indexes: impl Iterator<Item = DelegationIndex>) {
+        let delegations = indexes.filter_map(|index| self.get(index));
+        delegations.for_each(|delegation| delegation.committed.prefetch_pages());
+    }
+
+    /// Returns the log entry, if the checkpoint unlocked released keys.
+    pub fn commit_checkpoint(
+        &mut self,
+        index: DelegationIndex,
+        state: PendingState,
+        height: Height,
+    ) -> Option<LogEntry<'static>> {
+        let delegation = &mut self.table[index];
+        let usage = delegation.get_usage();
+        delegation.committed.commit_state(state, height);
+        let entry =
+            delegation.machine.complete_releases(delegation.committed.get_watermark(None).sequence);
+        self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
+        self.schedule.finish_checkpoint(index, true);
+        entry
+    }
+}
+
+/// One delegation, looked up once for consecutive transactions.
+pub(in crate::engine) struct DelegationWriter<'a> {
+    pub delegation: &'a mut Delegation,
+    index: DelegationIndex,
+    schedule: &'a mut Schedule,
+    capacity: &'a mut Capacity,
+    pub budget: &'a Budget,
+    write_prefixes: &'a FxHashMap<PrincipalId, Vec<String>>,
+}
+
+impl DelegationWriter<'_> {
+    /// Applies a transaction within the size limits, and schedules its checkpoint. No client
+    /// learns of it until the caller publishes the entry.
+    #[inline(always)]
+    pub fn apply_transaction<'a>(
+        &mut self,
+        transition: &'a mut Transition,
+        writer: impl Into<Writer> + Copy,
+        submission: &Submission<'a>,
+        now: Time,
+    ) -> Result<Applied<'a>, Error> {
+        if submission.result.is_some() {
+            self.check_final_credits(submission.operations)?;
+        }
+        let Delegation { machine, committed, changes, owner, granted_bytes, .. } = self.delegation;
+        let old_bytes = machine.get_byte_count();
+        let get_usage =
+            |applied_bytes| Usage { applied_bytes, committed_bytes: committed.get_value_bytes() };
+        let check_size = |new_bytes| {
+            if new_bytes <= old_bytes {
+                return Ok(());
+            }
+            let max_bytes = self.budget.get_max_delegation_bytes();
+            check_limit("the total size of the records in bytes", new_bytes, max_bytes)?;
+            self.capacity.check_growth(
+                *owner,
+                *granted_bytes as usize,
+                get_usage(old_bytes),
+                new_bytes,
+            )
+        };
+        let applied = machine.apply_transaction(transition, writer, submission, check_size)?;
+        let new_bytes = machine.get_byte_count();
+        if new_bytes != old_bytes {
+            self.capacity.update_usage(*owner, get_usage(old_bytes), get_usage(new_bytes));
+        }
+        if let Some(min_bytes) = changes.record_transaction(applied.entry.writes.len(), new_bytes) {
+            self.schedule.mark_changed(
+                self.index,
+                count_milliwrites(self.budget, min_bytes, 1),
+                now,
+            );
+        }
+        if machine.has_just_released() {
+            self.schedule.request_unlock(self.index, now);
+        }
+        if applied.entry.result.is_some() {
+            self.schedule.raise_urgency(self.index, Urgency::Final);
+        }
+        Ok(applied)
+    }
+
+    /// A credit must not fail on the ledger, so its permission and its size are checked here.
+    #[inline(never)]
+    fn check_final_credits(&self, transaction: &[u8]) -> Result<(), Error> {
+        let (_, operations) = KeyPreamble::split(transaction)?;
+        let delegation = &*self.delegation;
+        let prefixes = self.write_prefixes.get(&delegation.owner).map_or(&[][..], Vec::as_slice);
+        let may_write = |key: &str| prefixes.iter().any(|prefix| key.starts_with(prefix));
+        let credit_count = check_credits(operations, may_write)?;
+        if credit_count == 0 {
+            return Ok(());
+        }
+        // An operation adds at most four times its own size to the values.
+        let value_bytes = (delegation.get_value_bytes() + 4 * transaction.len())
+            .min(self.budget.get_max_delegation_bytes());
+        let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
+        self.budget.check_final_credits(value_bytes, credit_bytes, credit_count)
+    }
+}
+
+impl Index<DelegationIndex> for Delegations {
+    type Output = Delegation;
+
+    #[inline]
+    fn index(&self, index: DelegationIndex) -> &Delegation {
+        &self.table[index]
+    }
+}
+
+impl IndexMut<DelegationIndex> for Delegations {
+    #[inline]
+    fn index_mut(&mut self, index: DelegationIndex) -> &mut Delegation {
+        &mut self.table[index]
+    }
+}

@@ -1,0 +1,7 @@
+//! The delegations that this executor serves, with their schedule and capacity.
+
+pub(super) mod capacity;
+pub(super) mod committed;
+pub(super) mod delegation;
+pub(super) mod delegations;
+pub(super) mod schedule;

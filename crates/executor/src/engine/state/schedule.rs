@@ -1,0 +1,308 @@
+//! Which delegations need a checkpoint, and in which order.
+//!
+//! The entries form a dense table that is scanned once or twice per block. There is no queue to
+//! keep consistent, and the apply path touches an entry only once per checkpoint.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{Demand, DemandBucket, PerSize, SizeClass, Terms, Time};
+
+use super::delegations::DelegationIndex;
+
+/// A delegation gets one explicit checkpoint per period, after a burst.
+const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);
+const EXPLICIT_BURST: u32 = 4;
+const DEMAND_BUCKET_COUNT: usize = 64;
+const MIN_BUCKET_WIDTH_MS: u64 = 50;
+/// The time from a block to the next snapshots. Demand includes what falls due meanwhile.
+const DEMAND_HORIZON: Duration = Duration::from_millis(350);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::engine) enum Urgency {
+    #[default]
+    Periodic,
+    Moved,
+    Explicit,
+    Final,
+    Revoked,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The time of the first transaction after the last snapshot, or `Time::MAX`.
+    changed_at: Time,
+    /// `changed_at` of the checkpoint in flight, or `Time::MAX`.
+    sent_changed_at: Time,
+    /// When the burst of explicit checkpoints is whole again.
+    explicit_refill_at: Time,
+    /// The time from `changed_at` until a periodic checkpoint is due.
+    delay_ms: u32,
+    /// The cost of the last checkpoint, as an estimate of the next.
+    milliwrites: u32,
+    weight: u8,
+    /// Never `Explicit`, and never decreases.
+    urgency: Urgency,
+    is_explicit: bool,
+    is_in_flight: bool,
+}
+
+impl Entry {
+    const UNUSED: Self = Self {
+        changed_at: Time::MAX,
+        sent_changed_at: Time::MAX,
+        explicit_refill_at: Time::ZERO,
+        delay_ms: 0,
+        milliwrites: 0,
+        weight: 1,
+        urgency: Urgency::Periodic,
+        is_explicit: false,
+        is_in_flight: false,
+    };
+
+    /// Returns the urgency of the checkpoint that is due at `time`, if one is.
+    #[inline]
+    fn get_due_urgency(&self, time: Time) -> Option<Urgency> {
+        if self.is_in_flight {
+            None
+        } else if self.is_explicit
+            && self.changed_at != Time::MAX
+            && self.explicit_refill_at <= time + EXPLICIT_PERIOD * (EXPLICIT_BURST - 1)
+        {
+            Some(self.urgency.max(Urgency::Explicit))
+        } else {
+            let waited_nanos = time.as_nanos().checked_sub(self.changed_at.as_nanos());
+            let is_due = waited_nanos.is_some_and(|n| n >= u64::from(self.delay_ms) * 1_000_000);
+            (is_due || self.urgency != Urgency::Periodic).then_some(self.urgency)
+        }
+    }
+
+    #[inline]
+    fn get_weighted_age_ms(&self, now: Time) -> u32 {
+        let age_ms = now.as_nanos().saturating_sub(self.changed_at.as_nanos()) / 1_000_000;
+        u32::try_from(age_ms * u64::from(self.weight)).unwrap_or(u32::MAX)
+    }
+}
+
+/// A due checkpoint. The greatest is first in line.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::engine) struct Candidate {
+    urgency: Urgency,
+    weighted_age_ms: u32,
+    index: Reverse<u32>,
+    pub milliwrites: u32,
+}
+
+impl Candidate {
+    pub fn get_size_class(&self) -> SizeClass {
+        SizeClass::classify(self.milliwrites)
+    }
+
+    pub fn get_index(&self) -> DelegationIndex {
+        self.index.0 as DelegationIndex
+    }
+}
+
+#[derive(Default)]
+pub(in crate::engine) struct Schedule {
+    entries: Vec<Entry>,
+    /// Work was added that the ledger should learn of before the next block.
+    is_demand_stale: bool,
+    /// The oldest transaction that has committed since the last `measure_commit_lag`.
+    oldest_committed_at: Option<Time>,
+    /// The value for the next `Commit::commit_lag_ms`.
+    commit_lag_ms: u32,
+}
+
+impl Schedule {
+    pub fn insert(&mut self, index: DelegationIndex, terms: &Terms, milliwrites: u32) {
+        self.entries.resize(self.entries.len().max(index + 1), Entry::UNUSED);
+        self.entries[index] = Entry { milliwrites, ..Entry::UNUSED };
+        self.set_terms(index, terms);
+    }
+
+    pub fn remove(&mut self, index: DelegationIndex) {
+        self.entries[index] = Entry::UNUSED;
+    }
+
+    pub fn set_terms(&mut self, index: DelegationIndex, terms: &Terms) {
+        // Snapshots are a block apart, so this selects the last one within the interval.
+        let delay_ms = terms.checkpoint_interval_ms.saturating_sub(BLOCK_TIME.as_millis() as u32);
+        let entry = &mut self.entries[index];
+        (entry.delay_ms, entry.weight) = (delay_ms, terms.weight);
+    }
+
+    pub fn is_demand_stale(&self) -> bool {
+        self.is_demand_stale
+    }
+
+    pub fn request_demand_report(&mut self) {
+        self.is_demand_stale = true;
+    }
+
+    /// The next checkpoint is expected to cost at least `min_milliwrites`.
+    pub fn mark_changed(&mut self, index: DelegationIndex, min_milliwrites: u32, now: Time) {
+        let entry = &mut self.entries[index];
+        entry.milliwrites = entry.milliwrites.max(min_milliwrites);
+        entry.changed_at = entry.changed_at.min(now);
+    }
+
+    pub fn raise_urgency(&mut self, index: DelegationIndex, urgency: Urgency) {
+        let entry = &mut self.entries[index];
+        entry.urgency = entry.urgency.max(urgency);
+        self.is_demand_stale = true;
+    }
+
+    /// Whether the delegation's next checkpoint is its last.
+    pub fn is_ending(&self, index: DelegationIndex) -> bool {
+        self.entries[index].urgency != Urgency::Periodic
+    }
+
+    pub fn request_explicit(&mut self, index: DelegationIndex, now: Time) {
+        let entry = &mut self.entries[index];
+        entry.explicit_refill_at = entry.explicit_refill_at.max(now);
+        self.is_demand_stale |=
+            entry.changed_at != Time::MAX && !std::mem::replace(&mut entry.is_explicit, true);
+    }
+
+    /// A delegation without its committed state has no checkpoint due, as if one were in flight.
+    pub fn set_awaiting_base(&mut self, index: DelegationIndex, is_awaiting: bool) {
+        self.entries[index].is_in_flight = is_awaiting;
+        self.is_demand_stale = true;
+    }
+
+    /// Requests an explicit checkpoint that unlocks keys. Locking them cost a ledger transaction, so
+    /// it needs no rate limit.
+    pub fn request_unlock(&mut self, index: DelegationIndex, now: Time) {
+        self.mark_changed(index, 0, now);
+        self.entries[index].explicit_refill_at = now;
+        self.request_explicit(index, now);
+    }
+
+    pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
+        self.entries[index].milliwrites = milliwrites;
+    }
+
+    pub fn get_due_urgency(&self, index: DelegationIndex, now: Time) -> Option<Urgency> {
+        self.entries[index].get_due_urgency(now)
+    }
+
+    pub fn start_checkpoint(&mut self, index: DelegationIndex, urgency: Urgency) {
+        let entry = &mut self.entries[index];
+        entry.sent_changed_at = std::mem::replace(&mut entry.changed_at, Time::MAX);
+        (entry.is_in_flight, entry.is_explicit) = (true, false);
+        if urgency == Urgency::Explicit {
+            entry.explicit_refill_at += EXPLICIT_PERIOD;
+        }
+    }
+
+    pub fn finish_checkpoint(&mut self, index: DelegationIndex, is_committed: bool) {
+        let entry = &mut self.entries[index];
+        let sent_changed_at = std::mem::replace(&mut entry.sent_changed_at, Time::MAX);
+        entry.is_in_flight = false;
+        if is_committed {
+            let oldest = self.oldest_committed_at.unwrap_or(Time::MAX);
+            self.oldest_committed_at = Some(oldest.min(sent_changed_at));
+        } else {
+            // The checkpoint may have answered an explicit request, so it is repeated at once.
+            entry.changed_at = entry.changed_at.min(sent_changed_at);
+            entry.is_explicit = true;
+        }
+    }
+
+    /// Runs in the same turn as the feed, so `now` is when the executor learned of the commits.
+    pub fn measure_commit_lag(&mut self, now: Time) {
+        /// Takes four bytes of a commit.
+        const MAX_LAG_MS: u128 = (1 << 28) - 1;
+        if let Some(applied_at) = self.oldest_committed_at.take() {
+            self.record_commit_lag((now - applied_at).as_millis().min(MAX_LAG_MS) as u32);
+        }
+    }
+
+    pub fn record_commit_lag(&mut self, lag_ms: u32) {
+        self.commit_lag_ms = self.commit_lag_ms.max(lag_ms);
+    }
+
+    pub fn take_commit_lag_ms(&mut self) -> u32 {
+        std::mem::take(&mut self.commit_lag_ms)
+    }
+
+    /// Returns the time of the oldest uncommitted transaction, or `Time::MAX`.
+    pub fn find_oldest_change(&self) -> Time {
+        let times = self.entries.iter().map(|entry| entry.changed_at.min(entry.sent_changed_at));
+        times.min().unwrap_or(Time::MAX)
+    }
+
+    /// Returns the checkpoints that are due at `time`, in no order.
+    pub fn iterate_candidates(&self, time: Time) -> impl Iterator<Item = Candidate> {
+        self.entries.iter().enumerate().filter_map(move |(index, entry)| {
+            Some(Candidate {
+                urgency: entry.get_due_urgency(time)?,
+                weighted_age_ms: entry.get_weighted_age_ms(time),
+                index: Reverse(index as u32),
+                milliwrites: entry.milliwrites,
+            })
+        })
+    }
+
+    /// `count_writes` converts the cost of one checkpoint to that of a commit with only it.
+    pub fn compute_demand(&mut self, now: Time, count_writes: impl Fn(u32) -> u32) -> Demand {
+        self.is_demand_stale = false;
+        // Weights make ages grow at different rates, so the order is that at the snapshots. In
+        // the order at `now`, the credit for a large checkpoint would go to those that overtake it.
+        let snapshot_time = now + DEMAND_HORIZON;
+        let mut demand = Demand::default();
+        let mut max_age_ms = 0;
+        for entry in &self.entries {
+            if entry.is_in_flight || entry.changed_at != Time::MAX {
+                demand.round_milliwrites += u64::from(entry.milliwrites);
+                max_age_ms = max_age_ms.max(entry.get_weighted_age_ms(snapshot_time));
+            }
+        }
+        let width_ms = (u64::from(max_age_ms) / DEMAND_BUCKET_COUNT as u64 + 1)
+            .max(MIN_BUCKET_WIDTH_MS) as u32;
+        let empty = [DemandBucket { weighted_age_ms: 0, milliwrites: 0 }; DEMAND_BUCKET_COUNT];
+        let mut buckets = PerSize { small: empty, large: empty };
+        let mut firsts = PerSize::<Option<Candidate>>::default();
+        for candidate in self.iterate_candidates(snapshot_time) {
+            let (class, milliwrites) =
+                (candidate.get_size_class(), u64::from(candidate.milliwrites));
+            firsts[class] = firsts[class].max(Some(candidate));
+            if candidate.urgency == Urgency::Periodic {
+                let bucket = &mut buckets[class][(candidate.weighted_age_ms / width_ms) as usize];
+                bucket.weighted_age_ms = bucket.weighted_age_ms.max(candidate.weighted_age_ms);
+                bucket.milliwrites += milliwrites;
+            } else {
+                demand.backlogs[class].urgent_milliwrites += milliwrites;
+                if candidate.urgency == Urgency::Revoked {
+                    demand.backlogs[class].revoked_milliwrites += milliwrites;
+                }
+            }
+        }
+        for class in SizeClass::ALL {
+            let (backlog, buckets) = (&mut demand.backlogs[class], buckets[class].into_iter());
+            backlog.periodic = buckets.rev().filter(|bucket| bucket.milliwrites > 0).collect();
+            backlog.min_write_count = firsts[class].map_or(0, |it| count_writes(it.milliwrites));
+        }
+        demand
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_demand_in_the_order_that_the_snapshots_will_have() {
+        let at = |milliseconds| Time::ZERO + Duration::from_millis(milliseconds);
+        let large = Entry { changed_at: at(0), milliwrites: 3900, ..Entry::UNUSED };
+        let small = Entry { changed_at: at(2300), milliwrites: 200, weight: 4, ..Entry::UNUSED };
+        let mut schedule = Schedule { entries: vec![large, small], ..Schedule::default() };
+        // The weighted ages are 3 s and 2.8 s now, and the small checkpoint is about to overtake.
+        let demand = schedule.compute_demand(at(3000), |milliwrites| milliwrites.div_ceil(1000));
+        let costs: Vec<_> =
+            demand.backlogs.small.periodic.iter().map(|bucket| bucket.milliwrites).collect();
+        assert_eq!(costs, [200, 3900]);
+    }
+}
