@@ -11,7 +11,9 @@ use futures_util::{StreamExt, stream};
 use leasehold_checker::{AuditedTransaction, BlockAuditor, BudgetLimits, ViolationKind};
 use leasehold_net::Connector;
 use leasehold_protocol::wire::encode_value;
-use leasehold_protocol::{Body, Expiry, SignedTransaction, UnreachableReport, UnreachableRevoke};
+use leasehold_protocol::{
+    Body, Expiry, LeaseId, SignedTransaction, UnreachableReport, UnreachableRevoke,
+};
 use leasehold_rpc::limit_duration;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -19,8 +21,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::{to_nanos, to_seconds};
-use crate::report::LedgerAudit;
+use crate::report::{LedgerAudit, StandbyChange};
 use crate::run::{Run, lock};
+use crate::standby_changes::GroupTracker;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -50,6 +53,17 @@ struct BlockTransaction {
     raw: String,
 }
 
+#[derive(Deserialize)]
+struct Leases {
+    leases: Vec<Lease>,
+}
+
+#[derive(Deserialize)]
+struct Lease {
+    id: u64,
+    executor: String,
+}
+
 /// The HTTP API of the ledger nodes.
 struct Nodes<'a> {
     urls: &'a [String],
@@ -61,6 +75,10 @@ struct Audit<'a> {
     limits: BudgetLimits,
     auditor: BlockAuditor,
     totals: LedgerAudit,
+    groups: GroupTracker,
+    executor_names: BTreeMap<LeaseId, String>,
+    /// A lease may have been registered since `executor_names` was fetched.
+    has_new_leases: bool,
     audited_count: u64,
     unaudited_count: u64,
 }
@@ -82,6 +100,9 @@ pub async fn audit_ledger(run: &Run) -> Result<()> {
         limits,
         auditor: BlockAuditor::new(limits),
         totals: LedgerAudit::default(),
+        groups: GroupTracker::default(),
+        executor_names: BTreeMap::new(),
+        has_new_leases: true,
         audited_count: 0,
         unaudited_count: 0,
     };
@@ -120,6 +141,9 @@ impl Audit<'_> {
                     && !self.run.is_over()
                 {
                     self.audit_height(height, block);
+                    if self.has_new_leases {
+                        self.fetch_executor_names(nodes, node, height).await;
+                    }
                     (next_height, progressed_at) = (Some(height + 1), Instant::now());
                 }
             }
@@ -129,7 +153,18 @@ impl Audit<'_> {
         }
     }
 
+    /// After a failure, the next block leads here again.
+    async fn fetch_executor_names(&mut self, nodes: &Nodes<'_>, node: usize, height: u64) {
+        let path = format!("/v1/leases?min_height={height}");
+        if let Ok(Leases { leases }) = nodes.fetch_json(node, &path).await {
+            let names = leases.into_iter().map(|lease| (LeaseId(lease.id), lease.executor));
+            self.executor_names.extend(names);
+            self.has_new_leases = false;
+        }
+    }
+
     fn audit_height(&mut self, height: u64, block: Option<Block>) {
+        self.has_new_leases |= block.is_none();
         let Some(block) = block else { return self.unaudited_count += 1 };
         self.audited_count += 1;
         if let Err(error) = self.audit_block(height, &block) {
@@ -153,6 +188,7 @@ impl Audit<'_> {
                 delegation_count,
                 charged_writes: *write_count,
             };
+            self.follow_groups(&signed.transaction.body, is_measured.then_some(sealed_s));
             if is_measured {
                 self.count_transaction(&signed.transaction.body, &audited);
             }
@@ -164,6 +200,18 @@ impl Audit<'_> {
             self.totals.block_intervals.record(to_nanos(interval_ms as f64 / 1e3));
         }
         Ok(())
+    }
+
+    /// `sealed_s` is present within the measured window.
+    fn follow_groups(&mut self, body: &Body, sealed_s: Option<f64>) {
+        self.has_new_leases |= matches!(body, Body::Register { .. });
+        let pairs = self.groups.apply_transaction(body);
+        let Some(sealed_s) = sealed_s else { return };
+        self.totals.standby_changes.extend(pairs.into_iter().map(|leases| StandbyChange {
+            sealed_at: to_nanos(sealed_s),
+            executors: leases.map(|lease| self.executor_names.get(&lease?).cloned()),
+            is_expiry: !matches!(body, Body::Reconfigure { .. }),
+        }));
     }
 
     fn count_transaction(&mut self, body: &Body, audited: &AuditedTransaction) {

@@ -22,7 +22,7 @@ use crate::report::{Partial, Report, load_faults};
 use crate::run::{Environment, Run, RunOptions, Signers, create_runtime};
 use crate::scenario::Scenario;
 
-const PARTIAL_REPORT_VERSION: u32 = 2;
+const PARTIAL_REPORT_VERSION: u32 = 3;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// One write of initial values holds about this much, and all processes have this many in flight.
 const SETUP_WRITE_BYTES: usize = 32 * 1024;

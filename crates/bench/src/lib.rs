@@ -18,6 +18,7 @@ mod report;
 mod run;
 mod sampling;
 mod scenario;
+mod standby_changes;
 
 pub use distributed::{
     ExistingCluster, PartialReport, Share, merge_reports, run_on_existing_cluster,

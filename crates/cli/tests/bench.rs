@@ -224,6 +224,34 @@ fn standbys_lose_no_tick_when_an_executor_fails() {
     for fault in report["details"]["faults"].as_array().unwrap() {
         assert!(get_number(&fault["effects"]["resume_s"]) > 0.0, "{fault}");
     }
+    let protected_fraction = get_number(&report["measured"]["protected_fraction"]);
+    assert!(0.0 < protected_fraction && protected_fraction < 1.0, "{protected_fraction}");
+    assert!(get_number(&report["details"]["ledger"]["standby_changes"]) > 0.0);
+}
+
+#[test]
+fn one_way_partitions_and_drains_take_effect() {
+    let report = run_scenario(
+        r#"
+        name = "one-way"
+        seed = 1
+        warmup_s = 4
+        duration_s = 14
+        drain_s = 40
+        cluster = { executor_count = 2 }
+        match_group = [{ count = 20, lifetime_s = [1e5, 1e5] }]
+        event = [
+            { at_s = 1, action = "partition_inbound", target = "executor_busiest", duration_s = 2 },
+            { at_s = 5, action = "partition_outbound", target = "executor_busiest", duration_s = 2 },
+            { at_s = 11, action = "drain", target = "executor_busiest", duration_s = 1 },
+        ]
+        expect = { max_violations = 0, min_planned_pause_s = 0.01 }
+        "#,
+    );
+    for fault in &report["details"]["faults"].as_array().unwrap()[..2] {
+        assert!(get_number(&fault["effects"]["pause"]["max_s"]) > 1.5, "{fault}");
+    }
+    assert!(report["measured"]["protected_fraction"].is_null());
 }
 
 #[test]

@@ -112,13 +112,27 @@ impl Cluster {
 
     /// Cuts a node from every other node and from the clients.
     pub fn isolate_node(&self, node: NodeId) -> Result<Partition> {
-        let nodes = self.list_ledgers().chain(self.list_executors()).map(Endpoint::from);
-        self.partition(&[node.into()], &nodes.chain([Endpoint::Clients]).collect::<Vec<_>>())
+        self.partition(&[node.into()], &self.list_endpoints())
+    }
+
+    /// Withholds what every other node and the clients send to `node`.
+    pub fn partition_inbound(&self, node: NodeId) -> Result<Partition> {
+        self.partition_one_way(&self.list_endpoints(), &[node.into()])
+    }
+
+    /// Withholds what `node` sends to every other node and to the clients.
+    pub fn partition_outbound(&self, node: NodeId) -> Result<Partition> {
+        self.partition_one_way(&[node.into()], &self.list_endpoints())
     }
 
     /// Returns the controls of the link between the clients and `node`.
     pub fn get_client_link(&self, node: NodeId) -> Result<std::sync::Arc<crate::LinkFaults>> {
         self.network.get_link_faults((Endpoint::Clients, node.into()))
+    }
+
+    fn list_endpoints(&self) -> Vec<Endpoint> {
+        let nodes = self.list_ledgers().chain(self.list_executors()).map(Endpoint::from);
+        nodes.chain([Endpoint::Clients]).collect()
     }
 
     fn send_signal(&self, node: NodeId, signal: Signal) -> Result<()> {

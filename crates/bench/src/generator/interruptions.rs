@@ -127,6 +127,15 @@ impl Generator<'_> {
         self.faults.sampling.1 -= u32::from(is_sampled);
     }
 
+    /// The match is leaving `Session::executor` without a revert.
+    pub(super) fn notice_move(&mut self, id: MatchId) {
+        self.notice_interruption(id, false);
+        if let Some(interruption) = self.matches.get_mut(&id).and_then(|g| g.interruption.as_mut())
+        {
+            interruption.has_moved = true;
+        }
+    }
+
     /// Does nothing if the match is interrupted already. Returns true if it was sampled.
     fn begin_interruption(
         &mut self,
@@ -170,6 +179,7 @@ impl Generator<'_> {
             was_probed: false,
             refused_at: None,
             is_served,
+            has_moved: false,
             longest_pause: 0,
         });
         if is_sampled || group.get_sends_per_s() * to_seconds(WATERMARK_INTERVAL) < 1.0 {
@@ -202,7 +212,10 @@ impl Generator<'_> {
 
     /// The latest delegation was reverted, revoked or moved. Its session is still active.
     pub(super) fn handle_unplanned_end(&mut self, id: MatchId, is_reverted: bool) {
-        self.notice_interruption(id, is_reverted && self.defers_resumes());
+        match is_reverted {
+            true => self.notice_interruption(id, self.defers_resumes()),
+            false => self.notice_move(id),
+        }
         self.set_deferred_resume(id, true);
         let Some(game) = self.matches.get(&id).filter(|_| is_reverted) else { return };
         let (Some(session), Some(interruption)) = (&game.session, &game.interruption) else {
@@ -266,9 +279,14 @@ impl Generator<'_> {
     fn close_interruption(&mut self, id: MatchId) {
         self.stop_probing(id);
         let Some(game) = self.matches.get_mut(&id) else { return };
-        if let Some(MatchInterruption { key, longest_pause, .. }) = game.interruption.take() {
+        if let Some(MatchInterruption { key, has_moved, longest_pause, .. }) =
+            game.interruption.take()
+        {
             let totals = self.output.statistics.get_interruption_mut(&key.executor, key.began_at);
             totals.samples.record(Metric::Pause, longest_pause);
+            if has_moved {
+                totals.longest_move_pause = totals.longest_move_pause.max(longest_pause);
+            }
         }
         if let Some(session) = &game.session {
             self.output.push(self.now, Entry::Continued { lineage: session.lineage });
@@ -306,7 +324,7 @@ impl Generator<'_> {
             let waiting_since = game.waiting_since.unwrap_or(idle_since);
             let is_waiting = self.now - waiting_since > SECOND && game.ended_at.is_none();
             let never = (is_waiting && !was_probed).then_some(Nanos::MAX);
-            let addition = match game.is_sampled() {
+            let mut addition = match game.is_sampled() {
                 true => Interruption {
                     latest_writable_at: never,
                     latest_unserved_lock_at: never.and(interruption.refused_at),
@@ -316,6 +334,8 @@ impl Generator<'_> {
             };
             if is_waiting && game.waiting_since.is_some() {
                 self.output.statistics.longest_pause = Nanos::MAX;
+                addition.samples.record(Metric::Pause, Nanos::MAX);
+                addition.longest_move_pause = if interruption.has_moved { Nanos::MAX } else { 0 };
             }
             self.add_to_interruption(id, &addition);
             if !was_probed {

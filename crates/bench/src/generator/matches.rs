@@ -48,6 +48,9 @@ pub struct Match {
     pub waiting_since: Option<Nanos>,
     pub has_been_acknowledged: bool,
     pub interruption: Option<MatchInterruption>,
+    /// If it asked for a standby: the time up to which its protection has been counted, from its
+    /// first grant until its end.
+    pub protection_counted_until: Option<Nanos>,
     /// Requests of others that name its records. The records are reused only after their outcomes.
     pub foreign_request_count: u32,
 }
@@ -79,6 +82,8 @@ pub struct MatchInterruption {
     pub refused_at: Option<Nanos>,
     /// A standby serves the match, or the fault is the standby's. Only its end is awaited.
     pub is_served: bool,
+    /// It changed its executor without a revert.
+    pub has_moved: bool,
     pub longest_pause: Nanos,
 }
 

@@ -149,6 +149,7 @@ impl Generator<'_> {
             waiting_since: None,
             has_been_acknowledged: false,
             interruption: None,
+            protection_counted_until: None,
             foreign_request_count: 0,
         };
         self.population.schedule_task(game.end_at, Task::End(id));
@@ -218,6 +219,7 @@ impl Generator<'_> {
     }
 
     fn end_match(&mut self, id: MatchId, at: Nanos) {
+        self.count_protection(id);
         let Some(game) = self.matches.get_mut(&id).filter(|game| game.ended_at.is_none()) else {
             return;
         };

@@ -12,8 +12,9 @@ use leasehold_client::{
 use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement, ProgramHash};
 
 use super::Generator;
-use super::matches::{MatchId, Session, Writer, parse_tag, to_tag};
+use super::matches::{Match, MatchId, Session, Writer, parse_tag, to_tag};
 use super::ticks::Units;
+use crate::clock::to_seconds;
 use crate::meter::Entry;
 use crate::report::Metric;
 
@@ -371,7 +372,7 @@ impl Generator<'_> {
                 self.output.statistics.add_failure("a subscriber's updates were dropped")
             }
             client::Event::Standby(standby) if writer_index == 0 => {
-                session.standby = standby.map(Into::into);
+                self.set_standby(id, standby.map(Into::into));
                 self.interrupt_if_faulted(id);
             }
             client::Event::Ended(info) => self.handle_end(id, &info),
@@ -416,17 +417,44 @@ impl Generator<'_> {
         let Some(session) = self.get_session_mut(id) else { return };
         if session.is_active && session.delegation == delegation {
             // A failover, or another handle's report of the same start.
-            return session.executor = started.executor.as_str().into();
+            if *session.executor != started.executor {
+                self.notice_move(id);
+                let session = self.get_session_mut(id).expect("the session was found above");
+                session.executor = started.executor.as_str().into();
+            }
+            return;
         } else if session.is_active || session.delegation >= delegation {
             return;
         }
-        session.standby = None;
         (session.delegation, session.is_active) = (delegation, true);
         session.executor = started.executor.as_str().into();
         let lineage = session.lineage;
         self.record_session_event(id, Event::Resumed { lineage, delegation, height: height.0 });
+        self.set_standby(id, None);
         self.set_deferred_resume(id, false);
         self.interrupt_if_faulted(id);
+    }
+
+    fn set_standby(&mut self, id: MatchId, standby: Option<Arc<str>>) {
+        self.count_protection(id);
+        if let Some(session) = self.get_session_mut(id) {
+            session.standby = standby;
+        }
+    }
+
+    /// Counts the match's time since the last call, in which `Session::standby` was constant.
+    pub(super) fn count_protection(&mut self, id: MatchId) {
+        let plan = &self.run.plan;
+        let is_counted = |game: &&mut Box<Match>| {
+            game.ended_at.is_none() && plan.scenario.match_groups[game.group as usize].standby
+        };
+        let Some(game) = self.matches.get_mut(&id).filter(is_counted) else { return };
+        let now = self.now.clamp(plan.timeline.window.start, plan.timeline.window.end);
+        let elapsed_s = to_seconds(now - game.protection_counted_until.replace(now).unwrap_or(now));
+        self.output.statistics.standby_requested_s += elapsed_s;
+        if game.session.as_ref().is_some_and(|session| session.standby.is_some()) {
+            self.output.statistics.standby_attached_s += elapsed_s;
+        }
     }
 
     fn handle_snapshot(&mut self, id: MatchId, state: &State) {
@@ -529,6 +557,7 @@ impl Generator<'_> {
     }
 
     fn remove_match(&mut self, id: MatchId) {
+        self.count_protection(id);
         if self.matches.remove(&id).is_some_and(|game| game.ended_at.is_none()) {
             self.traffic.remove_readable(id);
         }

@@ -208,6 +208,12 @@ impl Injector<'_> {
                 return nodes_iter.map(|node| cluster.isolate_from_clients(node)).collect();
             }
             Action::Isolate => return nodes_iter.map(|node| cluster.isolate_node(node)).collect(),
+            Action::PartitionInbound => {
+                return nodes_iter.map(|node| cluster.partition_inbound(node)).collect();
+            }
+            Action::PartitionOutbound => {
+                return nodes_iter.map(|node| cluster.partition_outbound(node)).collect();
+            }
             _ => bail!("{action:?} is not a fault"),
         }
         Ok(Vec::new())
@@ -215,7 +221,8 @@ impl Injector<'_> {
 
     fn end_fault(&self, action: Action, nodes: &[NodeId]) -> Result<()> {
         nodes.iter().try_for_each(|&node| match action {
-            Action::Partition | Action::PartitionClients | Action::Isolate => Ok(()),
+            Action::Partition | Action::PartitionClients => Ok(()),
+            _ if action.cuts_all_links() => Ok(()),
             Action::Pause => self.cluster.resume_node(node),
             _ if self.run.is_over() => Ok(()),
             _ => self.cluster.restart_node(node),

@@ -160,7 +160,7 @@ fn select_proxies(scenario: &Scenario) -> Proxies {
     let is_cut = |action, is_ledger| {
         let mut targets = events
             .iter()
-            .filter(|e| [action, Action::Isolate].contains(&e.action))
+            .filter(|e| e.action == action || e.action.cuts_all_links())
             .filter_map(|e| e.target);
         targets.any(|target| target.is_ledger() == is_ledger)
     };

@@ -39,6 +39,9 @@ pub(super) fn describe_run(
         let effects = describe_effects(*began_at, interruption);
         json!({ "executor": executor, "start_s": to_offset(*began_at), "effects": effects })
     });
+    let needless_changes = totals.needless_standby_changes.iter().map(
+        |change| json!({ "at_s": to_offset(change.sealed_at), "executors": change.executors }),
+    );
     let outages =
         exclusions.list_outage_ranges().map(|range| [range.start, range.end].map(to_offset));
     json!({
@@ -52,6 +55,8 @@ pub(super) fn describe_run(
         },
         "faults": faults.collect::<Vec<_>>(),
         "interruptions_without_fault": unexplained.take(MAX_LISTED_INTERRUPTIONS).collect::<Vec<_>>(),
+        "needless_standby_changes":
+            needless_changes.take(MAX_LISTED_INTERRUPTIONS).collect::<Vec<_>>(),
         "counters": partial.counters,
         "ledger": partial.ledger.as_ref().map(|audit| describe_ledger(audit, scenario.duration_s)),
         "processes": partial.processes,
@@ -99,6 +104,7 @@ fn describe_ledger(audit: &LedgerAudit, duration_s: f64) -> Value {
         "writes_per_s": audit.writes_by_class.values().sum::<u64>() as f64 / duration_s,
         "writes_by_class": audit.writes_by_class,
         "checkpoints_per_s": audit.checkpoint_count as f64 / duration_s,
+        "standby_changes": audit.standby_changes.len(),
         "block_interval": describe_histogram(&audit.block_intervals),
     })
 }

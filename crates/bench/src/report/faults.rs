@@ -8,7 +8,7 @@ use leasehold_config::{ConfigError, InvalidKey, load_toml};
 use leasehold_protocol::limits::VOTER_COUNT;
 use serde::Deserialize;
 
-use super::Interruption;
+use super::{Interruption, StandbyChange};
 use crate::clock::{SECOND, to_nanos};
 use crate::scenario::Action;
 
@@ -126,6 +126,15 @@ impl<'a> Exclusions<'a> {
                 && delay <= tolerance + self.measure_quorum_loss(fault.end..began_at)
         };
         self.0.iter().filter(explains).max_by_key(|fault| fault.start)
+    }
+
+    /// Returns whether either executor of `change` had a fault. An unknown one may be any.
+    pub fn explains_change(&self, change: &StandbyChange) -> bool {
+        let is_involved = |name: &&String| {
+            change.executors.iter().any(|executor| executor.as_ref().is_none_or(|it| it == *name))
+        };
+        let mut faulted = self.0.iter().flat_map(|fault| &fault.executors).filter(is_involved);
+        faulted.any(|name| self.find_cause(name, change.sealed_at, change.is_expiry).is_some())
     }
 }
 

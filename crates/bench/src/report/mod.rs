@@ -25,7 +25,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 24] = [
+pub const MEASURED_NAMES: [&str; 27] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -45,6 +45,9 @@ pub const MEASURED_NAMES: [&str; 24] = [
     "executor_cpu_cores",
     "applied_p999_ms",
     "longest_pause_s",
+    "planned_pause_s",
+    "protected_fraction",
+    "needless_standby_changes",
     "reverts",
     "reverted_ticks",
     "block_interval_p99_s",
@@ -160,6 +163,10 @@ fn compute_measured(
         totals.executor_cpu_cores,
         Some(get_quantile(Metric::Applied, 0.999) * 1e3),
         Some(to_seconds(partial.longest_pause)),
+        Some(to_seconds(totals.planned_pause)),
+        (partial.standby_requested_s > 0.0)
+            .then(|| partial.standby_attached_s / partial.standby_requested_s),
+        ledger.map(|_| totals.needless_standby_changes.len() as f64),
         Some(totals.reverts as f64),
         Some(totals.reverted_ticks as f64),
         ledger.map(|audit| to_seconds(audit.block_intervals.compute_quantile(0.99))),

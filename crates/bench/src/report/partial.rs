@@ -85,6 +85,8 @@ pub struct Interruption {
     pub latest_refused_probe_at: Option<Nanos>,
     /// The same, among the delegations that never served their match again.
     pub latest_unserved_lock_at: Option<Nanos>,
+    /// The longest pause among the matches that changed their executor without a revert.
+    pub longest_move_pause: Nanos,
 }
 
 impl Interruption {
@@ -95,6 +97,7 @@ impl Interruption {
         self.latest_revert_at = self.latest_revert_at.max(other.latest_revert_at);
         self.earliest_reverted_ack_at =
             self.earliest_reverted_ack_at.into_iter().chain(other.earliest_reverted_ack_at).min();
+        self.longest_move_pause = self.longest_move_pause.max(other.longest_move_pause);
         self.reverted_ticks += other.reverted_ticks;
         self.lost_ticks += other.lost_ticks;
         self.latest_resume_at = self.latest_resume_at.max(other.latest_resume_at);
@@ -117,6 +120,17 @@ pub struct LedgerAudit {
     /// Bytes that commits were charged for, and that hold no checkpoint.
     pub commit_overhead_bytes: u64,
     pub block_intervals: Histogram,
+    pub standby_changes: Vec<StandbyChange>,
+}
+
+/// A promotion or a detachment in one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandbyChange {
+    pub sealed_at: Nanos,
+    /// The primary and the standby. `None` if the audit has not seen that one.
+    pub executors: [Option<String>; 2],
+    /// The end of a lease caused it.
+    pub is_expiry: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -136,6 +150,9 @@ pub struct Partial {
     /// By executor name, and by the time at which each began.
     pub interruptions: BTreeMap<String, BTreeMap<Nanos, Interruption>>,
     pub longest_pause: Nanos,
+    /// The match seconds in the measured window that asked for a standby, and those with one.
+    pub standby_requested_s: f64,
+    pub standby_attached_s: f64,
     pub counters: BTreeMap<String, u64>,
     pub violations: Violations,
     /// Each fails the run. The value counts its occurrences.
@@ -199,6 +216,8 @@ impl Partial {
             }
         }
         self.longest_pause = self.longest_pause.max(other.longest_pause);
+        self.standby_requested_s += other.standby_requested_s;
+        self.standby_attached_s += other.standby_attached_s;
         other.counters.iter().for_each(|(name, &count)| self.add_count(name, count));
         self.violations.merge(other.violations);
         for (message, count) in other.failures {

@@ -108,6 +108,44 @@ fn counts_a_lock_that_outlasts_its_fault_unless_the_delegation_continued() {
 }
 
 #[test]
+fn a_standby_change_is_needless_unless_one_of_its_executors_had_a_fault() {
+    let create_change = |at_s, other: Option<&str>, is_expiry| StandbyChange {
+        sealed_at: to_nanos(at_s),
+        executors: [Some("executor-2".to_owned()), other.map(str::to_owned)],
+        is_expiry,
+    };
+    for (change, expected) in [
+        (create_change(10.5, Some(EXECUTOR), false), 0.0),
+        (create_change(10.5, None, false), 0.0),
+        (create_change(16.0, Some(EXECUTOR), true), 0.0),
+        (create_change(10.5, Some("executor-3"), false), 1.0),
+        (create_change(16.0, Some(EXECUTOR), false), 1.0),
+        (create_change(5.0, Some(EXECUTOR), false), 1.0),
+    ] {
+        let audit = LedgerAudit { standby_changes: vec![change.clone()], ..Default::default() };
+        let partial = Partial { ledger: Some(audit), ..Partial::default() };
+        let faults = [create_fault(Action::PartitionInbound, 10.0, 2.0)];
+        assert_eq!(
+            measure(partial, &faults, ["needless_standby_changes"]),
+            [expected],
+            "{change:?}"
+        );
+    }
+}
+
+#[test]
+fn the_planned_pause_covers_drains_and_moves_without_a_fault() {
+    let mut partial = Partial::default();
+    let interruption = partial.get_interruption_mut(EXECUTOR, 10 * SECOND);
+    interruption.samples.record(Metric::Pause, 2 * SECOND);
+    interruption.longest_move_pause = SECOND;
+    let measure = |faults: &[Fault]| measure(partial.clone(), faults, ["planned_pause_s"]);
+    assert_eq!(measure(&[create_fault(Action::Drain, 10.0, 5.0)]), [2.0]);
+    assert_eq!(measure(&[create_fault(Action::Kill, 10.0, 5.0)]), [0.0]);
+    assert_eq!(measure(&[]), [1.0]);
+}
+
+#[test]
 fn a_late_generator_invalidates_only_limits_in_milliseconds() {
     let mut partial = Partial::default();
     partial.get_bucket_mut(0).samples.record(Metric::SchedulingDelay, 3 * MILLISECOND);
@@ -157,5 +195,5 @@ fn a_random_schedule_is_seeded_and_uses_every_action_and_target() {
         let kinds = events.iter().map(|event| format!("{:?} {:?}", event.action, event.target));
         kinds.collect::<std::collections::BTreeSet<_>>().len()
     };
-    assert_eq!(sequences.iter().map(count_kinds).collect::<Vec<_>>(), [19, 10]);
+    assert_eq!(sequences.iter().map(count_kinds).collect::<Vec<_>>(), [25, 14]);
 }

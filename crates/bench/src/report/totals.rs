@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use leasehold_checker::{Nanos, ViolationKind, Violations};
 
 use super::faults::{Exclusions, REVERT_DEADLINE};
-use super::{Fault, Interruption, Metric, Partial, Samples};
+use super::{Fault, Interruption, Metric, Partial, Samples, StandbyChange};
 use crate::clock::to_seconds;
 use crate::plan::Timeline;
+use crate::scenario::Action;
 
 #[derive(Default)]
 pub(super) struct Totals {
@@ -20,6 +21,8 @@ pub(super) struct Totals {
     pub worst_commit_lag: Nanos,
     pub worst_writable: Nanos,
     pub worst_resume: Nanos,
+    pub planned_pause: Nanos,
+    pub needless_standby_changes: Vec<StandbyChange>,
     pub reverts: u64,
     pub healthy_reverts: u64,
     pub reverted_ticks: u64,
@@ -51,6 +54,9 @@ impl Totals {
                 totals.add_fault(fault, &effects, exclusions, &mut partial.violations);
             }
         }
+        let changes = partial.ledger.iter().flat_map(|audit| &audit.standby_changes);
+        totals.needless_standby_changes =
+            changes.filter(|change| !exclusions.explains_change(change)).cloned().collect();
         let worst_lags = [&totals.samples, &totals.excluded_by_executor_fault]
             .map(|samples| samples.get_maximum(Metric::CommitLag));
         totals.worst_commit_lag = worst_lags.into_iter().fold(totals.worst_commit_lag, Nanos::max);
@@ -106,6 +112,7 @@ impl Totals {
         let end = interruption.latest_resume_at.unwrap_or(began_at).max(began_at);
         let is_in_outage = exclusions.overlaps_outage(began_at..end);
         self.add_samples(&interruption.samples, is_in_outage);
+        self.planned_pause = self.planned_pause.max(interruption.longest_move_pause);
         self.lost_ticks += if is_in_outage { 0 } else { interruption.lost_ticks };
         if let Some(applied_at) = interruption.earliest_reverted_ack_at {
             let lag = measure_since(applied_at, interruption.latest_revert_at);
@@ -122,6 +129,9 @@ impl Totals {
         violations: &mut Violations,
     ) {
         self.excluded_by_executor_fault.merge(&effects.samples);
+        if fault.action == Action::Drain {
+            self.planned_pause = self.planned_pause.max(effects.samples.get_maximum(Metric::Pause));
+        }
         if let Some(applied_at) = effects.earliest_reverted_ack_at {
             self.worst_commit_lag =
                 self.worst_commit_lag.max(fault.start.saturating_sub(applied_at));

@@ -251,6 +251,8 @@ pub enum Action {
     Partition,
     PartitionClients,
     Isolate,
+    PartitionInbound,
+    PartitionOutbound,
     Drain,
     StartMatches,
     EndMatches,
@@ -261,6 +263,11 @@ pub enum Action {
 impl Action {
     pub fn is_fault(self) -> bool {
         !matches!(self, Self::StartMatches | Self::EndMatches | Self::AddReads | Self::AddWrites)
+    }
+
+    /// Whether it cuts each link of its target, in one direction or in both.
+    pub fn cuts_all_links(self) -> bool {
+        matches!(self, Self::Isolate | Self::PartitionInbound | Self::PartitionOutbound)
     }
 
     pub fn loses_disk(self) -> bool {

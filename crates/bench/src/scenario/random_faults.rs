@@ -15,11 +15,13 @@ pub struct RandomFaults {
     pub duration_s: [f64; 2],
 }
 
-const ACTIONS: [Action; 7] = [
+const ACTIONS: [Action; 9] = [
     Action::Kill,
     Action::Pause,
     Action::Partition,
     Action::PartitionClients,
+    Action::PartitionInbound,
+    Action::PartitionOutbound,
     Action::Drain,
     Action::Wipe,
     Action::Restore,
