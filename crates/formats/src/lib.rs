@@ -52,6 +52,22 @@ impl Format {
         }
     }
 
+    /// Fails unless the added types, which are frozen copies, have every layout of the released
+    /// pin. They may have more variants, and samples are not compared.
+    #[track_caller]
+    pub fn assert_reads_released(self) {
+        let path =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("pins/released").join(&self.file_name);
+        let text = fs::read_to_string(&path).expect("the version is released");
+        let is_missing = |line: &&str| !line.starts_with("sample ") && !self.lines.contains(*line);
+        let missing: Vec<_> = text.lines().filter(is_missing).collect();
+        assert!(
+            missing.is_empty(),
+            "stored data of {} needs a frozen copy of these layouts: {missing:#?}",
+            self.file_name
+        );
+    }
+
     fn check_pin(&self, directory: &Path, is_update: bool) -> Result<(), String> {
         let released_path = directory.join("released").join(&self.file_name);
         let (path, advice) = if released_path.exists() {

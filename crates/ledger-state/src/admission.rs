@@ -5,9 +5,9 @@ use leasehold_protocol::limits::{
     MAX_NAME_BYTES, MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
-    Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission, Placement,
-    Principal, PrincipalId, PublicKey, SignedTransaction, Transaction, UnreachableReport,
-    UnreachableRevoke, check_limit,
+    BlockVersion, Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission,
+    Placement, Principal, PrincipalId, PublicKey, SignedTransaction, Transaction,
+    UnreachableReport, UnreachableRevoke, check_limit,
 };
 
 use crate::State;
@@ -127,7 +127,7 @@ impl State {
     }
 
     fn check_duration(&self, block_count: u64) -> Result<(), Error> {
-        if block_count <= MAX_DURATION_BLOCKS || self.is_replaying_version_2() {
+        if block_count <= MAX_DURATION_BLOCKS || !self.uses_rules_of(BlockVersion::Three) {
             return Ok(());
         }
         let to_seconds = |blocks: u64| (BLOCK_TIME.as_secs_f64() * blocks as f64).round() as u64;

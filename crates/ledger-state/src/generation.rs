@@ -34,6 +34,7 @@ impl State {
             let message = format!("generation is {generation}, outside {valid_range:?}");
             return Err(Error::Invalid(message));
         }
+        self.extend_recorded_hash(&generation);
         let header = &mut self.header;
         let backup_end = (header.height.0, header.last_outcome_cursor);
         self.maps.restores.insert_encoded(&encode_tuple(&[generation.into()]), &backup_end);
@@ -41,7 +42,7 @@ impl State {
         let block_count = height - std::mem::replace(&mut header.height, height);
         header.last_outcome_cursor = u64::from(generation) * GENERATION_NUMBERS;
         header.last_delegation_number = header.last_outcome_cursor;
-        (self.chain.start_height, self.version_1_hash) = (height, None);
+        self.chain.start_height = height;
         self.postpone_tasks(block_count);
         let numbers: Vec<_> = self.delegations.iterate_rows().map(|row| row.get_number()).collect();
         for number in numbers {

@@ -7,8 +7,8 @@ use leasehold_protocol::{Error, FileHash, Genesis, Height, Permission, Principal
 
 use crate::State;
 use crate::records::{encode_value_header, pack_version};
+use crate::snapshot::migration::compute_genesis_hash;
 use crate::snapshot::to_io_error;
-use crate::snapshot::version_1::compute_genesis_hash;
 use crate::state::{Chain, Header};
 use crate::store::{ByteMap, Digest, Page};
 
@@ -28,8 +28,8 @@ impl State {
                 return Err(to_io_error("an import file is given, but genesis has no import_hash"));
             }
         }
-        state.version_1_hash = compute_genesis_hash(&state);
-        Ok(state.recount_usage())
+        let state = state.recount_usage();
+        Ok(Self { recorded_hash: compute_genesis_hash(&state), ..state })
     }
 }
 

@@ -5,8 +5,8 @@
 //! origin. A lock outlives its delegation until the key changes or cleanup copies the value back.
 
 use leasehold_protocol::{
-    DelegationNumber, Height, KeyIdentity, KeyTable, PrincipalId, RecordId, RecordIndex,
-    RecordMetadata, RecordSet, Records, UsageKind, Version,
+    BlockVersion, DelegationNumber, Height, KeyIdentity, KeyTable, PrincipalId, RecordId,
+    RecordIndex, RecordMetadata, RecordSet, Records, UsageKind, Version,
 };
 use smallvec::SmallVec;
 
@@ -197,7 +197,7 @@ impl State {
     /// Replaces the value or the lock of each key. The keys are distinct.
     pub(crate) fn store_records(&mut self, writes: &[RecordWrite<'_>]) {
         self.remove_record_charges(writes.iter().map(|write| write.key));
-        let is_charged = !self.is_replaying_version_2();
+        let is_charged = self.uses_rules_of(BlockVersion::Three);
         let get_payer = |write: &RecordWrite<'_>| write.payer.filter(|_| is_charged);
         self.maps.records.set_values(writes.iter().map(|write| {
             let header = encode_value_header(write.version, get_payer(write));

@@ -12,7 +12,7 @@ impl State {
     /// Leaves exactly the keys and permissions of `principals`. Any other principal keeps its name
     /// and what it owns. After an error, the state must be discarded.
     pub fn replace_principals(&mut self, principals: &[Principal]) -> Result<(), Error> {
-        self.version_1_hash = None;
+        self.extend_recorded_hash(&principals);
         // All removals come first, because a key may have moved to another principal.
         for Principal { name, keys, permissions } in self.copy_principals() {
             let kept = principals.iter().find(|principal| principal.name == name);

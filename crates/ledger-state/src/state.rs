@@ -27,8 +27,8 @@ pub struct State {
     pub(crate) delegations: Table<Delegation>,
     pub(crate) maps: Maps,
     pub(crate) decoded_models: DecodedModels,
-    /// The hash that format version 1 gave this very state: see `get_recorded_hash`.
-    pub(crate) version_1_hash: Option<StateHash>,
+    /// Replaces the state hash in `get_recorded_hash`.
+    pub(crate) recorded_hash: Option<StateHash>,
 }
 
 /// Outside the state hash, so that a restored backup has the hash of its original.
@@ -274,7 +274,7 @@ impl State {
             delegations: Table::default(),
             maps: Maps::default(),
             decoded_models: DecodedModels::default(),
-            version_1_hash: None,
+            recorded_hash: None,
         }
     }
 
@@ -306,20 +306,30 @@ impl State {
         let tables =
             [self.principals.get_digest(), self.leases.get_digest(), self.delegations.get_digest()];
         let maps = self.maps.list_fields().map(ByteMap::get_digest);
-        StateHash(compute_digest(&(&self.header, tables, &maps[..])).to_le_bytes())
+        StateHash(
+            compute_digest(&(crate::snapshot::VERSION, &self.header, tables, &maps[..]))
+                .to_le_bytes(),
+        )
     }
 
-    /// Returns the hash by which other files and nodes know a genesis or a loaded backup. For one
-    /// that format version 1 can express, it is the hash of that version.
+    /// Returns the hash by which other files and nodes know a genesis or a loaded backup. It is
+    /// that of the oldest format version that can express the state, so an upgrade keeps it.
     pub fn get_recorded_hash(&self) -> StateHash {
-        self.version_1_hash.unwrap_or_else(|| self.get_hash())
+        self.recorded_hash.unwrap_or_else(|| self.get_hash())
     }
 
-    /// Whether the block in progress was logged before the upgrade to version 3. Such a block must
-    /// have its original effects, error messages in receipts included, and may write only such new
-    /// state as `snapshot::version_1` derives.
-    pub fn is_replaying_version_2(&self) -> bool {
-        self.header.block_version == BlockVersion::Two
+    /// Identifies this state by its recorded hash so far and by `change`, which is about to be
+    /// applied. Unlike a state hash, the result is the same in every later release.
+    pub(crate) fn extend_recorded_hash(&mut self, change: &impl Serialize) {
+        let digest = compute_digest(&(self.get_recorded_hash(), change));
+        self.recorded_hash = Some(StateHash(digest.to_le_bytes()));
+    }
+
+    /// Whether the rules that `version` introduced apply to the block in progress. If not, it was
+    /// logged before an upgrade. Such a block must have its original effects, error messages in
+    /// receipts included, and may write only such new state as `snapshot::migration` derives.
+    pub fn uses_rules_of(&self, version: BlockVersion) -> bool {
+        self.header.block_version >= version
     }
 
     /// Counts the keys that have a value or a lock.

@@ -8,30 +8,36 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_config::{LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
+use leasehold_config::{GenesisFile, LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
 use leasehold_protocol::StateHash;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 fn get_hash_path(config: &LedgerConfig) -> PathBuf {
     config.data_dir.join("first-state-hash")
 }
 
 /// Without the checksum, a corrupt file would look like an edited genesis.
-fn encode_hash(hash: StateHash) -> String {
-    format!("{FORMAT_VERSION} {hash} {:08x}\n", crc32fast::hash(&hash.0))
+fn encode_hash(version: u32, hash: StateHash) -> String {
+    format!("{version} {hash} {:08x}\n", crc32fast::hash(&hash.0))
 }
 
 fn write_hash(path: &Path, hash: StateHash) -> Result<()> {
-    Ok(write_durable_file(path, encode_hash(hash).as_bytes(), PUBLIC_FILE_MODE)?)
+    Ok(write_durable_file(path, encode_hash(FORMAT_VERSION, hash).as_bytes(), PUBLIC_FILE_MODE)?)
 }
 
 /// Returns `None` for a corrupt file too, which is replaced as a corrupt log is fetched again.
-pub(crate) fn read_first_state_hash(config: &LedgerConfig) -> Result<Option<StateHash>> {
-    read_hash(&get_hash_path(config))
+pub(crate) fn read_first_state_hash(
+    config: &LedgerConfig,
+    genesis: &GenesisFile,
+) -> Result<Option<StateHash>> {
+    // Version 1 has the state hash of the changed backup, which only its own release can compute.
+    let is_backup_changed =
+        genesis.backup.is_some() && (genesis.generation > 0 || !genesis.principals.is_empty());
+    read_hash(&get_hash_path(config), if is_backup_changed { 2 } else { 1 })
 }
 
-fn read_hash(path: &Path) -> Result<Option<StateHash>> {
+fn read_hash(path: &Path, min_version: u32) -> Result<Option<StateHash>> {
     let contents = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
@@ -50,7 +56,9 @@ fn read_hash(path: &Path) -> Result<Option<StateHash>> {
         );
     }
     let hash = text.split(' ').nth(1).and_then(|field| field.parse().ok());
-    Ok(hash.filter(|&hash| text == encode_hash(hash)))
+    Ok(hash.filter(|&hash| {
+        (min_version..=FORMAT_VERSION).any(|version| text == encode_hash(version, hash))
+    }))
 }
 
 /// Requires that `hash` equals `recorded_hash`, or records it if there is none.
@@ -82,21 +90,21 @@ mod tests {
     #[test]
     fn first_state_format_is_pinned() {
         let format = leasehold_formats::Format::new("first-state-hash", FORMAT_VERSION);
-        format.add_sample("file", encode_hash(HASH)).assert_pinned();
+        format.add_sample("file", encode_hash(FORMAT_VERSION, HASH)).assert_pinned();
     }
 
     #[test]
     fn ignores_a_file_with_any_inverted_bit() {
         let file = tempfile::NamedTempFile::new().unwrap();
         write_hash(file.path(), HASH).unwrap();
-        assert_eq!(read_hash(file.path()).unwrap(), Some(HASH));
+        assert_eq!(read_hash(file.path(), 1).unwrap(), Some(HASH));
         let contents = fs::read(file.path()).unwrap();
         for bit in 0..contents.len() * 8 {
             let mut corrupt = contents.clone();
             corrupt[bit / 8] ^= 1 << (bit % 8);
             fs::write(file.path(), corrupt).unwrap();
             // A flip in the first byte can give a later version, which is refused.
-            let result = read_hash(file.path());
+            let result = read_hash(file.path(), 1);
             assert!(matches!(result, Ok(None)) || (bit < 8 && result.is_err()), "bit {bit}");
         }
     }
@@ -104,16 +112,24 @@ mod tests {
     #[test]
     fn refuses_a_later_version_and_leaves_its_file() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        fs::write(file.path(), "2 later layout\n").unwrap();
-        assert!(read_hash(file.path()).unwrap_err().to_string().contains("format version 2"));
-        assert_eq!(fs::read_to_string(file.path()).unwrap(), "2 later layout\n");
+        fs::write(file.path(), "3 later layout\n").unwrap();
+        assert!(read_hash(file.path(), 1).unwrap_err().to_string().contains("format version 3"));
+        assert_eq!(fs::read_to_string(file.path()).unwrap(), "3 later layout\n");
+    }
+
+    #[test]
+    fn reads_version_1_only_if_its_hash_is_comparable() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), encode_hash(1, HASH)).unwrap();
+        assert_eq!(read_hash(file.path(), 1).unwrap(), Some(HASH));
+        assert_eq!(read_hash(file.path(), 2).unwrap(), None);
     }
 
     #[test]
     fn migrates_a_file_without_a_version() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(file.path(), "5a".repeat(16) + "\n").unwrap();
-        assert_eq!(read_hash(file.path()).unwrap(), Some(HASH));
-        assert_eq!(fs::read_to_string(file.path()).unwrap(), encode_hash(HASH));
+        assert_eq!(read_hash(file.path(), 1).unwrap(), Some(HASH));
+        assert_eq!(fs::read_to_string(file.path()).unwrap(), encode_hash(FORMAT_VERSION, HASH));
     }
 }

@@ -136,7 +136,8 @@ fn load_checked_state(
     snapshot: Option<SnapshotReader>,
 ) -> anyhow::Result<(LogPosition, State, Option<StateHash>)> {
     // An empty log binds the node to no genesis, so a wrong file can simply be replaced.
-    let mut first_state_hash = read_first_state_hash(config)?.filter(|_| !storage.is_empty());
+    let mut first_state_hash =
+        read_first_state_hash(config, genesis)?.filter(|_| !storage.is_empty());
     if first_state_hash.is_none() && snapshot.is_some() {
         // A node with a snapshot does not need the import or the backup, which may be gone.
         match load_state(genesis, None).map(|(_, state)| state.get_recorded_hash()) {

@@ -9,13 +9,15 @@ use crate::{Error, Height};
 /// The format of a block, which also selects the rules by which it executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BlockVersion {
-    /// Only in logs from before an upgrade. Its transactions have version 1.
+    /// Only in logs of release a4b9bbc. Its transactions have version 1.
     Two = 2,
+    /// Only in logs of release a5ade5c. Its transactions have version 2.
     Three = 3,
+    Four = 4,
 }
 
 impl BlockVersion {
-    pub const CURRENT: Self = Self::Three;
+    pub const CURRENT: Self = Self::Four;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,8 +47,9 @@ impl Block {
         let (version, fields) = match &encoding[..] {
             [2, fields @ ..] => (BlockVersion::Two, fields),
             [3, fields @ ..] => (BlockVersion::Three, fields),
+            [4, fields @ ..] => (BlockVersion::Four, fields),
             _ => {
-                let message = "the block has neither format version 2 nor 3";
+                let message = "the block's format version is not 2, 3 or 4";
                 return Err(Error::Malformed(message.to_owned()));
             }
         };

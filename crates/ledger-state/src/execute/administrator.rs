@@ -1,7 +1,8 @@
 //! How an administrator takes records back: one delegation at a time, or by a withdrawal.
 
 use leasehold_protocol::{
-    AbandonCause, Continuation, DelegationNumber, Error, Outcome, Permission, PrincipalId,
+    AbandonCause, BlockVersion, Continuation, DelegationNumber, Error, Outcome, Permission,
+    PrincipalId,
 };
 
 use super::PendingBlock;
@@ -17,7 +18,7 @@ const REVOCATION_WORK: usize = 256;
 impl State {
     /// Whether `signer` acts on this delegation as an administrator, and not as its owner.
     pub(super) fn is_administering(&self, signer: PrincipalId, number: DelegationNumber) -> bool {
-        !self.is_replaying_version_2()
+        self.uses_rules_of(BlockVersion::Three)
             && self.get_principal(signer).permissions.contains(&Permission::Administer)
             && self.find_info(number, false).is_some_and(|info| info.owner != signer)
     }

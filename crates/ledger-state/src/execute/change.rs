@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use leasehold_machine::{Constraints, Transition};
 use leasehold_protocol::{
-    AbandonCause, DelegationNumber, Error, KeyList, KeyTable, Operation, Principal, PrincipalId,
-    RecordIndex, RecordSet, check_credits, decode_operations, iterate_credits,
+    AbandonCause, BlockVersion, DelegationNumber, Error, KeyList, KeyTable, Operation, Principal,
+    PrincipalId, RecordIndex, RecordSet, check_credits, decode_operations, iterate_credits,
 };
 
 use super::PendingBlock;
@@ -86,7 +86,7 @@ impl<'a> Change<'a> {
         let constraints = Constraints {
             keys: &KeyTable::new(self.keys.clone()),
             binding: None,
-            allows_overlapping_transfers: state.is_replaying_version_2(),
+            allows_overlapping_transfers: !state.uses_rules_of(BlockVersion::Three),
             allows_credits: true,
             has_version,
             check_size: |_| Ok(()),

@@ -7,8 +7,8 @@
 
 use leasehold_protocol::limits::OUTCOME_RETENTION_BLOCKS;
 use leasehold_protocol::{
-    AbandonCause, Continuation, DelegationInfo, DelegationNumber, End, Height, OutcomeEntry,
-    SignedTransaction,
+    AbandonCause, BlockVersion, Continuation, DelegationInfo, DelegationNumber, End, Height,
+    OutcomeEntry, SignedTransaction,
 };
 
 use super::PendingBlock;
@@ -150,7 +150,7 @@ impl PendingBlock {
         maps.owner_outcomes.remove_tuple(&[entry.owner.0.into(), entry.cursor]);
         self.state.remove_charged(&ChargedMap::OUTCOMES, key);
         self.state.header.last_dropped_cursor = entry.cursor;
-        if self.state.is_replaying_version_2() {
+        if !self.state.uses_rules_of(BlockVersion::Three) {
             self.state.header.last_unattributed_cursor = entry.cursor;
         } else {
             let key = encode_owner(entry.owner);

@@ -1,8 +1,8 @@
 //! The registration, cordoning and expiry of leases.
 
 use leasehold_protocol::{
-    Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry, Height,
-    LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
+    BlockVersion, Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry,
+    Height, LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
 };
 
 use super::{PendingBlock, create_overload_error};
@@ -84,7 +84,7 @@ impl PendingBlock {
             return Err(create_overload_error(reason));
         }
         let id = LeaseId(self.state.header.last_lease_id + 1);
-        if !self.state.is_replaying_version_2() {
+        if self.state.uses_rules_of(BlockVersion::Three) {
             self.state.claim_executor_name(executor, principal, id)?;
         }
         if let Some(predecessor) = predecessor {

@@ -6,8 +6,8 @@ use leasehold_protocol::limits::{
     FEED_RETENTION_BLOCKS, OUTCOME_RETENTION_BLOCKS, RESUMABLE_BLOCKS,
 };
 use leasehold_protocol::{
-    AbandonCause, Assignment, Continuation, DelegationNumber, End, EndReason, LeaseEvent, LeaseId,
-    Outcome, OutcomeEntry, PrincipalId, SlotState,
+    AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, End, EndReason,
+    LeaseEvent, LeaseId, Outcome, OutcomeEntry, PrincipalId, SlotState,
 };
 
 use super::PendingBlock;
@@ -35,7 +35,7 @@ impl PendingBlock {
         let (lease, owner) = (row.assignment.lease, row.lineage.owner);
         row.membership = row.terms.has_standby.then(|| self.join_group(&row));
         self.announce_owner(lease, owner);
-        let is_paced = !self.state.is_replaying_version_2();
+        let is_paced = self.state.uses_rules_of(BlockVersion::Three);
         self.update_lease_row(lease, |lease| {
             lease.info.byte_count += row.get_value_bytes();
             lease.granted_bytes += if is_paced { row.count_grant_bytes().into() } else { 0 };
@@ -141,7 +141,8 @@ impl PendingBlock {
             Continuation::Terminal(_) if row.assignment.origin == number && !end.is_reverted => {
                 // Recent states hold large values this long anyway, and a new delegation of their
                 // keys meanwhile shares them instead of copying.
-                let is_kept = row.contents.is_split() && !self.state.is_replaying_version_2();
+                let is_kept =
+                    row.contents.is_split() && self.state.uses_rules_of(BlockVersion::Three);
                 (Task::Archive, end.height + if is_kept { FEED_RETENTION_BLOCKS } else { 0 })
             }
             Continuation::Terminal(_) | Continuation::Successor(_) => {

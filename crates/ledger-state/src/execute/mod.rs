@@ -73,13 +73,13 @@ impl State {
     }
 
     fn begin_versioned_block(&self, version: BlockVersion) -> PendingBlock {
-        let mut state = Self { version_1_hash: None, ..self.clone() };
+        let mut state = Self { recorded_hash: None, ..self.clone() };
         state.header.block_version = version;
         state.header.height += 1;
         state.decode_models();
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
-        if self.header.block_version < version {
+        if !self.uses_rules_of(BlockVersion::Three) && version >= BlockVersion::Three {
             pending.start_version_3();
         }
         if self.get_height() == self.chain.start_height {
@@ -94,7 +94,8 @@ impl State {
         let height = block.height;
         if block.version < self.header.block_version {
             return Err(Error::Invalid(format!(
-                "block {height} has version 2, but follows one of version 3"
+                "block {height} has version {}, but follows one of version {}",
+                block.version as u8, self.header.block_version as u8
             )));
         }
         let mut pending = self.begin_versioned_block(block.version);
@@ -247,7 +248,7 @@ impl PendingBlock {
             return Err(error.clone());
         }
         let receipt = Receipt { height: self.get_height(), index: self.get_next_index(), result };
-        let payer = signer.filter(|_| !self.state.is_replaying_version_2());
+        let payer = signer.filter(|_| self.state.uses_rules_of(BlockVersion::Three));
         let stored = StoredReceipt { payer, receipt };
         self.state.insert_charged(&ChargedMap::RECEIPTS, &signed.id.0, &stored);
         let due_height = valid_until_height + RECEIPT_RETENTION_BLOCKS + 1;

@@ -5,7 +5,7 @@
 //! name stays in `Maps::used_names` until its owner retires a prefix of it, which refuses all names
 //! with that prefix in one entry.
 
-use leasehold_protocol::{Effect, Error, PrincipalId};
+use leasehold_protocol::{BlockVersion, Effect, Error, PrincipalId};
 
 use super::PendingBlock;
 use super::cleanup::Task;
@@ -63,7 +63,7 @@ impl PendingBlock {
         let entry: Option<NameEntry> = self.state.maps.names.get_decoded(&key);
         self.state.remove_charged(&ChargedMap::NAMES, &key);
         if entry.is_some_and(|entry| entry.has_writes)
-            && !self.state.is_replaying_version_2()
+            && self.state.uses_rules_of(BlockVersion::Three)
             && self.state.find_retired_prefix(owner, name).is_none()
         {
             self.state.insert_charged(&ChargedMap::USED_NAMES, &key, &());

@@ -2,8 +2,8 @@
 
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{
-    Effect, Error, LeaseEvent, Permission, Principal, PrincipalChange, PrincipalId, PrincipalInfo,
-    check_limit,
+    BlockVersion, Effect, Error, LeaseEvent, Permission, Principal, PrincipalChange, PrincipalId,
+    PrincipalInfo, check_limit,
 };
 
 use super::PendingBlock;
@@ -114,7 +114,7 @@ impl PendingBlock {
         let loses_prefix =
             |change: &_| matches!(change, PrincipalChange::Withdraw(Permission::Write(_)));
         let is_withdrawal = changed.principal.keys.is_empty() || changes.iter().any(loses_prefix);
-        if is_withdrawal && !self.state.is_replaying_version_2() {
+        if is_withdrawal && self.state.uses_rules_of(BlockVersion::Three) {
             self.start_withdrawal(changed.id);
         }
         let event = LeaseEvent::describe_owner(changed.id, &changed.principal);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    Delegate, DelegationNumber, Effect, Error, KeyList, KeyTable, PrincipalId, RecordSet, Sequence,
-    Terms, check_limit,
+    BlockVersion, Delegate, DelegationNumber, Effect, Error, KeyList, KeyTable, PrincipalId,
+    RecordSet, Sequence, Terms, check_limit,
 };
 
 use super::PendingBlock;
@@ -141,7 +141,7 @@ impl PendingBlock {
             },
         )?;
 
-        if !self.state.is_replaying_version_2() {
+        if self.state.uses_rules_of(BlockVersion::Three) {
             for (number, byte_count) in transfers {
                 let transfer = |row: &mut Delegation| row.contents.transferred_bytes += byte_count;
                 self.state.update_charged_row(number, transfer);
@@ -150,7 +150,8 @@ impl PendingBlock {
         let (assignment, executor) = self.assign_lease(lease, None);
         self.state.store_locks(&table, assignment.origin);
         self.state.insert_prefixes(&table, assignment.origin);
-        let has_writes = !change.written.is_empty() || self.state.is_replaying_version_2();
+        let has_writes =
+            !change.written.is_empty() || !self.state.uses_rules_of(BlockVersion::Three);
         let entry =
             NameEntry { origin: assignment.origin, lineage_digest: request_digest, has_writes };
         self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, &request.name), &entry);

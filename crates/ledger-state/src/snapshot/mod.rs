@@ -6,8 +6,8 @@
 #[cfg(test)]
 mod format_test;
 mod frames;
+pub(crate) mod migration;
 mod sharing;
-pub(crate) mod version_1;
 
 use std::io::{self, Read, Write};
 
@@ -25,7 +25,8 @@ use crate::store::{ByteMap, Digest, Page, Row, Table};
 use crate::{Lease, State};
 
 const MAGIC: [u8; 7] = *b"LSHDSTA";
-const VERSION: u8 = 2;
+/// The state hash covers it.
+pub(crate) const VERSION: u8 = 3;
 
 /// The sections below `Maps::COUNT` are the pages of those maps.
 const SECTION_HEADER: u8 = 128;
@@ -33,11 +34,23 @@ const SECTION_PRINCIPALS: u8 = 129;
 const SECTION_LEASES: u8 = 130;
 const SECTION_DELEGATIONS: u8 = 131;
 
-enum Elements {
+/// The contents of one frame, with the layouts of one format version.
+enum Elements<P, L, D> {
     Pages(Pages),
-    Principals(Vec<PrincipalInfo>),
-    Leases(Vec<Lease>),
-    Delegations(Vec<(Delegation, SharedParts)>),
+    Principals(Vec<P>),
+    Leases(Vec<L>),
+    Delegations(Vec<D>),
+}
+
+impl<P: DeserializeOwned, L: DeserializeOwned, D: DeserializeOwned> Elements<P, L, D> {
+    fn decode(section: u8, map_count: usize, input: &[u8]) -> Result<Self, Error> {
+        match section {
+            SECTION_PRINCIPALS => decode_rows(input).map(Self::Principals),
+            SECTION_LEASES => decode_rows(input).map(Self::Leases),
+            SECTION_DELEGATIONS => decode_rows(input).map(Self::Delegations),
+            _ => Pages::decode(section, map_count, input).map(Self::Pages),
+        }
+    }
 }
 
 /// Consecutive pages of one map, with the sum of their digests.
@@ -79,7 +92,8 @@ impl State {
         input.read_exact(&mut prefix)?;
         match prefix.strip_prefix(&MAGIC) {
             Some([VERSION]) => read_state(&mut input),
-            Some([version_1::VERSION]) => version_1::read_state(&mut input),
+            Some([2]) => migration::read_version_2(&mut input),
+            Some([1]) => migration::read_version_1(&mut input),
             Some([version]) => Err(to_io_error(format!(
                 "the snapshot has format version {version}, and this program reads up to {VERSION}"
             ))),
@@ -100,11 +114,12 @@ fn read_state(input: &mut impl Read) -> io::Result<State> {
     let (chain, header, expected_hash) = read_header(input)?;
     let mut state = State::new(chain, header);
     let mut pages: [Pages; Maps::COUNT] = std::array::from_fn(|_| Pages::default());
-    let decode_elements = |section, input: &[u8]| match section {
-        SECTION_PRINCIPALS => decode_rows(input).map(Elements::Principals),
-        SECTION_LEASES => decode_rows(input).map(Elements::Leases),
-        SECTION_DELEGATIONS => decode_rows(input).map(Elements::Delegations),
-        _ => Pages::decode(section, Maps::COUNT, input).map(Elements::Pages),
+    let decode_elements = |section, input: &[u8]| {
+        Elements::<PrincipalInfo, Lease, (Delegation, SharedParts)>::decode(
+            section,
+            Maps::COUNT,
+            input,
+        )
     };
     let mut decoder = RowDecoder::default();
     read_frames(input, decode_elements, |elements| {
@@ -114,7 +129,7 @@ fn read_state(input: &mut impl Read) -> io::Result<State> {
             Elements::Leases(rows) => insert_rows(&mut state.leases, rows),
             Elements::Delegations(rows) => {
                 for (mut row, parts) in rows {
-                    decoder.complete_row(&mut row, parts)?;
+                    (row.lineage, row.contents) = decoder.load_parts(parts)?;
                     state.delegations.insert_row(row.into_shared());
                 }
             }

@@ -28,8 +28,8 @@ enum StoredValues {
 
 /// The parts that the encoding of a `Delegation` omits.
 #[derive(Serialize, Deserialize)]
-pub struct SharedParts {
-    lineage: Stored<Arc<Lineage>>,
+pub struct SharedParts<L = Lineage> {
+    lineage: Stored<Arc<L>>,
     versions: Stored<Arc<[PackedVersion]>>,
     values: StoredValues,
     transferred_bytes: u32,
@@ -78,17 +78,18 @@ impl RowEncoder {
     }
 }
 
+/// `L` is the layout of a lineage in the snapshot's format version.
 #[derive(Default)]
-pub struct RowDecoder {
-    lineages: Vec<Arc<Lineage>>,
+pub struct RowDecoder<L = Lineage> {
+    lineages: Vec<Arc<L>>,
     versions: Vec<Arc<[PackedVersion]>>,
     record_sets: Vec<Arc<RecordSet>>,
     values: Vec<SharedValue>,
 }
 
-impl RowDecoder {
-    /// Takes the rows in the order in which they were written.
-    pub fn complete_row(&mut self, row: &mut Delegation, parts: SharedParts) -> Result<(), Error> {
+impl<L> RowDecoder<L> {
+    /// Takes the rows' parts in the order in which they were written.
+    pub fn load_parts(&mut self, parts: SharedParts<L>) -> Result<(Arc<L>, Contents), Error> {
         let values = match parts.values {
             StoredValues::Packed(set) => Values::Packed(load_part(&mut self.record_sets, set)?),
             StoredValues::Split(values) => {
@@ -97,11 +98,10 @@ impl RowDecoder {
                 Values::Split(values.collect::<Result<_, _>>()?)
             }
         };
-        row.lineage = load_part(&mut self.lineages, parts.lineage)?;
-        row.contents =
+        let mut contents =
             Contents::from_values(values, load_part(&mut self.versions, parts.versions)?);
-        row.contents.transferred_bytes = parts.transferred_bytes;
-        Ok(())
+        contents.transferred_bytes = parts.transferred_bytes;
+        Ok((load_part(&mut self.lineages, parts.lineage)?, contents))
     }
 }
 

@@ -23,7 +23,7 @@ fn create_empty_block(state: &State) -> Block {
 }
 
 /// A failure means that a layout changed without its migration, or that a new rule or new state
-/// applies to old blocks: see `State::is_replaying_version_2`.
+/// applies to old blocks: see `State::uses_rules_of`.
 #[test]
 fn replaying_old_blocks_gives_each_migrated_snapshot() {
     let mut state = Ledger::new().state;
@@ -79,5 +79,5 @@ fn old_formats_are_refused_once_the_chain_has_a_current_block() {
     let mut ledger = Ledger::new();
     ledger.advance_blocks(1);
     let error = ledger.state.apply_block(&create_empty_block(&ledger.state)).err().unwrap();
-    assert!(error.to_string().contains("follows one of version 3"), "{error}");
+    assert!(error.to_string().contains("follows one of version 4"), "{error}");
 }

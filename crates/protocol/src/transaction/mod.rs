@@ -4,6 +4,7 @@
 
 mod kind;
 mod version_1;
+mod version_2;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use crate::{
     TransactionId, UnreachableReport, UnreachableRevoke, check_limit,
 };
 
-pub const TRANSACTION_VERSION: u8 = 2;
+pub const TRANSACTION_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -296,9 +297,12 @@ impl SignedTransaction {
         check_limit("the transaction's size in bytes", encoding.len(), MAX_TRANSACTION_BYTES)?;
         let (message, _) = split_signature(&encoding)?;
         let transaction = match (block_version, message) {
-            (BlockVersion::Three, [TRANSACTION_VERSION, fields @ ..]) => decode_value(fields)?,
+            (BlockVersion::Four, [TRANSACTION_VERSION, fields @ ..]) => decode_value(fields)?,
+            (BlockVersion::Three, [version_2::VERSION, fields @ ..]) => {
+                version_2::decode_transaction::<version_2::Body>(fields)?
+            }
             (BlockVersion::Two, [version_1::VERSION, fields @ ..]) => {
-                version_1::decode_transaction(fields)?
+                version_2::decode_transaction::<version_1::Body>(fields)?
             }
             _ => {
                 return Err(Error::Malformed(format!(

@@ -1,21 +1,15 @@
-//! Decodes the transactions in the logged blocks of version 2.
-//!
-//! These layouts are frozen. A type that is used here without a copy may only gain variants at its
-//! end: copy it here before any other change.
+//! The transactions in the logged blocks of version 2, and their conversion to [`version_2`].
 
 use bytes::Bytes;
 use serde::Deserialize;
 
-use crate::wire::decode_value;
-use crate::{
-    ChainId, Checkpoint, DelegationNumber, Error, Expiry, Height, KeyList, LeaseId,
-    PrincipalChange, PublicKey,
-};
+use super::version_2;
+use crate::{Checkpoint, DelegationNumber, Expiry, Height, KeyList, LeaseId, PrincipalChange};
 
 pub(super) const VERSION: u8 = 1;
 
 #[derive(Deserialize)]
-enum Body {
+pub(super) enum Body {
     Write { keys: KeyList, operations: Bytes },
     Delegate(Delegate),
     Extend(Vec<(DelegationNumber, Height)>),
@@ -32,7 +26,7 @@ enum Body {
 }
 
 #[derive(Deserialize)]
-struct Delegate {
+pub(super) struct Delegate {
     name: String,
     keys: KeyList,
     operations: Bytes,
@@ -43,31 +37,25 @@ struct Delegate {
 }
 
 #[derive(Deserialize)]
-struct Placement {
+pub(super) struct Placement {
     executor: Option<String>,
     is_required: bool,
     avoid: Vec<LeaseId>,
 }
 
 #[derive(Deserialize)]
-struct Commit {
+pub(super) struct Commit {
     lease: LeaseId,
     reference_height: Height,
     is_draining: bool,
     checkpoints: Vec<Checkpoint>,
 }
 
-pub(super) fn decode_transaction(fields: &[u8]) -> Result<super::Transaction, Error> {
-    let (chain_id, signer, valid_until_height, nonce, body): (ChainId, PublicKey, _, _, Body) =
-        decode_value(fields)?;
-    Ok(super::Transaction { chain_id, signer, valid_until_height, nonce, body: body.into() })
-}
-
-impl From<Body> for super::Body {
+impl From<Body> for version_2::Body {
     fn from(body: Body) -> Self {
         match body {
             Body::Write { keys, operations } => Self::Write { keys, operations },
-            Body::Delegate(old) => Self::Delegate(super::Delegate {
+            Body::Delegate(old) => Self::Delegate(version_2::Delegate {
                 name: old.name,
                 keys: old.keys,
                 prefixes: KeyList::default(),
@@ -98,7 +86,7 @@ impl From<Body> for super::Body {
                 capacity_bytes: u64::MAX,
                 predecessor: None,
             },
-            Body::Commit(old) => Self::Commit(super::Commit {
+            Body::Commit(old) => Self::Commit(version_2::Commit {
                 lease: old.lease,
                 reference_height: old.reference_height,
                 is_draining: old.is_draining,
@@ -113,7 +101,7 @@ impl From<Body> for super::Body {
     }
 }
 
-impl From<Placement> for crate::Placement {
+impl From<Placement> for version_2::Placement {
     fn from(old: Placement) -> Self {
         Self { executor: old.executor, is_required: old.is_required, avoid: old.avoid }
     }

@@ -1,37 +1,24 @@
-//! The rows and map values of version 1, and their conversions.
+//! The rows and map values of format version 1, and their conversion to [`version_2`].
 //!
-//! These layouts are frozen. A type that is used here without a copy may only gain
-//! variants at its end: copy it here before any other change.
-//!
-//! A new field gets the value that replaying blocks of version 2 would have given it.
+//! The rules of [`version_2`] apply to these layouts too.
 
 use std::sync::Arc;
 
 use leasehold_protocol as protocol;
 use leasehold_protocol::{
-    Assignment, Budget, ChainId, DelegationNumber, End, Height, KeyList, KeyTable, LeaseId,
-    Outcome, Permission, PrincipalId, PublicKey, Receipt, RecordSet, Sequence, SlotState,
+    Assignment, BlockVersion, Budget, DelegationNumber, End, Height, KeyList, KeyTable, LeaseId,
+    PrincipalId, PublicKey, Receipt, RecordSet, Sequence, SlotState, Usage,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::version_2;
 use crate::contents::Contents;
-use crate::lineage::Lineage;
+use crate::delegation;
 use crate::records::PackedVersion;
 use crate::store::{Digest, compute_digest};
-use crate::{delegation, state};
 
-#[derive(Deserialize)]
-pub struct Chain {
-    id: ChainId,
-    start_height: Height,
-}
-
-impl From<Chain> for state::Chain {
-    fn from(old: Chain) -> Self {
-        Self { id: old.id, start_height: old.start_height }
-    }
-}
+pub const MAP_COUNT: usize = 14;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Header {
@@ -42,14 +29,22 @@ pub struct Header {
     pub last_outcome_cursor: u64,
 }
 
-impl From<Header> for state::Header {
+impl From<Header> for version_2::Header {
     fn from(old: Header) -> Self {
+        let parameters = version_2::Parameters::from(old.parameters);
         Self {
+            parameters,
+            block_version: BlockVersion::Two,
             height: old.height,
             last_delegation_number: old.last_delegation_number,
             last_lease_id: old.last_lease_id,
+            last_group_id: 0,
             last_outcome_cursor: old.last_outcome_cursor,
-            ..Self::new(old.parameters.into())
+            usage: Usage::default(),
+            max_state_bytes: parameters.max_state_bytes,
+            default_quota_bytes: parameters.default_quota_bytes,
+            last_dropped_cursor: 0,
+            last_unattributed_cursor: 0,
         }
     }
 }
@@ -63,27 +58,26 @@ pub struct Parameters {
 }
 
 /// A newer parameter has its default, as in a genesis file that lacks it.
-impl From<Parameters> for protocol::Parameters {
+impl From<Parameters> for version_2::Parameters {
     fn from(old: Parameters) -> Self {
-        let mut parameters = Self::default();
-        (parameters.budget, parameters.lease_ttl_blocks) = (old.budget, old.lease_ttl_blocks);
-        parameters.max_leases = old.max_leases;
-        parameters.max_checkpoint_interval_s = old.max_checkpoint_interval_s;
-        parameters
+        Self {
+            budget: old.budget,
+            lease_ttl_blocks: old.lease_ttl_blocks,
+            max_leases: old.max_leases,
+            max_checkpoint_interval_s: old.max_checkpoint_interval_s,
+            ..Self::from(protocol::Parameters::default())
+        }
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct PrincipalInfo {
-    pub id: PrincipalId,
-    pub name: String,
-    pub keys: Vec<PublicKey>,
-    pub permissions: Vec<Permission>,
-}
-
-impl From<PrincipalInfo> for protocol::PrincipalInfo {
-    fn from(PrincipalInfo { id, name, keys, permissions }: PrincipalInfo) -> Self {
-        Self { id, principal: protocol::Principal { name, keys, permissions } }
+impl From<version_2::Parameters> for Parameters {
+    fn from(new: version_2::Parameters) -> Self {
+        Self {
+            budget: new.budget,
+            lease_ttl_blocks: new.lease_ttl_blocks,
+            max_leases: new.max_leases,
+            max_checkpoint_interval_s: new.max_checkpoint_interval_s,
+        }
     }
 }
 
@@ -102,9 +96,9 @@ pub struct Lease {
     principal: PrincipalId,
 }
 
-impl From<Lease> for state::Lease {
+impl From<Lease> for version_2::Lease {
     fn from(old: Lease) -> Self {
-        let info = protocol::LeaseInfo {
+        let info = version_2::LeaseInfo {
             id: old.id,
             executor: old.executor,
             address: old.address,
@@ -136,7 +130,7 @@ struct Terms {
     closed_slots: u64,
 }
 
-impl From<Terms> for protocol::Terms {
+impl From<Terms> for version_2::Terms {
     fn from(Terms { end_height, checkpoint_interval_ms, weight, closed_slots }: Terms) -> Self {
         Self {
             end_height,
@@ -177,23 +171,23 @@ impl Delegation {
 impl From<Delegation> for delegation::Delegation {
     fn from(old: Delegation) -> Self {
         let (owner, name, keys) = old.lineage;
-        Self {
-            lineage: Arc::new(Lineage::new(owner, name, KeyTable::new(keys))),
+        let row = version_2::Delegation {
             assignment: old.assignment,
             executor: old.executor,
             terms: old.terms.into(),
             revoke_height: old.revoke_height,
             sequence: old.sequence,
+            last_tick: 0,
             committed_height: old.committed_height,
             slots: old.slots,
-            contents: Contents::from_records(old.records, old.versions),
             end: old.end,
+            affinity: None,
             membership: None,
             reserved_until: None,
             reassignment_count: 0,
-            last_tick: 0,
-            affinity: None,
-        }
+        };
+        let lineage = (owner, name, KeyTable::new(keys), Vec::new()).into();
+        row.into_current(&lineage, Contents::from_records(old.records, old.versions))
     }
 }
 
@@ -212,7 +206,7 @@ pub struct DelegationInfo {
     keys: Option<KeyList>,
 }
 
-impl From<DelegationInfo> for protocol::DelegationInfo {
+impl From<DelegationInfo> for version_2::DelegationInfo {
     fn from(old: DelegationInfo) -> Self {
         Self {
             assignment: old.assignment,
@@ -240,31 +234,13 @@ pub struct NameEntry {
     lineage_digest: Digest,
 }
 
-impl From<NameEntry> for state::NameEntry {
+impl From<NameEntry> for version_2::NameEntry {
     fn from(NameEntry { origin, lineage_digest }: NameEntry) -> Self {
         Self { origin, lineage_digest, has_writes: true }
     }
 }
 
-#[derive(Deserialize)]
-pub struct OutcomeEntry {
-    cursor: u64,
-    height: Height,
-    owner: PrincipalId,
-    name: String,
-    number: DelegationNumber,
-    committed_sequence: Sequence,
-    outcome: Outcome,
-}
-
-impl From<OutcomeEntry> for protocol::OutcomeEntry {
-    fn from(old: OutcomeEntry) -> Self {
-        let OutcomeEntry { cursor, height, owner, name, number, committed_sequence, outcome } = old;
-        Self { cursor, height, owner, name, number, committed_sequence, outcome }
-    }
-}
-
-impl From<Receipt> for state::StoredReceipt {
+impl From<Receipt> for version_2::StoredReceipt {
     fn from(receipt: Receipt) -> Self {
         Self { payer: None, receipt }
     }
