@@ -78,8 +78,8 @@ fn every_truncation_and_changed_byte_of_a_snapshot_is_detected() {
         corrupt[index] ^= 1 << (index % 8);
         assert!(State::read_snapshot(&corrupt[..]).is_err(), "changed at {index}");
     }
-    let newer = [&snapshot[..7], &[3], &snapshot[8..]].concat();
-    assert!(State::read_snapshot(&newer[..]).err().unwrap().to_string().contains("version 3"));
+    let newer = [&snapshot[..7], &[99], &snapshot[8..]].concat();
+    assert!(State::read_snapshot(&newer[..]).err().unwrap().to_string().contains("version 99"));
 }
 
 #[test]
