@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{append_frame, append_value};
 
-use crate::context::{Context, EXECUTORS, Input, ProcessIndex, VOTERS};
+use crate::cluster::{EXECUTORS, ProcessIndex, VOTERS};
+use crate::context::{Context, Input};
 use crate::network::{ConnectionId, Payload, Side};
 
 const MIN_SEGMENT_BYTES: usize = 1460;

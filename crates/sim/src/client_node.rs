@@ -9,8 +9,9 @@ use leasehold_protocol::wire::{
 };
 use rand::Rng;
 
-use crate::context::{Context, LEDGER_NODES, ProcessIndex};
-use crate::genesis::{CHAIN_ID, parse_address};
+use crate::cluster::{ProcessIndex, parse_address};
+use crate::context::Context;
+use crate::genesis::CHAIN_ID;
 use crate::network::{ConnectionId, Payload, Side};
 use crate::workload::Workload;
 
@@ -33,7 +34,7 @@ impl ClientNode {
     pub fn start(context: &mut Context, process: ProcessIndex, now: Time) -> Self {
         let config = CoreConfig {
             chain_id: CHAIN_ID,
-            node_count: LEDGER_NODES.len(),
+            node_count: context.cluster.ledger_nodes.len(),
             connections_per_executor: context.rng.random_range(1..=2),
             seed: context.rng.random(),
         };

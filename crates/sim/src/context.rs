@@ -1,33 +1,35 @@
 //! What all simulated processes share: the event queue, randomness, the network and the checker.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_consensus::Message;
-use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{Checkpoint, DelegationNumber, LeaseId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::bandwidth::LinkId;
 use crate::checker::Checker;
+use crate::cluster::{Cluster, LEDGER_NODES, ProcessIndex};
+use crate::genesis::create_genesis_state;
 use crate::ledger_node::NodeTask;
 use crate::network::{ConnectionId, Network, Side};
 use crate::workload::Match;
 
-/// The voters, a read replica, the executors, then the clients.
-pub type ProcessIndex = usize;
-pub const VOTERS: Range<ProcessIndex> = 0..VOTER_COUNT;
-pub const LEDGER_NODES: Range<ProcessIndex> = 0..VOTER_COUNT + 1;
-pub const EXECUTORS: Range<ProcessIndex> = LEDGER_NODES.end..LEDGER_NODES.end + 3;
-pub const CLIENTS: Range<ProcessIndex> = EXECUTORS.end..EXECUTORS.end + 3;
-pub const PROCESS_COUNT: usize = CLIENTS.end;
-
 /// How often each fault and rare path occurred.
 pub type Counters = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Faults,
+    /// The faults have stopped. Matches continue, but none starts or finishes.
+    Recovery,
+    /// The clients finish their work.
+    Completion,
+}
 
 pub enum Input {
     /// The process's deadline, unless it has since set an earlier one.
@@ -53,13 +55,15 @@ pub struct Context {
     /// True time. Each process reads it through a clock of its own.
     pub now: Time,
     pub rng: SmallRng,
+    pub cluster: Cluster,
     pub network: Network,
     pub checker: Checker,
     pub counters: Counters,
     /// The range of one sync or snapshot write on each ledger node, in microseconds.
     pub disk_latencies: [Range<u64>; LEDGER_NODES.end],
-    /// False once the faults have stopped and the clients are finishing their work.
-    pub accepts_new_work: bool,
+    pub phase: Phase,
+    /// The ledger nodes that have answered a default read that began after the faults.
+    pub serving_nodes: BTreeSet<ProcessIndex>,
     /// Every match that a client has requested, so that others can join it.
     pub matches: Vec<Match>,
     /// The last checkpoint that an executor sent for each delegation.
@@ -79,16 +83,19 @@ pub struct Context {
 pub const NORMAL_DISK_LATENCY: Range<u64> = 200..8_000;
 
 impl Context {
-    pub fn new(seed: u64, is_tracing: bool, checker: Checker) -> Self {
+    pub fn new(seed: u64, is_tracing: bool) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
+        let cluster = Cluster::draw(&mut rng);
         Self {
             now: Time::ZERO,
             network: Network::new(&mut rng),
             rng,
-            checker,
+            checker: Checker::new(create_genesis_state(&cluster)),
+            cluster,
             counters: Counters::new(),
             disk_latencies: std::array::from_fn(|_| NORMAL_DISK_LATENCY),
-            accepts_new_work: true,
+            phase: Phase::Faults,
+            serving_nodes: BTreeSet::new(),
             matches: Vec::new(),
             sent_checkpoints: BTreeMap::new(),
             bulk_target: None,
@@ -136,7 +143,7 @@ impl Context {
         if self.is_tracing {
             let seconds = (self.now - Time::ZERO).as_secs_f64();
             let line = format!("{seconds:9.4} h{} p{process} {message}", self.checker.get_height());
-            println!("{line:.400}");
+            println!("{line:.600}");
         }
     }
 }

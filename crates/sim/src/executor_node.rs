@@ -11,12 +11,10 @@ use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{Body, NodeIndex, SignedTransaction, Time};
 use rand::Rng;
 
-use crate::context::{Context, ProcessIndex};
-use crate::genesis::{CHAIN_ID, get_executor_name, get_key, parse_address};
+use crate::cluster::{ProcessIndex, get_executor_name, parse_address};
+use crate::context::{Context, Phase};
+use crate::genesis::{CHAIN_ID, get_key};
 use crate::network::{ConnectionId, Payload, Side};
-
-/// Small, so that short runs publish, replace and inherit models.
-const TRAINING_BYTES: u64 = 300;
 
 pub struct ExecutorNode {
     process: ProcessIndex,
@@ -27,6 +25,7 @@ pub struct ExecutorNode {
     streams: BTreeMap<ConnectionId, (StreamId, bool)>,
     applied_count: u64,
     pub is_suspended: bool,
+    pub is_draining: bool,
 }
 
 impl ExecutorNode {
@@ -36,12 +35,13 @@ impl ExecutorNode {
         if predecessor.is_some() {
             context.increment_counter("executor.early_expiry");
         }
+        let settings = context.cluster.get_settings(process);
         let config = EngineConfig {
             name: get_executor_name(process),
-            address: format!("{process}:1"),
-            capacity: 100,
-            capacity_bytes: u64::MAX,
-            training_bytes: Some(TRAINING_BYTES),
+            address: context.cluster.get_address(process),
+            capacity: settings.capacity,
+            capacity_bytes: settings.capacity_bytes,
+            training_bytes: settings.training_bytes,
             chain_id: CHAIN_ID,
             key: get_key(process),
             voter_count: VOTER_COUNT,
@@ -56,6 +56,7 @@ impl ExecutorNode {
             streams: BTreeMap::new(),
             applied_count: 0,
             is_suspended: true,
+            is_draining: false,
         }
     }
 
@@ -118,7 +119,8 @@ impl ExecutorNode {
             }
             (Payload::Frame(frame), _, Some(client)) => {
                 // A driver reports how long a frame waited, and the engine sheds load by it.
-                let is_overloaded = context.accepts_new_work && context.rng.random_ratio(1, 200);
+                let is_overloaded =
+                    context.phase == Phase::Faults && context.rng.random_ratio(1, 200);
                 let queue_delay = engine::MAX_QUEUE_DELAY * 2 * u32::from(is_overloaded);
                 self.engine.record_input(client, frame.len(), now);
                 self.engine.handle_client_payload(client, &frame, queue_delay, now);
@@ -161,7 +163,7 @@ impl ExecutorNode {
                 }
                 LedgerAction::Send(voter, request) => {
                     if let Some(connection) = self.voter_connections[usize::from(voter)] {
-                        let stale_commit = self.build_stale_commit(context, &request);
+                        let stale_commit = self.observe_request(context, &request);
                         for request in [request].into_iter().chain(stale_commit) {
                             context.send_payload(
                                 connection,
@@ -181,17 +183,28 @@ impl ExecutorNode {
         }
     }
 
+    /// Records a group change or a commit, and may return a stale commit to send after it.
+    ///
     /// A delayed commit is refused for its lease or its validity, before the ledger looks at its
     /// delegation numbers. So the checkpoints that a revert overtook are also sent in a copy of a
     /// current commit.
-    fn build_stale_commit(
+    fn observe_request(
         &self,
         context: &mut Context,
         request: &LedgerRequest,
     ) -> Option<LedgerRequest> {
         let LedgerRequest::Commit { transaction, .. } = request else { return None };
         let mut transaction = SignedTransaction::decode(transaction.clone()).ok()?.transaction;
-        let Body::Commit(commit) = &mut transaction.body else { return None };
+        let commit = match &mut transaction.body {
+            Body::Commit(commit) => commit,
+            Body::Reconfigure { changes, .. } => {
+                for change in changes {
+                    context.checker.failovers.record_request(context.now, self.process, change);
+                }
+                return None;
+            }
+            _ => return None,
+        };
         let sent =
             commit.checkpoints.drain(..).map(|checkpoint| (checkpoint.delegation, checkpoint));
         context.sent_checkpoints.extend(sent);

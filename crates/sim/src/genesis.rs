@@ -2,11 +2,9 @@
 
 use leasehold_ledger_state::State;
 use leasehold_protocol::import::{ImportWriter, compute_hash};
-use leasehold_protocol::{Budget, ChainId, Genesis, Parameters, Permission, Principal, SigningKey};
-use rand::Rng;
-use rand::rngs::SmallRng;
+use leasehold_protocol::{ChainId, Genesis, Parameters, Permission, Principal, SigningKey};
 
-use crate::context::{CLIENTS, EXECUTORS, ProcessIndex};
+use crate::cluster::{CLIENTS, Cluster, EXECUTORS, ProcessIndex};
 
 pub const CHAIN_ID: ChainId = ChainId(*b"simulate");
 /// Each account has a balance record, and an item record that may be absent.
@@ -21,8 +19,8 @@ pub fn get_key(process: ProcessIndex) -> SigningKey {
     SigningKey::from_seed([process as u8; 32])
 }
 
-pub fn get_executor_name(process: ProcessIndex) -> String {
-    format!("executor-{process}")
+pub fn get_principal_name(process: ProcessIndex) -> String {
+    format!("principal-{process}")
 }
 
 pub fn get_balance_key(account: usize) -> String {
@@ -41,14 +39,9 @@ pub fn has_initial_item(account: usize) -> bool {
     account.is_multiple_of(2)
 }
 
-/// Small blocks make a few matches overload the ledger.
-pub fn create_genesis_state(rng: &mut SmallRng) -> State {
-    let (writes_per_s, max_write_bytes) =
-        [(2000, 4096), (50, 4096), (25, 8192), (15, 16_384)][rng.random_range(0..4)];
-    let max_delegations_per_write = if rng.random() { 1 } else { 64 };
-    let budget = Budget { writes_per_s, max_write_bytes, max_delegations_per_write };
+pub fn create_genesis_state(cluster: &Cluster) -> State {
     let create_principal = |process| Principal {
-        name: format!("principal-{process}"),
+        name: get_principal_name(process),
         keys: vec![get_key(process).get_public_key()],
         permissions: if EXECUTORS.contains(&process) {
             vec![Permission::Execute]
@@ -72,8 +65,8 @@ pub fn create_genesis_state(rng: &mut SmallRng) -> State {
     };
     let genesis = Genesis {
         chain_id: CHAIN_ID,
-        parameters: Parameters { budget, ..Parameters::default() },
-        principals: CLIENTS.chain(EXECUTORS).map(create_principal).collect(),
+        parameters: Parameters { budget: cluster.budget, ..Parameters::default() },
+        principals: CLIENTS.chain(cluster.executors.clone()).map(create_principal).collect(),
         import_hash: Some(write_import().expect("a vector accepts every write")),
     };
     State::from_genesis(&genesis, Some(&mut &import[..])).expect("the genesis is valid")
@@ -82,9 +75,4 @@ pub fn create_genesis_state(rng: &mut SmallRng) -> State {
 /// The clients are the first principals.
 pub fn get_principal_id(client: ProcessIndex) -> leasehold_protocol::PrincipalId {
     leasehold_protocol::PrincipalId((client - CLIENTS.start) as u32)
-}
-
-pub fn parse_address(address: &str) -> ProcessIndex {
-    let process = address.split_once(':').and_then(|(host, _)| host.parse().ok());
-    process.expect("an executor's host is its process index")
 }

@@ -13,7 +13,8 @@ use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{Error, Height, NodeIndex, Time};
 use rand::Rng;
 
-use crate::context::{Context, Input, ProcessIndex};
+use crate::cluster::ProcessIndex;
+use crate::context::{Context, Input};
 use crate::network::{ConnectionId, Payload, Side};
 
 /// The drivers give up on a read index after this long.
@@ -405,6 +406,7 @@ fn count_response(context: &mut Context, response: &LedgerResponse) {
             Error::LeaseEnded(_) => "ledger.refused_lease_ended",
             Error::StaleDelegation(_) => "ledger.refused_stale_delegation",
             Error::Expired { .. } => "ledger.refused_expired",
+            Error::QuotaExceeded { .. } => "ledger.refused_quota",
             Error::Gap { .. } => "ledger.refused_gap",
             _ => return,
         },

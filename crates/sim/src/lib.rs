@@ -4,11 +4,13 @@
 mod bandwidth;
 mod checker;
 mod client_node;
+mod cluster;
 mod context;
 mod executor_node;
 mod faults;
 mod genesis;
 mod ledger_node;
+mod liveness;
 mod network;
 mod run;
 mod suite;

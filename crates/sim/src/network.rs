@@ -15,7 +15,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
 use crate::bandwidth::Bandwidth;
-use crate::context::{Context, EXECUTORS, Input, PROCESS_COUNT, ProcessIndex};
+use crate::cluster::{EXECUTORS, PROCESS_COUNT, ProcessIndex};
+use crate::context::{Context, Input};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -82,12 +83,12 @@ impl Network {
     pub fn new(rng: &mut SmallRng) -> Self {
         let latency_us = [50..300, 200..3_000, 15_000..25_000][rng.random_range(0..3)].clone();
         Self {
-            block_counts: Default::default(),
+            block_counts: [[0; PROCESS_COUNT]; PROCESS_COUNT],
             latency_us,
             loss_fault_count: 0,
-            delay_fault_counts: Default::default(),
-            congestion_fault_counts: Default::default(),
-            credit_fault_counts: Default::default(),
+            delay_fault_counts: [0; PROCESS_COUNT],
+            congestion_fault_counts: [0; PROCESS_COUNT],
+            credit_fault_counts: [0; PROCESS_COUNT],
             bandwidth: Bandwidth::default(),
             connections: BTreeMap::new(),
             connection_count: 0,

@@ -1,21 +1,20 @@
-//! One run: a phase with faults that tests safety, then one without that also tests liveness.
+//! One run: a phase with faults that tests safety, then phases without that also test liveness.
 
 use std::time::Duration;
 
 use leasehold_consensus::Role;
 use leasehold_protocol::{Height, StateHash, Time};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 
-use crate::checker::Checker;
-use crate::context::{CLIENTS, Context, Counters, EXECUTORS, LEDGER_NODES, PROCESS_COUNT, VOTERS};
+use crate::cluster::{CLIENTS, PROCESS_COUNT, VOTERS};
+use crate::context::{Context, Counters, Phase};
 use crate::faults::Faults;
-use crate::genesis::create_genesis_state;
-use crate::world::{Program, World};
+use crate::liveness::{describe_missing_recovery, describe_unfinished_work};
+use crate::world::World;
 
 pub const FAULT_PHASE_BLOCKS: Height = Height(150);
-/// After the faults stop, all work must be finished within this time.
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(90);
+/// Covers an election, the expiry of a lease, and the longest backoff from a standby.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(45);
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
 /// Three connected, recovered voters must commit a block within this time. It covers two elections
 /// and a snapshot transfer.
 const MAX_STALL: Duration = Duration::from_secs(8);
@@ -37,8 +36,9 @@ struct Run {
 
 /// Panics if a promise is broken.
 pub fn run_simulation(seed: u64, is_tracing: bool) -> RunSummary {
-    let checker = Checker::new(create_genesis_state(&mut SmallRng::seed_from_u64(!seed)));
-    let mut world = World::start(Context::new(seed, is_tracing, checker));
+    let context = Context::new(seed, is_tracing);
+    context.write_trace(PROCESS_COUNT, format_args!("{:?}", context.cluster));
+    let mut world = World::start(context);
     let mut run = Run {
         faults: Faults::new(&mut world),
         world,
@@ -67,13 +67,17 @@ impl Run {
         self.check_deadlines();
         self.record_path_faults();
         self.faults.end_faults(&mut self.world, now);
+        if self.world.context.phase != Phase::Completion {
+            self.faults.restart_drained_executors(&mut self.world);
+        }
     }
 
     /// A slow link and a dropped connection are no path fault, and congestion is no outage.
     fn record_path_faults(&mut self) {
         let World { context, processes, .. } = &mut self.world;
         let (network, height) = (&context.network, context.checker.get_height());
-        for (client, executor) in CLIENTS.flat_map(|client| EXECUTORS.map(move |it| (client, it))) {
+        let executors = context.cluster.executors.clone();
+        for (client, executor) in executors.flat_map(|it| CLIENTS.map(move |client| (client, it))) {
             let ends = [client, executor];
             let is_cut = !network.are_connected(client, executor)
                 || ends.iter().any(|&index| !processes[index].is_running());
@@ -123,15 +127,17 @@ impl Run {
         let available_time = if was_available && is_available { elapsed } else { Duration::ZERO };
         let get_responsive_lease = |index: usize| {
             let process = &self.world.processes[index];
-            let Program::Executor(node) = &process.program else { return None };
+
             let reaches_ledger =
                 VOTERS.into_iter().any(|it| context.network.are_connected(index, it));
-            node.engine
-                .get_status(Time::ZERO)
-                .lease
+            process
+                .get_executor()?
+                .engine
+                .get_lease_id()
                 .filter(|_| process.is_running() && reaches_ledger)
         };
-        let responsive_leases: Vec<_> = EXECUTORS.filter_map(get_responsive_lease).collect();
+        let responsive_leases: Vec<_> =
+            context.cluster.executors.clone().filter_map(get_responsive_lease).collect();
         context.checker.check_silent_leases(available_time, &responsive_leases, is_electing);
         let height = context.checker.get_height();
         let has_advanced = std::mem::replace(&mut self.sampled_height, height) < height;
@@ -140,38 +146,37 @@ impl Run {
         assert!(self.stall < MAX_STALL, "liveness: a connected quorum commits no block");
     }
 
-    fn describe_unfinished_work(&self) -> Option<String> {
-        let checker = &self.world.context.checker;
-        let describe_process = |index: usize| match &self.world.processes[index].program {
-            Program::Stopped(_) => Some(format!("process {index} is stopped")),
-            Program::Client(node) => node.workload.describe_unfinished_work(),
-            Program::Executor(node) => {
-                let has_lease = node.engine.get_status(Time::ZERO).lease.is_some();
-                (!has_lease).then(|| format!("executor {index} has no lease"))
-            }
-            Program::Ledger(node) => {
-                let view = node.sequencer.get_view();
-                let is_current = view.is_recovered && view.get_height() == checker.get_height();
-                (!is_current).then(|| format!("ledger node {index} is behind"))
-            }
-        };
-        let active = checker.list_active_delegations().first();
-        (CLIENTS.chain(EXECUTORS).find_map(describe_process))
-            .or_else(|| active.map(|number| format!("delegation {number} is active")))
-            .or_else(|| LEDGER_NODES.into_iter().find_map(describe_process))
-    }
-
-    fn finish(mut self) -> RunSummary {
-        self.world.context.write_trace(PROCESS_COUNT, format_args!("the faults stop"));
-        self.world.context.accepts_new_work = false;
-        self.faults.end_faults(&mut self.world, Time::MAX);
-        let deadline = self.world.context.now + LIVENESS_TIMEOUT;
+    /// Takes steps until `describe_obstacle` returns `None`.
+    fn run_until_achieved(
+        &mut self,
+        timeout: Duration,
+        describe_obstacle: fn(&World) -> Option<String>,
+    ) {
+        let context = &self.world.context;
+        context.write_trace(PROCESS_COUNT, format_args!("{:?}", context.phase));
+        let deadline = context.now + timeout;
         self.take_step();
-        while let Some(description) = self.describe_unfinished_work() {
+        while let Some(description) = describe_obstacle(&self.world) {
             assert!(self.world.context.now < deadline, "liveness: {description}");
             self.take_step();
         }
-        EXECUTORS.for_each(|index| self.world.stop_process(index));
+    }
+
+    fn finish(mut self) -> RunSummary {
+        self.world.context.phase = Phase::Recovery;
+        self.faults.end_faults(&mut self.world, Time::MAX);
+        self.run_until_achieved(RECOVERY_TIMEOUT, describe_missing_recovery);
+        for index in self.world.context.cluster.executors.clone() {
+            if self.world.processes[index].get_executor().is_some_and(|node| node.is_draining) {
+                self.world.context.checker.record_executor_fault(index);
+                self.world.stop_process(index);
+                self.world.start_process(index);
+            }
+        }
+        self.world.context.phase = Phase::Completion;
+        self.run_until_achieved(COMPLETION_TIMEOUT, describe_unfinished_work);
+        let executors = self.world.context.cluster.executors.clone();
+        executors.for_each(|index| self.world.stop_process(index));
         let Context { mut counters, checker, event_count, .. } = self.world.context;
         checker.check_outcome_feed();
         counters.extend([("run.blocks", checker.get_height().0), ("run.events", event_count)]);

@@ -6,7 +6,8 @@ use leasehold_protocol::Time;
 use rand::Rng;
 
 use crate::client_node::ClientNode;
-use crate::context::{Context, EXECUTORS, Input, LEDGER_NODES, PROCESS_COUNT, ProcessIndex};
+use crate::cluster::{EXECUTORS, LEDGER_NODES, PROCESS_COUNT, ProcessIndex};
+use crate::context::{Context, Input};
 use crate::executor_node::ExecutorNode;
 use crate::ledger_node::{Disk, LedgerNode};
 use crate::network::{ConnectionId, Payload, Side};
@@ -55,6 +56,10 @@ impl Process {
         !matches!(self.program, Program::Stopped(_)) && self.deferred_inputs.is_none()
     }
 
+    pub fn get_executor(&self) -> Option<&ExecutorNode> {
+        if let Program::Executor(node) = &self.program { Some(node) } else { None }
+    }
+
     pub fn get_ledger(&self) -> Option<&LedgerNode> {
         if let Program::Ledger(node) = &self.program { Some(node) } else { None }
     }
@@ -78,7 +83,7 @@ impl World {
             })
             .collect();
         let mut world = Self { context, processes };
-        (0..PROCESS_COUNT).for_each(|index| world.start_process(index));
+        world.context.cluster.list_processes().into_iter().for_each(|it| world.start_process(it));
         world
     }
 
@@ -137,6 +142,16 @@ impl World {
         let process = &mut self.processes[index];
         operate(&mut process.program, process.clock.read_time(self.context.now));
         self.flush_process(index);
+    }
+
+    pub fn start_drain(&mut self, executor: ProcessIndex) {
+        self.context.write_trace(executor, format_args!("drain"));
+        self.operate_process(executor, |program, _| {
+            if let Program::Executor(node) = program {
+                node.is_draining = true;
+                node.engine.start_drain();
+            }
+        });
     }
 
     pub fn run_for(&mut self, duration: Duration) {

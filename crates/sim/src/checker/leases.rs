@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::{
-    Answer, Continuation, DelegationInfo, DelegationNumber, End, EndReason, Height, LeaseId, Query,
-    Time,
+    Answer, Assignment, Continuation, DelegationInfo, DelegationNumber, End, EndReason, Height,
+    LeaseId, Query, Time,
 };
 
 use super::Checker;
-use crate::context::{Counters, ProcessIndex};
-use crate::genesis::get_executor_name;
+use crate::cluster::{ProcessIndex, get_executor_name};
+use crate::context::Counters;
 
 const MAX_REVERT_TIME: Duration = Duration::from_secs(15);
 /// P4 covers one election. Each further one adds its 3 s.
@@ -30,6 +30,12 @@ struct Silence {
     initial_election_count: usize,
 }
 
+struct DrainExit {
+    height: Height,
+    /// The executor could not tell the ledger of its drain.
+    is_suspended: bool,
+}
+
 #[derive(Default)]
 pub struct LeaseHistory {
     delegation_count: u64,
@@ -42,18 +48,14 @@ pub struct LeaseHistory {
     held_leases: BTreeSet<LeaseId>,
     /// The last height at which each executor had a fault, by name.
     fault_heights: BTreeMap<String, Height>,
-    /// The leases whose suspended executor exited after a drain, without telling the ledger.
-    abandoned_leases: BTreeSet<LeaseId>,
+    /// The leases whose executor exited after a drain.
+    drain_exits: BTreeMap<LeaseId, DrainExit>,
     silences: BTreeMap<LeaseId, Silence>,
 }
 
 impl Checker {
     pub fn find_delegation(&self, number: DelegationNumber) -> Option<DelegationInfo> {
-        let query = Query::Delegations { numbers: vec![number], with_keys: false };
-        let Ok(Answer::Delegations(mut found)) = self.get_state().answer_query(&query) else {
-            panic!("the query for delegation {number} has no answer");
-        };
-        found.remove(0)
+        super::find_delegation(self.get_state(), number)
     }
 
     pub(super) fn check_delegations(&mut self, now: Time, counters: &mut Counters) {
@@ -96,7 +98,7 @@ impl Checker {
                     || end.height >= revoke_height + ttl_blocks,
                 "P2: delegation {number} reverts before its executor's self-fence"
             );
-        } else if end.is_reverted && self.leases.abandoned_leases.contains(&lease) {
+        } else if end.is_reverted && self.is_received_after_exit(delegation) {
             assert!(
                 !self.leases.applied_delegations.contains(&number),
                 "P5: a drain of {} reverts delegation {number}, which applied a transaction",
@@ -134,11 +136,23 @@ impl Checker {
         self.leases.fault_heights.insert(get_executor_name(executor), self.get_height());
     }
 
-    /// The ledger may still place delegations on a lease that it does not know to be draining.
     pub fn record_drain_exit(&mut self, lease: LeaseId, is_suspended: bool) {
-        if is_suspended {
-            self.leases.abandoned_leases.insert(lease);
-        }
+        self.leases
+            .drain_exits
+            .insert(lease, DrainExit { height: self.get_height(), is_suspended });
+    }
+
+    /// The ledger may still place delegations on a lease that it does not know to be draining. It
+    /// also promotes a standby that exited without a replica, if the primary's lease expires first.
+    fn is_received_after_exit(&self, delegation: &DelegationInfo) -> bool {
+        let Assignment { number, lease, .. } = delegation.assignment;
+        self.leases.drain_exits.get(&lease).is_some_and(|exit| {
+            let first_state =
+                self.get_state_at(delegation.assignment.start_height.max(exit.height));
+            exit.is_suspended
+                || super::find_delegation(first_state, number)
+                    .is_some_and(|it| it.assignment.lease != lease)
+        })
     }
 
     /// Called when an executor has applied a transaction under `lease`.

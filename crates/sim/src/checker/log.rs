@@ -9,7 +9,7 @@ use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Block, Height, Time};
 
 use super::Checker;
-use crate::context::{LEDGER_NODES, ProcessIndex, VOTERS};
+use crate::cluster::{LEDGER_NODES, ProcessIndex, VOTERS};
 
 struct EntryHistory {
     data: Bytes,

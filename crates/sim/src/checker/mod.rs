@@ -1,6 +1,7 @@
 //! Checks the promises against a global view of the run. A violation panics, and its message
 //! starts with the name of the property.
 
+mod failovers;
 mod leases;
 mod log;
 mod model;
@@ -10,10 +11,14 @@ mod standbys;
 
 use std::sync::Arc;
 
+pub use failovers::ExecutorFault;
+use leasehold_client_core::Rollback;
 use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
-use leasehold_protocol::{Answer, Height, Query, Time, WatchBlock, WatchFilter};
+use leasehold_protocol::{
+    Answer, DelegationInfo, DelegationNumber, Height, Query, Time, WatchBlock, WatchFilter,
+};
 pub use model::{MARKS_BYTES, Model, Transfer, TransferId};
 
 use crate::context::Counters;
@@ -27,7 +32,16 @@ pub struct Checker {
     leases: leases::LeaseHistory,
     pub revokes: revokes::RevokeHistory,
     outputs: standbys::OutputHistory,
+    pub failovers: failovers::FailoverHistory,
     pub model: Model,
+}
+
+fn find_delegation(state: &State, number: DelegationNumber) -> Option<DelegationInfo> {
+    let query = Query::Delegations { numbers: vec![number], with_keys: false };
+    let Ok(Answer::Delegations(mut found)) = state.answer_query(&query) else {
+        panic!("the query for delegation {number} has no answer");
+    };
+    found.remove(0)
 }
 
 impl Checker {
@@ -39,6 +53,7 @@ impl Checker {
             leases: Default::default(),
             revokes: Default::default(),
             outputs: Default::default(),
+            failovers: Default::default(),
             model: Model::new(),
         }
     }
@@ -68,8 +83,10 @@ impl Checker {
             self.blocks.push(block.clone());
             self.check_budget(&block);
             self.check_seal_time(&block);
-            self.check_automatic_revokes(counters);
-            self.check_protected_reverts();
+            let active = self.list_active_delegations().iter();
+            let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
+            self.check_automatic_revokes(&infos, counters);
+            self.check_failovers(&infos);
             self.check_delegations(now, counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
             self.model.check_block(&previous_state, &block, counters);
@@ -106,6 +123,25 @@ impl Checker {
         assert!(height >= min_height, "P3: a read that began at height {min_height} got {height}");
         let expected = self.get_state_at(height).answer_query(query);
         assert_eq!(Ok(answer), expected.as_ref(), "P3: an answer is not that of height {height}");
+    }
+
+    /// The reverted delegation's checkpoint is final. That of a successor may change while the
+    /// answer is in flight, so the state must be its checkpoint at some height.
+    pub fn check_rollback_state(&self, Rollback { delegation, state }: &Rollback) {
+        let is_checkpoint_at = |height: u64| {
+            let query = Query::Checkpoint(state.delegation);
+            matches!(
+                self.get_state_at(Height(height)).answer_query(&query),
+                Ok(Answer::Checkpoint(Some(it)))
+                    if (it.sequence, it.keys.get_keys(), &*it.records) == (state.sequence, &state.keys, &state.values)
+            )
+        };
+        let height = self.get_height().0;
+        let min_height = if state.delegation == *delegation { height } else { 0 };
+        assert!(
+            (min_height..=height).rev().any(is_checkpoint_at),
+            "P1: a rollback of delegation {delegation} is not to the last committed checkpoint"
+        );
     }
 
     pub fn check_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {

@@ -10,7 +10,8 @@ use leasehold_ledger_core::BlockRecord;
 use leasehold_ledger_state::State;
 use leasehold_protocol::{Answer, KeyList, Outcome, Query, Records, WatchFilter};
 
-use crate::context::{CLIENTS, Counters};
+use crate::cluster::CLIENTS;
+use crate::context::Counters;
 use crate::genesis::{
     ACCOUNT_COUNT, INITIAL_BALANCE, ITEM_VALUE, get_balance_key, get_item_key, get_principal_id,
     has_initial_item,

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_client_core::HandleId;
-use leasehold_protocol::{DelegationNumber, EndReason, Height};
+use leasehold_protocol::{DelegationInfo, DelegationNumber, EndReason, Height};
 
 use super::Checker;
-use crate::context::{Counters, EXECUTORS, ProcessIndex};
-use crate::genesis::get_executor_name;
+use crate::cluster::{ProcessIndex, parse_executor_name};
+use crate::context::Counters;
 
 /// A revoke is included at most this many blocks after the executor decided on it.
 const DECISION_BLOCKS: u64 = 5;
@@ -29,13 +29,6 @@ pub struct RevokeHistory {
     /// The last height at which each executor was unreachable on a new connection, or could not
     /// send a final checkpoint.
     outage_heights: BTreeMap<ProcessIndex, Height>,
-}
-
-fn find_executor(name: &str) -> ProcessIndex {
-    EXECUTORS
-        .into_iter()
-        .find(|&index| get_executor_name(index) == name)
-        .expect("the name is known")
 }
 
 impl RevokeHistory {
@@ -70,16 +63,19 @@ impl Checker {
         number: DelegationNumber,
     ) {
         let info = self.find_delegation(number).expect("an opened delegation exists");
-        let (executor, height) = (find_executor(&info.executor), self.get_height());
+        let (executor, height) = (parse_executor_name(&info.executor), self.get_height());
         let writer = ServedWriter { delegation: number, executor, height };
         self.revokes.writers.insert((client, handle), writer);
     }
 
-    /// Runs before the latest block's ends are removed from the active delegations.
-    pub(super) fn check_automatic_revokes(&self, counters: &mut Counters) {
+    /// `infos` are the delegations that were active before the latest block, as of that block.
+    pub(super) fn check_automatic_revokes(
+        &self,
+        infos: &[DelegationInfo],
+        counters: &mut Counters,
+    ) {
         let RevokeHistory { explicit_origins, writers, outage_heights } = &self.revokes;
-        for info in self.list_active_delegations().iter().filter_map(|it| self.find_delegation(*it))
-        {
+        for info in infos {
             let number = info.assignment.number;
             let Some(revoke_height) =
                 info.revoke_height.filter(|_| !explicit_origins.contains(&info.assignment.origin))
@@ -89,7 +85,8 @@ impl Checker {
             if revoke_height == self.get_height() {
                 *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
                 let served = writers.iter().find(|(_, writer)| {
-                    (writer.delegation, writer.executor) == (number, find_executor(&info.executor))
+                    (writer.delegation, writer.executor)
+                        == (number, parse_executor_name(&info.executor))
                         && writer.height + DECISION_BLOCKS < revoke_height
                 });
                 assert!(
@@ -98,8 +95,12 @@ impl Checker {
                     served.map(|(key, _)| key)
                 );
             }
-            if info.end.is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked) {
-                let outage_height = outage_heights.get(&find_executor(&info.executor));
+            if info
+                .end
+                .as_ref()
+                .is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
+            {
+                let outage_height = outage_heights.get(&parse_executor_name(&info.executor));
                 assert!(
                     outage_height.is_some_and(|&height| revoke_height <= height + REPORT_BLOCKS),
                     "P5: a degraded client link reverts delegation {number} of a reachable executor"

@@ -1,14 +1,12 @@
-//! P6, and that a delegation has one history although two executors may serve it in turn.
+//! A delegation has one history, although two executors may serve it in turn.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use leasehold_client_core::{Event, HandleId, State, TransactionNumber};
-use leasehold_protocol::{
-    Answer, DelegationNumber, EndReason, LeaseEvent, LeaseId, Query, Sequence,
-};
+use leasehold_protocol::{DelegationNumber, Sequence};
 
 use super::Checker;
-use crate::context::ProcessIndex;
+use crate::cluster::ProcessIndex;
 
 type Handle = (ProcessIndex, HandleId);
 
@@ -99,13 +97,6 @@ impl Checker {
         self.check_final_sequence(number);
     }
 
-    pub fn is_standby(&self, lease: LeaseId) -> bool {
-        let Ok(Answer::Groups(groups)) = self.get_state().answer_query(&Query::Groups) else {
-            panic!("the query for the groups has no answer");
-        };
-        groups.iter().any(|group| group.standby == Some(lease))
-    }
-
     /// Only a revert may lose what a client has seen.
     fn check_final_sequence(&self, number: DelegationNumber) {
         let Some(revealed) = self.outputs.delegations.get(&number) else { return };
@@ -119,34 +110,5 @@ impl Checker {
                 revealed.sequence
             );
         }
-    }
-
-    /// Runs before the latest block's ends are removed from the active delegations.
-    pub(super) fn check_protected_reverts(&self) {
-        let (state, previous) = (self.get_state(), self.get_state_at(self.get_height() - 1));
-        let ended = self.list_active_delegations().iter().filter(|it| !state.is_active(**it));
-        for &number in ended {
-            let end = self.find_delegation(number).and_then(|info| info.end);
-            let query = Query::Delegations { numbers: vec![number], with_keys: false };
-            if end.is_some_and(|end| end.reason == EndReason::LeaseExpired)
-                && let Ok(Answer::Delegations(mut found)) = previous.answer_query(&query)
-                && let Some(group) = found.remove(0).and_then(|info| info.group)
-                && let Some(standby) = group.standby
-                && !self.has_reconfiguration(group.primary)
-            {
-                assert!(
-                    state.has_lease_ended(standby),
-                    "P6: delegation {number} reverts although its standby's lease {standby} is live"
-                );
-            }
-        }
-    }
-
-    /// Whether the latest block changed a group of `lease`, which may have detached its standby.
-    fn has_reconfiguration(&self, lease: LeaseId) -> bool {
-        let events = self.get_block(self.get_height()).effects.to_feed_block(lease).events;
-        events
-            .iter()
-            .any(|event| matches!(event, LeaseEvent::GroupChanged(group) if group.primary == lease))
     }
 }

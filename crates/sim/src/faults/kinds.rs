@@ -3,20 +3,19 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use leasehold_protocol::Height;
+use leasehold_protocol::{Height, Time};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{Faults, Undo};
-use crate::context::{CLIENTS, EXECUTORS, LEDGER_NODES, PROCESS_COUNT, ProcessIndex, VOTERS};
+use crate::cluster::{
+    CLIENTS, EXECUTORS, LEDGER_NODES, PROCESS_COUNT, ProcessIndex, VOTERS, draw_element,
+};
 use crate::ledger_node::Disk;
 use crate::world::{Program, World};
 
 /// The voters that may at one time lack data that they had synced.
 const MAX_LOST_DISKS: usize = 2;
-/// A drain is killed after this long, as a service manager does.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
-
 const MIN_DROP_INTERVAL: Duration = Duration::from_secs(3);
 
 /// An executor is still healthy after one such pause, counting the harness's own granularity.
@@ -26,9 +25,10 @@ const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
-pub const FAULTS: [(&str, StartFault); 36] = [
+pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.ledger_kill", |faults, world| faults.kill(pick_ledger(world)?, world)),
     ("fault.ledger_pause", |faults, world| faults.pause(pick_ledger(world)?, world)),
+    ("fault.ledger_quorum_pause", Faults::pause_quorum),
     ("fault.ledger_power_loss", |faults, world| faults.cut_power(1, world)),
     ("fault.ledger_power_loss_three", |faults, world| faults.cut_power(3, world)),
     ("fault.ledger_power_loss_all", |faults, world| faults.cut_power(5, world)),
@@ -43,8 +43,12 @@ pub const FAULTS: [(&str, StartFault); 36] = [
     ("fault.ledger_slow_disk", Faults::slow_disk),
     ("fault.ledger_unreliable_network", Faults::degrade_datagrams),
     ("fault.ledger_leadership_transfer", Faults::transfer_leadership),
-    ("fault.executor_kill", |faults, world| faults.kill(pick_running(EXECUTORS, world)?, world)),
-    ("fault.executor_pause", |faults, world| faults.pause(pick_running(EXECUTORS, world)?, world)),
+    ("fault.executor_kill", |faults, world| {
+        faults.pick_executor(world).and_then(|it| faults.kill(it, world))
+    }),
+    ("fault.executor_pause", |faults, world| {
+        faults.pick_executor(world).and_then(|it| faults.pause(it, world))
+    }),
     ("fault.executor_credit_loss", Faults::drop_credits),
     ("fault.executor_drain", Faults::drain_executor),
     ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
@@ -54,6 +58,9 @@ pub const FAULTS: [(&str, StartFault); 36] = [
     ("fault.executor_cut_from_executors", |faults, world| faults.cut(EXECUTORS, EXECUTORS, world)),
     ("fault.executor_isolated", Faults::isolate_executor),
     ("fault.executor_cut_from_all_but_clients", Faults::leave_executor_with_clients),
+    ("fault.host_power_loss", Faults::cut_host_power),
+    ("fault.host_pause", Faults::pause_host),
+    ("fault.host_partition", Faults::partition_host),
     ("fault.client_kill", |faults, world| faults.kill(pick_running(CLIENTS, world)?, world)),
     ("fault.client_pause", |faults, world| faults.pause(pick_running(CLIENTS, world)?, world)),
     ("fault.client_cut_from_ledger", |faults, world| faults.cut(CLIENTS, LEDGER_NODES, world)),
@@ -91,6 +98,38 @@ fn shuffle_voters(world: &mut World) -> [ProcessIndex; VOTERS.end] {
 }
 
 impl Faults {
+    /// Prefers an executor that serves a delegation or stands by for one, which few of 20 do.
+    fn pick_executor(&mut self, world: &mut World) -> Option<ProcessIndex> {
+        let is_busy = |&index: &ProcessIndex| {
+            let process = &world.processes[index];
+            let node = process.get_executor().filter(|_| process.is_running());
+            node.map(|node| node.engine.get_status(Time::ZERO))
+                .is_some_and(|status| status.delegation_count + status.replica_count > 0)
+        };
+        let busy = EXECUTORS.filter(is_busy).choose(&mut world.context.rng);
+        let busy = busy.filter(|_| world.context.rng.random_ratio(3, 4));
+        let index = busy.or_else(|| pick_running(EXECUTORS, world))?;
+        self.targets.push(index);
+        Some(index)
+    }
+
+    fn pick_target(
+        &mut self,
+        processes: Range<ProcessIndex>,
+        world: &mut World,
+    ) -> Option<ProcessIndex> {
+        if processes == EXECUTORS {
+            return self.pick_executor(world);
+        }
+        pick_running(processes, world).inspect(|&index| self.targets.push(index))
+    }
+
+    fn pick_host(&mut self, world: &mut World) -> Option<Vec<ProcessIndex>> {
+        let index = self.pick_executor(world)?;
+        self.targets = world.context.cluster.list_host_executors(index);
+        Some(self.targets.clone())
+    }
+
     /// P5 does not cover an executor that has a fault itself.
     fn mark_executor(&mut self, index: ProcessIndex) {
         if EXECUTORS.contains(&index) {
@@ -117,6 +156,9 @@ impl Faults {
     }
 
     fn block_link(&mut self, from: ProcessIndex, to: ProcessIndex, world: &mut World) {
+        if from == to || ![from, to].iter().all(|&it| world.context.cluster.contains(it)) {
+            return;
+        }
         world.context.write_trace(from, format_args!("block to {to}"));
         world.context.network.block_link(from, to);
         self.add_undo(Undo::Unblock(from, to));
@@ -132,6 +174,46 @@ impl Faults {
             self.block_link(from, to, world);
             self.block_link(to, from, world);
         }
+    }
+
+    /// Afterwards the others, and the replicas, must follow a leader that may not have changed.
+    fn pause_quorum(&mut self, world: &mut World) -> Option<()> {
+        let leader = find_leader(world)?;
+        let followers = shuffle_voters(world).into_iter().filter(|&it| it != leader).take(2);
+        self.end_time += world.context.draw_duration(0..5_000_000);
+        for index in followers.chain([leader]) {
+            if world.processes[index].is_running() {
+                self.pause(index, world);
+            }
+        }
+        Some(())
+    }
+
+    fn partition_host(&mut self, world: &mut World) -> Option<()> {
+        let host = self.pick_host(world)?;
+        let others: Vec<_> = (0..PROCESS_COUNT).filter(|it| !host.contains(it)).collect();
+        host.iter().for_each(|&index| self.mark_executor(index));
+        self.separate_groups(&host, &others, world);
+        Some(())
+    }
+
+    /// A reboot also invalidates the lease files.
+    fn cut_host_power(&mut self, world: &mut World) -> Option<()> {
+        self.partition_host(world)?;
+        for index in self.targets.clone() {
+            self.kill(index, world);
+            world.context.recorded_leases.remove(&index);
+        }
+        Some(())
+    }
+
+    fn pause_host(&mut self, world: &mut World) -> Option<()> {
+        for index in self.pick_host(world)? {
+            if world.processes[index].is_running() {
+                self.pause(index, world);
+            }
+        }
+        Some(())
     }
 
     /// Unlike after a kill, no connection is closed until the machine is back.
@@ -195,7 +277,8 @@ impl Faults {
 
     fn partition_ledger(&mut self, world: &mut World) -> Option<()> {
         let first = pick_ledger(world)?;
-        let minority = [first, world.context.rng.random_range(LEDGER_NODES)];
+        let minority =
+            [first, world.context.rng.random_range(world.context.cluster.ledger_nodes.clone())];
         let majority: Vec<_> = LEDGER_NODES.filter(|index| !minority.contains(index)).collect();
         self.separate_groups(&minority, &majority, world);
         Some(())
@@ -212,9 +295,13 @@ impl Faults {
     }
 
     fn block_random_links(&mut self, world: &mut World) -> Option<()> {
-        let end = if world.context.rng.random() { VOTERS.end } else { PROCESS_COUNT };
-        for _ in 0..end {
-            let [from, to] = [(); 2].map(|()| world.context.rng.random_range(0..end));
+        let processes = match world.context.rng.random() {
+            true => VOTERS.collect(),
+            false => world.context.cluster.list_processes(),
+        };
+        for _ in 0..processes.len() {
+            let [from, to] = [(); 2].map(|()| draw_element(&mut world.context.rng, &processes));
+            self.targets.extend([from, to]);
             if VOTERS.contains(&from.min(to)) {
                 self.mark_executor(from.max(to));
             }
@@ -230,7 +317,7 @@ impl Faults {
         peers: Range<ProcessIndex>,
         world: &mut World,
     ) -> Option<()> {
-        let index = pick_running(targets, world)?;
+        let index = self.pick_target(targets, world)?;
         if peers == VOTERS {
             self.mark_executor(index);
         }
@@ -247,7 +334,7 @@ impl Faults {
     }
 
     fn isolate_executor(&mut self, world: &mut World) -> Option<()> {
-        let index = pick_running(EXECUTORS, world)?;
+        let index = self.pick_executor(world)?;
         self.mark_executor(index);
         self.separate_groups(&[index], &(0..PROCESS_COUNT).collect::<Vec<_>>(), world);
         Some(())
@@ -255,7 +342,7 @@ impl Faults {
 
     /// A deposed primary then does not learn of its successor, and one client may not either.
     fn leave_executor_with_clients(&mut self, world: &mut World) -> Option<()> {
-        let (index, client) = (pick_running(EXECUTORS, world)?, pick_running(CLIENTS, world)?);
+        let (index, client) = (self.pick_executor(world)?, pick_running(CLIENTS, world)?);
         self.mark_executor(index);
         let others: Vec<_> = (0..EXECUTORS.end).filter(|&other| other != index).collect();
         self.separate_groups(&[index, client], &others, world);
@@ -264,7 +351,7 @@ impl Faults {
 
     /// The executor stays healthy, because it still reaches a member of every quorum.
     fn cut_executor_from_leader(&mut self, world: &mut World) -> Option<()> {
-        let (index, leader) = (pick_running(EXECUTORS, world)?, find_leader(world)?);
+        let (index, leader) = (self.pick_executor(world)?, find_leader(world)?);
         if VOTERS.into_iter().any(|voter| !world.context.network.are_connected(index, voter)) {
             return None;
         }
@@ -299,27 +386,21 @@ impl Faults {
     }
 
     fn drain_executor(&mut self, world: &mut World) -> Option<()> {
-        let index = pick_running(EXECUTORS, world)?;
-        world.context.write_trace(index, format_args!("drain"));
-        world.operate_process(index, |program, _| {
-            if let Program::Executor(node) = program {
-                node.engine.start_drain();
-            }
-        });
-        self.end_time = world.context.now + DRAIN_TIMEOUT;
-        self.add_undo(Undo::KillDraining(index))
+        let index = self.pick_executor(world)?;
+        world.start_drain(index);
+        Some(())
     }
 
     /// The executor still renews, but cannot send a checkpoint that is larger than one write.
     fn drop_credits(&mut self, world: &mut World) -> Option<()> {
-        let index = pick_running(EXECUTORS, world)?;
+        let index = self.pick_executor(world)?;
         world.context.network.credit_fault_counts[index] += 1;
         self.add_undo(Undo::RestoreCredits(index))
     }
 
     /// The executor stays healthy, however long its delegations and checkpoints take to transfer.
     fn limit_executor_bandwidth(&mut self, world: &mut World) -> Option<()> {
-        let index = pick_running(EXECUTORS, world)?;
+        let index = self.pick_executor(world)?;
         let bytes_per_s = [8_000, 8_000, 30_000, 300_000][world.context.rng.random_range(0..4)];
         world.context.write_trace(index, format_args!("limit to {bytes_per_s} B/s"));
         let links = world.context.limit_bandwidth(index, VOTERS, bytes_per_s);
@@ -367,7 +448,7 @@ impl Faults {
     }
 
     fn delay_connections(&mut self, world: &mut World) -> Option<()> {
-        let index = pick_running(EXECUTORS.start..CLIENTS.end, world)?;
+        let index = self.pick_target(EXECUTORS.start..CLIENTS.end, world)?;
         world.context.write_trace(index, format_args!("delay connections"));
         world.context.network.delay_fault_counts[index] += 1;
         self.mark_executor(index);
@@ -375,7 +456,7 @@ impl Faults {
     }
 
     fn reset_connections(&mut self, world: &mut World) -> Option<()> {
-        let index = pick_running(0..PROCESS_COUNT, world)?;
+        let index = self.pick_target(0..PROCESS_COUNT, world)?;
         world.context.write_trace(index, format_args!("reset connections"));
         (0..4).for_each(|_| world.context.reset_connection(index));
         Some(())

@@ -13,11 +13,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::bandwidth::LinkId;
-use crate::context::{
-    EXECUTORS, LEDGER_NODES, NORMAL_DISK_LATENCY, PROCESS_COUNT, ProcessIndex, VOTERS,
-};
+use crate::checker::ExecutorFault;
+use crate::cluster::{PROCESS_COUNT, ProcessIndex, VOTERS};
+use crate::context::{NORMAL_DISK_LATENCY, Phase};
 use crate::ledger_node::Disk;
-use crate::world::{Program, World};
+use crate::world::World;
 
 enum Undo {
     Start(ProcessIndex),
@@ -31,7 +31,6 @@ enum Undo {
     AllowDrop(ProcessIndex),
     RestoreBandwidth([LinkId; 2]),
     EndExecutorFault(ProcessIndex),
-    KillDraining(ProcessIndex),
     /// The second step of a fault: this voter loses its disk, and can reach only the listed ones.
     LoseDiskBeside(ProcessIndex, Vec<ProcessIndex>),
 }
@@ -44,6 +43,8 @@ pub struct Faults {
     undos: Vec<(Time, Undo)>,
     /// The end of the fault that is being started.
     end_time: Time,
+    /// The executors that the fault that is being started targets.
+    targets: Vec<ProcessIndex>,
     pause_heights: BTreeMap<ProcessIndex, Height>,
     disk_copies: BTreeMap<ProcessIndex, Disk>,
     /// The commit index when each voter that has not caught up lost its disk.
@@ -62,6 +63,7 @@ impl Faults {
             next_time: Time::ZERO + world.context.draw_duration(0..6_000_000),
             undos: Vec::new(),
             end_time: Time::ZERO,
+            targets: Vec::new(),
             pause_heights: BTreeMap::new(),
             disk_copies: BTreeMap::new(),
             lost_disks: BTreeMap::new(),
@@ -92,8 +94,12 @@ impl Faults {
         context.write_trace(PROCESS_COUNT, format_args!("{name} for {duration:?}"));
         if start(self, world).is_some() {
             world.context.increment_counter(name);
+            let (executors, start_time) = (self.targets.clone(), world.context.now);
+            let fault = ExecutorFault { executors, start_time, end_time: self.end_time };
+            world.context.checker.failovers.faults.push(fault);
         }
-        let index = world.context.rng.random_range(LEDGER_NODES);
+        self.targets.clear();
+        let index = world.context.rng.random_range(world.context.cluster.ledger_nodes.clone());
         if let Some(node) = world.processes[index].get_ledger() {
             self.disk_copies.insert(index, node.disk.clone());
         }
@@ -101,7 +107,6 @@ impl Faults {
 
     /// Ends the faults that are due by `time`.
     pub fn end_faults(&mut self, world: &mut World, time: Time) {
-        self.restart_drained_executors(world);
         let checker = &mut world.context.checker;
         self.lost_disks.retain(|index, commit_index| {
             let node = world.processes[*index].get_ledger();
@@ -141,12 +146,7 @@ impl Faults {
             Undo::RestoreBandwidth(links) => context.lift_bandwidth_limit(links),
             Undo::EndCongestion(index) => context.network.congestion_fault_counts[index] -= 1,
             Undo::EndExecutorFault(_) | Undo::AllowDrop(_) => {}
-            Undo::KillDraining(index) => {
-                context.checker.record_executor_fault(index);
-                world.stop_process(index);
-                world.start_process(index);
-            }
-            Undo::LoseDiskBeside(index, mut side) if context.accepts_new_work => {
+            Undo::LoseDiskBeside(index, mut side) if context.phase == Phase::Faults => {
                 self.end_time = context.now + context.draw_duration(0..300_000);
                 let has_copy = context.rng.random();
                 self.lose_disk(index, has_copy, world);
@@ -159,22 +159,19 @@ impl Faults {
         }
     }
 
-    fn restart_drained_executors(&mut self, world: &mut World) {
-        for index in EXECUTORS {
+    pub fn restart_drained_executors(&mut self, world: &mut World) {
+        for index in world.context.cluster.executors.clone() {
             let process = &world.processes[index];
-            if process.is_running()
-                && let Program::Executor(node) = &process.program
-                && node.engine.is_drained()
-            {
-                if let Some(lease) = node.engine.get_status(Time::ZERO).lease {
-                    // A standby without a replica exits at once, and may be promoted for members
-                    // that its primary has not served yet.
-                    let checker = &mut world.context.checker;
-                    checker
-                        .record_drain_exit(lease, node.is_suspended || checker.is_standby(lease));
+            let Some(node) = process.get_executor().filter(|it| it.is_draining) else { continue };
+            let (checker, now) = (&mut world.context.checker, world.context.now);
+            let faults = checker.failovers.faults.iter_mut();
+            if let Some(last) = faults.rev().find(|fault| fault.executors.contains(&index)) {
+                last.end_time = last.end_time.max(now);
+            }
+            if process.is_running() && node.engine.is_drained() {
+                if let Some(lease) = node.engine.get_lease_id() {
+                    checker.record_drain_exit(lease, node.is_suspended);
                 }
-                self.undos
-                    .retain(|(_, undo)| !matches!(undo, Undo::KillDraining(it) if *it == index));
                 world.context.increment_counter("executor.drained");
                 world.stop_process(index);
                 world.start_process(index);

@@ -11,16 +11,16 @@ use leasehold_client_core::{
 use leasehold_client_core::{Credential, HandleId, Target};
 use leasehold_protocol::{
     Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, KeyList, KeySet,
-    Placement, Query, Rule, Scope, Time, Token, TokenOptions,
+    Query, Rule, Scope, Time, Token, TokenOptions,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::keys::{draw_item_prefixes, draw_release, list_locked_accounts};
 use super::payments::{add_entry_fee, draw_credit, get_pool_key};
-use super::{Match, Request, Workload, draw_transfer};
+use super::{Match, Request, Workload, create_delegate, draw_transfer};
 use crate::checker::{MARKS_BYTES, TransferId};
-use crate::context::Context;
+use crate::context::{Context, Phase};
 use crate::genesis::{ACCOUNT_COUNT, CHAIN_ID, get_balance_key, get_item_key, get_key};
 
 struct PendingTransaction {
@@ -75,29 +75,9 @@ impl Handle {
                 && !lost.iter().any(|id| kept.contains(id)),
             "P1: the state after a rollback of {name} contradicts the outcomes"
         );
-        let answer = context.checker.get_state().answer_query(&Query::Checkpoint(state.delegation));
-        let Ok(Answer::Checkpoint(checkpoint)) = answer else { unreachable!("{answer:?}") };
-        // A rollback on a successor has the executor's state, not a checkpoint.
+        // A rollback on a successor that has advanced has the executor's state, not a checkpoint.
         if state.is_committed {
-            let checkpoint = checkpoint.expect("P1: the ledger has the checkpoint of a rollback");
-            // While a successor's answer is on its way, other writers may commit there, and the
-            // owner may add keys, which takes no sequence number.
-            let is_on_successor = state.delegation != rollback.delegation;
-            let has_later_addition = is_on_successor
-                && checkpoint.keys.get_addition_count() > state.key_table.get_addition_count();
-            let has_equal_values = if has_later_addition {
-                state.iter().all(|(key, value)| {
-                    let index = checkpoint.keys.find_key(key);
-                    index.is_some_and(|index| checkpoint.records.get_value(index) == value)
-                })
-            } else {
-                *checkpoint.records == state.values
-            };
-            assert!(
-                is_on_successor && checkpoint.sequence > state.sequence
-                    || checkpoint.sequence == state.sequence && has_equal_values,
-                "P1: a rollback of {name} is not to the last committed checkpoint"
-            );
+            context.checker.check_rollback_state(rollback);
         }
     }
 }
@@ -125,7 +105,7 @@ impl Workload {
         slot: Option<u8>,
     ) {
         let is_owner = matches!(credential, Credential::Owner(_));
-        let is_last_match = !context.accepts_new_work;
+        let is_last_match = context.phase == Phase::Completion;
         let replays = is_owner && slot.is_some() && context.rng.random();
         let options = HandleOptions {
             slot,
@@ -175,20 +155,13 @@ impl Workload {
                 .expect("the marks record is new");
         }
         let delegate = Delegate {
-            name: name.clone(),
-            keys: keys.clone(),
-            operations: Default::default(),
-            placement: Placement::default(),
-            unlocked_keys: Default::default(),
-            refunds: Default::default(),
             duration_blocks: context.rng.random_range(20..100),
             checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
             weight: context.rng.random_range(1..=8),
             has_standby: context.rng.random(),
             reassigns: context.rng.random_ratio(1, 3),
             prefixes,
-            program: None,
-            affinity: None,
+            ..create_delegate(name.clone(), keys.clone())
         };
         let delegate = add_entry_fee(context, delegate, opening);
         let has_padding = context.rng.random_ratio(1, 6);
@@ -239,8 +212,13 @@ impl Workload {
             let Some(started) = self.core.get_started(id) else { continue };
             let number = started.assignment.number;
             match context.rng.random_range(0..2000) {
-                ..200 if !context.accepts_new_work => self.submit_transfer(context, id, true),
-                _ if !context.accepts_new_work => drop(self.core.acknowledge_rollback(id)),
+                ..200 if context.phase == Phase::Completion => {
+                    self.submit_transfer(context, id, true)
+                }
+                ..100 if context.phase == Phase::Recovery && is_writer => {
+                    self.submit_transfer(context, id, false)
+                }
+                _ if context.phase != Phase::Faults => drop(self.core.acknowledge_rollback(id)),
                 ..250 if is_writer => {
                     let count = context.rng.random_range(1..=3);
                     (0..count).for_each(|_| self.submit_transfer(context, id, false));

@@ -4,23 +4,28 @@ mod bulk;
 mod handles;
 mod keys;
 mod payments;
+mod quotas;
+mod recovery;
+mod refusals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_client_core::{Core, HandleId, Reply};
+use leasehold_client_core::{Core, HandleId, Reply, Submitted};
 use leasehold_client_core::{Error, ReadOptions, RequestOptions, Transaction};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, Consistency, Height, KeyList, Query, SigningKey, Time, WatchFilter,
+    Body, Consistency, Delegate, Height, KeyList, Query, SigningKey, Time, TransactionKind,
+    WatchFilter,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use self::handles::Handle;
 use crate::checker::{Transfer, TransferId};
-use crate::context::{Context, ProcessIndex};
+use crate::cluster::ProcessIndex;
+use crate::context::{Context, Phase};
 use crate::genesis::{ACCOUNT_COUNT, ITEM_VALUE, get_balance_key, get_item_key, get_key};
 
 #[derive(Clone)]
@@ -39,7 +44,13 @@ enum Request {
         query: Query,
         min_height: Height,
     },
+    /// A default read from one node, after the faults.
+    Probe {
+        node: ProcessIndex,
+        min_height: Height,
+    },
     DirectWrite(TransferId),
+    Invalid(TransactionKind),
     Watch {
         filter: WatchFilter,
         height: Height,
@@ -59,6 +70,31 @@ pub struct Workload {
     is_watching: bool,
     /// Whether a match that began after the faults stopped has finished.
     has_finished_last_match: bool,
+}
+
+/// Returns a request without any option.
+fn create_delegate(name: String, keys: KeyList) -> Delegate {
+    Delegate {
+        name,
+        keys,
+        prefixes: Default::default(),
+        unlocked_keys: Default::default(),
+        operations: Default::default(),
+        refunds: Default::default(),
+        placement: Default::default(),
+        duration_blocks: 20,
+        checkpoint_interval_ms: 1000,
+        weight: 1,
+        has_standby: false,
+        reassigns: false,
+        affinity: None,
+        program: None,
+    }
+}
+
+fn to_write(transaction: &Transaction) -> Body {
+    let (keys, operations) = transaction.to_keys_and_operations().expect("the keys are valid");
+    Body::Write { keys, operations: operations.to_vec().into() }
 }
 
 /// Returns a random transfer between two of `accounts`, or `None` if `marks_key` is full.
@@ -104,8 +140,19 @@ impl Workload {
     /// Runs on each tick of the SDK.
     pub fn take_step(&mut self, context: &mut Context, now: Time) {
         self.play_matches(context, now);
-        if !context.accepts_new_work {
-            return self.finish_work(context, now);
+        if context.phase != Phase::Faults && context.rng.random_ratio(1, 40) {
+            self.restore_quotas(context, now);
+        }
+        match context.phase {
+            Phase::Faults => self.start_work(context, now),
+            Phase::Recovery => self.await_recovery(context, now),
+            Phase::Completion => self.finish_work(context, now),
+        }
+    }
+
+    fn start_work(&mut self, context: &mut Context, now: Time) {
+        if context.rng.random_bool(context.cluster.refusal_probability) {
+            self.submit_invalid_request(context, now);
         }
         match context.rng.random_range(0..1000) {
             0..40 if self.handles.len() < self.max_handles => self.start_match(context, now),
@@ -117,6 +164,8 @@ impl Workload {
             66 if context.rng.random_ratio(1, 2) => self.start_bulk_burst(context, now),
             900.. if context.bulk_target.is_some() => self.start_bulk_burst(context, now),
             70..200 if self.requests.len() < 50 => self.start_read(context, now),
+            203 if context.cluster.has_tight_quotas => self.tighten_quota(context, now),
+            204..207 => self.restore_quotas(context, now),
             200..203 if !self.is_watching => self.start_watch(context, now),
             _ => {}
         }
@@ -145,9 +194,7 @@ impl Workload {
             if context.rng.random_ratio(1, 3) { payments::draw_credit } else { draw_transfer };
         let (id, transaction) = draw(context, &marks_key, &accounts, true, Transaction::new())
             .expect("the marks record is new");
-        let (keys, operations) = transaction.to_keys_and_operations().expect("the keys are valid");
-        let body = Body::Write { keys, operations: operations.to_vec().into() };
-        self.submit_body(context, now, body, Request::DirectWrite(id));
+        self.submit_body(context, now, to_write(&transaction), Request::DirectWrite(id));
     }
 
     fn start_read(&mut self, context: &mut Context, now: Time) {
@@ -161,7 +208,7 @@ impl Workload {
         }
         // Otherwise the SDK would avoid a node that is cut off, which is the one to test.
         if context.rng.random() {
-            let node = context.rng.random_range(crate::context::LEDGER_NODES) as u16;
+            let node = context.rng.random_range(context.cluster.ledger_nodes.clone()) as u16;
             read.node = leasehold_client_core::NodeChoice::Only(node);
         }
         let id =
@@ -205,6 +252,19 @@ impl Workload {
                 checker.check_answer(&query, min_height, height, &answer);
                 "client.read"
             }
+            (Request::Probe { node, min_height }, Ok(Reply::Answer(height, answer))) => {
+                checker.check_answer(&Query::Parameters, min_height, height, &answer);
+                context.serving_nodes.insert(node);
+                "client.read"
+            }
+            (Request::Invalid(kind), Ok(Reply::Submitted(Submitted { effect, .. }))) => {
+                assert!(
+                    refusals::is_refusal(&effect),
+                    "refusal: an invalid {kind:?} gets {effect:?}"
+                );
+                "client.invalid_request"
+            }
+            (Request::Invalid(_), Err(_)) => "client.invalid_request",
             (Request::DirectWrite(transfer), Ok(Reply::Submitted(submitted))) => {
                 checker.model.check_outcome(transfer, true);
                 match submitted.effect {
@@ -229,7 +289,7 @@ impl Workload {
                 self.is_watching = false;
                 "client.watch_ended"
             }
-            (Request::Read { .. }, Err(_)) => "client.read_failed",
+            (Request::Read { .. } | Request::Probe { .. }, Err(_)) => "client.read_failed",
             (Request::Control, _) => "client.control",
             (_, Ok(reply)) => panic!("request {id} gets the unexpected reply {reply:?}"),
         };

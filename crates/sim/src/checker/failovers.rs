@@ -1,0 +1,102 @@
+//! P6: while a delegation has an attached standby, the failure of one of its two executors rolls
+//! nothing back. That includes a failed executor that removes its healthy partner from the group.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use leasehold_protocol::{
+    DelegationInfo, DelegationNumber, EndReason, GroupChange, GroupEpoch, GroupId, GroupInfo,
+    LeaseEvent, LeaseId, Time,
+};
+
+use super::Checker;
+use crate::cluster::{ProcessIndex, parse_executor_name};
+
+/// A fault that ended this long before a group change can still have caused it.
+const FAULT_EFFECT_DURATION: Duration = Duration::from_secs(6);
+
+/// One injected fault, with the executors that it targets.
+pub struct ExecutorFault {
+    pub executors: Vec<ProcessIndex>,
+    pub start_time: Time,
+    pub end_time: Time,
+}
+
+/// The last state of a delegation's group in which it had a standby.
+struct Protection {
+    group: GroupInfo,
+    executors: [ProcessIndex; 2],
+}
+
+#[derive(Default)]
+pub struct FailoverHistory {
+    pub faults: Vec<ExecutorFault>,
+    /// When each executor first asked for a change of a group's epoch.
+    request_times: BTreeMap<(ProcessIndex, GroupId, GroupEpoch), Time>,
+    protections: BTreeMap<DelegationNumber, Protection>,
+}
+
+impl FailoverHistory {
+    pub fn record_request(&mut self, now: Time, executor: ProcessIndex, change: &GroupChange) {
+        self.request_times.entry((executor, change.group, change.epoch)).or_insert(now);
+    }
+
+    /// `info` has just reverted, because its lease expired.
+    fn check_single_failure(&self, info: &DelegationInfo) {
+        let (number, failed) = (info.assignment.number, parse_executor_name(&info.executor));
+        let Some(Protection { group, executors }) = self.protections.get(&number) else { return };
+        let Some(&request_time) = self.request_times.get(&(failed, group.id, group.epoch)) else {
+            return;
+        };
+        let faults: Vec<_> = (self.faults.iter())
+            .filter(|fault| fault.end_time > request_time - FAULT_EFFECT_DURATION)
+            .filter(|fault| executors.iter().any(|it| fault.executors.contains(it)))
+            .collect();
+        if let [fault] = faults[..] {
+            assert!(
+                fault.start_time > request_time
+                    || executors.iter().all(|it| fault.executors.contains(it)),
+                "P6: delegation {number} reverts after a single fault of executor {failed}, which \
+                 removed its healthy partner from {group:?}"
+            );
+        }
+    }
+}
+
+impl Checker {
+    /// `infos` are the delegations that were active before the latest block, as of that block.
+    pub(super) fn check_failovers(&mut self, infos: &[DelegationInfo]) {
+        for info in infos {
+            let number = info.assignment.number;
+            if let (Some(group), Some(standby)) = (info.group, &info.standby) {
+                let executors = [&info.executor, standby].map(|name| parse_executor_name(name));
+                self.failovers.protections.insert(number, Protection { group, executors });
+            } else if info.end.as_ref().is_some_and(|end| end.reason == EndReason::LeaseExpired) {
+                self.check_standby_has_expired(number);
+                self.failovers.check_single_failure(info);
+            }
+        }
+    }
+
+    fn check_standby_has_expired(&self, number: DelegationNumber) {
+        let previous = super::find_delegation(self.get_state_at(self.get_height() - 1), number);
+        if let Some(group) = previous.and_then(|info| info.group)
+            && let Some(standby) = group.standby
+            && !self.has_reconfiguration(group.primary, group.id)
+        {
+            assert!(
+                self.get_state().has_lease_ended(standby),
+                "P6: delegation {number} reverts although its standby's lease {standby} is live"
+            );
+        }
+    }
+
+    /// Whether the latest block changed the group while `lease` stayed its primary, which may have
+    /// detached its standby.
+    fn has_reconfiguration(&self, lease: LeaseId, id: GroupId) -> bool {
+        let events = self.get_block(self.get_height()).effects.to_feed_block(lease).events;
+        events.iter().any(|event| {
+            matches!(event, LeaseEvent::GroupChanged(it) if (it.id, it.primary) == (id, lease))
+        })
+    }
+}
