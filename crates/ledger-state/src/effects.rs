@@ -51,6 +51,7 @@ pub(crate) struct EffectLog {
     pub commit_lag_ms: u32,
     pub transactions: Vec<IncludedTransaction>,
     pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
+    event_count: usize,
     pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
     pub delegation_changes: Vec<DelegationChange>,
 }
@@ -91,6 +92,11 @@ impl EffectLog {
 
     pub fn push_event(&mut self, lease: LeaseId, event: LeaseEvent) {
         self.lease_events.entry(lease).or_default().push(event);
+        self.event_count += 1;
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.reverts.len() + self.event_count + self.writes.len() + self.delegation_changes.len()
     }
 }
 

@@ -38,6 +38,11 @@ impl AffinityOrders {
         self.orders.clear();
     }
 
+    pub fn remove_lease(&mut self, id: LeaseId) {
+        self.members.retain(|member| member.lease != id);
+        self.orders.clear();
+    }
+
     /// Returns all leases, the preferred ones first. No host repeats until every host has appeared.
     pub fn get_order(&mut self, affinity: Affinity) -> &[LeaseId] {
         self.orders.entry(affinity).or_insert_with(|| {

@@ -1,33 +1,63 @@
 //! Derives a delegation's next row from a checkpoint. This changes no state, so the checkpoints of
 //! many commits are prepared in parallel.
+//!
+//! A preparation cannot read the state: its only inputs are a [`CommitContext`] and the base row.
+//! It is used only if both are still current, so the batching of commits changes no result.
 
 use std::sync::Arc;
 
 use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::{
-    Body, Checkpoint, CheckpointResult, Ending, Error, LeaseId, PrincipalId, RecordIndex,
-    RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits, check_limit,
-    iterate_credits,
+    BlockVersion, Body, Checkpoint, CheckpointResult, Commit, Ending, Error, Height, LeaseId,
+    PrincipalId, RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits,
+    check_limit, iterate_credits,
 };
 
 use super::PendingBlock;
 use super::key_changes::{KeyedResult, LockChanges, apply_keyed_checkpoint};
+use super::models::SlotModels;
 use crate::State;
 use crate::contents::Contents;
 use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
 use crate::parallel::{PARALLEL_MIN_BYTES, map_inputs, run_concurrently};
-use crate::records::{PackedVersion, pack_version};
-use crate::store::{Row, SharedRow};
+use crate::records::{PackedVersion, get_version_height, pack_version};
+use crate::store::{Row, SharedRow, Table};
 use crate::usage::RowCharge;
 
 /// Decoding a checkpoint with a model takes about as long as this many bytes of plain ones.
 const MODELED_CHECKPOINT_BYTES: usize = 4096;
 
-pub(super) struct PreparedCheckpoint {
-    /// The preparation holds only while this is the current row, and for this version.
-    base: SharedRow<Delegation>,
+/// What the checkpoints of one commit depend on, other than their rows.
+#[derive(PartialEq)]
+struct CommitContext {
+    lease: LeaseId,
+    /// That of the records that the commit changes.
     version: PackedVersion,
+    max_delegation_bytes: usize,
+    models: SlotModels,
+}
+
+impl CommitContext {
+    /// `index` is that of the commit in its block.
+    fn new(state: &State, lease: LeaseId, index: u32) -> Self {
+        Self {
+            lease,
+            version: pack_version(state.get_height(), index),
+            max_delegation_bytes: state.get_parameters().budget.get_max_delegation_bytes(),
+            models: state.get_slot_models(lease),
+        }
+    }
+}
+
+pub(super) struct PreparedCommit {
+    context: CommitContext,
+    /// `None` for a checkpoint that failed.
+    checkpoints: Vec<Option<PreparedCheckpoint>>,
+}
+
+pub(super) struct PreparedCheckpoint {
+    base: SharedRow<Delegation>,
     pub row: SharedRow<Delegation>,
     /// These are derived here so that storing the checkpoint reads neither row.
     pub change: DelegationChange,
@@ -39,75 +69,84 @@ pub(super) struct PreparedCheckpoint {
 }
 
 impl PendingBlock {
-    /// Returns one element per checkpoint of each transaction, on the assumption that all of
-    /// `transactions` will be included. `None` leaves the checkpoint to `resolve_checkpoint`.
-    pub(super) fn prepare_checkpoints(
+    /// Prepares each commit, on the assumption that all of `transactions` will be included.
+    pub(super) fn prepare_commits(
         &mut self,
         transactions: &[&SignedTransaction],
-    ) -> Vec<Vec<Option<PreparedCheckpoint>>> {
-        let (mut inputs, mut counts, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    ) -> Vec<Option<PreparedCommit>> {
+        let (mut commits, mut byte_count) = (Vec::new(), 0);
         for (index, signed) in (self.get_next_index()..).zip(transactions) {
-            let start = inputs.len();
-            if let Body::Commit(commit) = &signed.transaction.body {
-                let version = pack_version(self.get_height(), index);
-                inputs.extend(commit.checkpoints.iter().map(|each| (commit.lease, each, version)));
-                let modeled = commit.checkpoints.iter().filter(|each| each.model.is_some());
-                byte_count += signed.encoding.len() + modeled.count() * MODELED_CHECKPOINT_BYTES;
-            }
-            counts.push(inputs.len() - start);
+            commits.push(match &signed.transaction.body {
+                Body::Commit(Commit { lease, checkpoints, .. }) => {
+                    let modeled = checkpoints.iter().filter(|each| each.model.is_some());
+                    byte_count +=
+                        signed.encoding.len() + modeled.count() * MODELED_CHECKPOINT_BYTES;
+                    Some((CommitContext::new(&self.state, *lease, index), checkpoints))
+                }
+                _ => None,
+            });
         }
-        let prepare_all = |state: &State| {
-            map_inputs(&inputs, byte_count, |&(lease, checkpoint, version)| {
-                prepare_checkpoint(state, lease, checkpoint, version).ok()
+        let inputs = (commits.iter().flatten())
+            .flat_map(|(context, checkpoints)| checkpoints.iter().map(move |each| (context, each)));
+        let inputs: Vec<_> = inputs.collect();
+        let prepare_all = |rows: &Table<Delegation>| {
+            map_inputs(&inputs, byte_count, |&(context, checkpoint)| {
+                prepare_checkpoint(context, rows.get_row(checkpoint.delegation.0), checkpoint).ok()
             })
         };
+        let table = &mut self.state.delegations;
         let prepared = if byte_count < PARALLEL_MIN_BYTES {
-            prepare_all(&self.state)
+            prepare_all(table)
         } else {
             // Copying the table's nodes is most of the sequential work, and needs no result.
-            let (base, table) = (self.state.clone(), &mut self.state.delegations);
+            let base = table.clone();
             let unshare_all =
                 || inputs.iter().for_each(|input| table.unshare_slot(input.1.delegation.0));
             run_concurrently(|| prepare_all(&base), unshare_all).0
         };
         let mut prepared = prepared.into_iter();
-        counts.into_iter().map(|count| prepared.by_ref().take(count).collect()).collect()
+        let mut take_prepared = |(context, checkpoints): (_, &Vec<Checkpoint>)| PreparedCommit {
+            context,
+            checkpoints: prepared.by_ref().take(checkpoints.len()).collect(),
+        };
+        commits.into_iter().map(|commit| commit.map(&mut take_prepared)).collect()
     }
 
-    /// Returns `prepared` if its assumptions held, and otherwise prepares the checkpoint again.
-    pub(super) fn resolve_checkpoint(
+    /// Yields the result of each checkpoint of `commit`, from `prepared` if its inputs are current.
+    pub(super) fn resolve_checkpoints(
         &self,
-        lease: LeaseId,
-        checkpoint: &Checkpoint,
-        prepared: Option<PreparedCheckpoint>,
-    ) -> Result<PreparedCheckpoint, Error> {
-        let version = self.get_version();
-        let current = self.state.delegations.get_row(checkpoint.delegation.0);
-        match prepared.zip(current) {
-            Some((prepared, current))
-                if Arc::ptr_eq(&prepared.base, current) && prepared.version == version =>
-            {
-                Ok(prepared)
+        commit: &Commit,
+        prepared: Option<PreparedCommit>,
+    ) -> impl Iterator<Item = Result<PreparedCheckpoint, Error>> {
+        let context = CommitContext::new(&self.state, commit.lease, self.get_next_index());
+        // The followers of version 3 tried the models from the start of the block first.
+        let is_current = |prepared: &PreparedCommit| {
+            prepared.context == context || !self.state.uses_rules_of(BlockVersion::Four)
+        };
+        let mut prepared = prepared.filter(is_current).into_iter().flat_map(|it| it.checkpoints);
+        commit.checkpoints.iter().map(move |checkpoint| {
+            let row = self.state.delegations.get_row(checkpoint.delegation.0);
+            match prepared.next().flatten().zip(row) {
+                Some((prepared, row)) if Arc::ptr_eq(&prepared.base, row) => Ok(prepared),
+                _ => prepare_checkpoint(&context, row, checkpoint),
             }
-            _ => prepare_checkpoint(&self.state, lease, checkpoint, version),
-        }
+        })
     }
 }
 
 fn prepare_checkpoint(
-    state: &State,
-    lease: LeaseId,
+    context: &CommitContext,
+    row: Option<&SharedRow<Delegation>>,
     checkpoint: &Checkpoint,
-    version: PackedVersion,
 ) -> Result<PreparedCheckpoint, Error> {
-    let base = state
-        .delegations
-        .get_row(checkpoint.delegation.0)
+    let &CommitContext { lease, version, max_delegation_bytes, ref models } = context;
+    let height = get_version_height(&version);
+    let base = row
         .filter(|row| row.is_active() && row.assignment.lease == lease)
         .ok_or(Error::StaleDelegation(checkpoint.delegation))?;
-    check_progress(state, base, checkpoint)?;
+    check_progress(height, base, checkpoint)?;
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
-    let decode = |records: &RecordSet| state.decode_checkpoint(lease, checkpoint, records);
+    let decode = |records: &RecordSet| models.decode_checkpoint(lease, checkpoint, records);
     let (lineage, contents, changed, locks) = match &checkpoint.key_changes {
         Some(changes) => {
             let KeyedResult { lineage, contents, changed, locks } =
@@ -122,7 +161,7 @@ fn prepare_checkpoint(
     check_limit(
         "the total size of the records in bytes",
         contents.get_value_bytes() as usize,
-        state.get_parameters().budget.get_max_delegation_bytes(),
+        max_delegation_bytes,
     )?;
     let key_count = contents.get_versions().len();
     if iterate_credits(checkpoint.get_credits()).any(|it| usize::from(it.source) >= key_count) {
@@ -136,7 +175,7 @@ fn prepare_checkpoint(
         executor: base.executor.clone(),
         sequence: checkpoint.get_sequence(),
         last_tick: checkpoint.last_tick,
-        committed_height: state.get_height(),
+        committed_height: height,
         slots,
         contents,
         end: None,
@@ -145,7 +184,6 @@ fn prepare_checkpoint(
     let change = DelegationChange::new(&row, ChangedRecords::Values(changed));
     Ok(PreparedCheckpoint {
         base: base.clone(),
-        version,
         value_growth: row.get_value_bytes() as i64 - base.get_value_bytes() as i64,
         charges: (row.lineage.owner, (&base.row).into(), (&row).into()),
         row: row.into_shared(),
@@ -172,7 +210,7 @@ fn apply_delta(
     Ok((Contents::new(records, checksum, versions, find_unchanged), changed))
 }
 
-fn check_progress(state: &State, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {
+fn check_progress(height: Height, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {
     let Checkpoint { delegation, base_sequence, transaction_count, ending, .. } = checkpoint;
     let credits = checkpoint.get_credits();
     let covers_addition = (checkpoint.key_changes.as_ref())
@@ -194,7 +232,7 @@ fn check_progress(state: &State, row: &Delegation, checkpoint: &Checkpoint) -> R
         Some(Ending::ProgramFailed(message)) => {
             return check_limit("the failure's size in bytes", message.len(), MAX_RESULT_BYTES);
         }
-        Some(Ending::TimedOut) if state.get_height() < row.terms.end_height => {
+        Some(Ending::TimedOut) if height < row.terms.end_height => {
             format!("times out before end_height {}", row.terms.end_height)
         }
         Some(Ending::Revoked) if row.revoke_height.is_none() => {

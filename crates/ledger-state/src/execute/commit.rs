@@ -6,7 +6,7 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
-use super::checkpoint::PreparedCheckpoint;
+use super::checkpoint::{PreparedCheckpoint, PreparedCommit};
 use crate::Lease;
 use crate::delegation::Membership;
 
@@ -15,7 +15,7 @@ impl PendingBlock {
         &mut self,
         id: TransactionId,
         commit: &Commit,
-        prepared: Vec<Option<PreparedCheckpoint>>,
+        prepared: Option<PreparedCommit>,
     ) -> Result<Effect, Error> {
         let (height, lease) = (self.get_height(), commit.lease);
         if commit.reference_height >= height {
@@ -24,10 +24,12 @@ impl PendingBlock {
                 commit.reference_height
             )));
         }
-        let (mut accepted, mut failures) = (Vec::with_capacity(prepared.len()), Vec::new());
+        let (mut accepted, mut failures) =
+            (Vec::with_capacity(commit.checkpoints.len()), Vec::new());
         let is_of_later_term = |it: Membership| commit.reference_height < it.promotion_height;
-        for (checkpoint, prepared) in commit.checkpoints.iter().zip(prepared) {
-            match self.resolve_checkpoint(lease, checkpoint, prepared) {
+        let results = self.resolve_checkpoints(commit, prepared);
+        for (checkpoint, result) in commit.checkpoints.iter().zip(results) {
+            match result {
                 Ok(prepared) if prepared.row.membership.is_some_and(is_of_later_term) => {
                     failures.push((
                         checkpoint.delegation,

@@ -154,7 +154,7 @@ impl PendingBlock {
         let lease = self.state.leases.remove_row(id.0).expect("the caller found the lease");
         self.state.remove_lease_models(id);
         if let Some(ranking) = &mut self.ranking {
-            ranking.remove_lease(&lease);
+            ranking.remove_lease(&self.state, &lease);
         }
         let numbers = self.state.list_lease_delegations(id, None);
         self.log.push_revert(&lease.info, EndReason::LeaseExpired, numbers.len());

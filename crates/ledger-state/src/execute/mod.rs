@@ -1,8 +1,8 @@
 //! The execution of blocks.
 //!
-//! Every handler makes all of its checks before its first change, so a refused transaction needs no
-//! undo and leaves no trace. The exception is in `take_records`: a transaction that fails after
-//! it has abandoned a delegation is in the block, with the error in its receipt.
+//! Execution is a function of the parent state and the block. A handler makes its checks before its
+//! first change, so a refused transaction needs no undo. One that fails after a change, as
+//! `take_records` can, is not refused: it is in the block, with the error in its receipt.
 
 mod additions;
 mod administrator;
@@ -37,7 +37,7 @@ use leasehold_protocol::{
     SignedTransaction, Transaction,
 };
 
-use self::checkpoint::PreparedCheckpoint;
+use self::checkpoint::PreparedCommit;
 use self::cleanup::Task;
 pub(crate) use self::models::DecodedModels;
 use self::placement::LeaseRanking;
@@ -57,7 +57,7 @@ pub struct PendingBlock {
     block: Block,
     remaining_writes: u32,
     log: EffectLog,
-    /// Built by the first placement, and then kept up to date.
+    /// Built on demand, even for a refused transaction, so it must be a function of the leases.
     ranking: Option<LeaseRanking>,
     /// The leases whose feed has an owner's current keys in this block.
     announced_owners: BTreeSet<(LeaseId, PrincipalId)>,
@@ -163,7 +163,7 @@ impl PendingBlock {
         &mut self,
         transactions: &[&SignedTransaction],
     ) -> Vec<Result<Receipt, Error>> {
-        let prepared = self.prepare_checkpoints(transactions);
+        let prepared = self.prepare_commits(transactions);
         let results = transactions.iter().zip(prepared);
         results.map(|(signed, prepared)| self.include_transaction(signed, prepared)).collect()
     }
@@ -195,7 +195,7 @@ impl PendingBlock {
     fn include_transaction(
         &mut self,
         signed: &SignedTransaction,
-        prepared: Vec<Option<PreparedCheckpoint>>,
+        prepared: Option<PreparedCommit>,
     ) -> Result<Receipt, Error> {
         if let Some(receipt) = self.state.find_receipt(&signed.id) {
             return Ok(receipt);
@@ -229,21 +229,27 @@ impl PendingBlock {
         Ok(receipt)
     }
 
+    /// Changes with everything that a later transaction or a result can depend on.
+    fn compute_fingerprint(&self) -> impl PartialEq + use<> {
+        let Self { state, log, announced_owners, created_work, .. } = self;
+        (state.get_hash(), log.count_entries(), announced_owners.len(), *created_work)
+    }
+
     /// Executes the body, and stores the receipt. Only an expiry has no `signer`.
     fn execute_transaction(
         &mut self,
         signed: &SignedTransaction,
         signer: Option<PrincipalId>,
-        prepared: Vec<Option<PreparedCheckpoint>>,
+        prepared: Option<PreparedCommit>,
     ) -> Result<Receipt, Error> {
         let Transaction { valid_until_height, ref body, .. } = signed.transaction;
-        let outcome_cursor = self.state.header.last_outcome_cursor;
+        let fingerprint = self.compute_fingerprint();
         let result = match body {
             Body::Expire(expiry) => self.apply_expiry(expiry),
             _ => self.execute_body(signed, signer.expect("the caller found it"), prepared),
         };
         if let Err(error) = &result
-            && self.state.header.last_outcome_cursor == outcome_cursor
+            && self.compute_fingerprint() == fingerprint
         {
             return Err(error.clone());
         }
@@ -260,7 +266,7 @@ impl PendingBlock {
         &mut self,
         signed: &SignedTransaction,
         signer: PrincipalId,
-        prepared: Vec<Option<PreparedCheckpoint>>,
+        prepared: Option<PreparedCommit>,
     ) -> Result<Effect, Error> {
         let transaction = &signed.transaction;
         match &transaction.body {

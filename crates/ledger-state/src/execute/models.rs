@@ -24,23 +24,37 @@ type LeaseModels = [Option<(Height, ModelKey)>; 2];
 /// The decoded form of `Maps::models`. It is no part of the state, and is rebuilt after a load.
 pub(crate) type DecodedModels = Arc<BTreeMap<ModelKey, Arc<Model>>>;
 
-impl State {
+/// The decoded models of one lease, by slot.
+pub(super) struct SlotModels([Option<(ModelKey, Arc<Model>)>; 2]);
+
+impl PartialEq for SlotModels {
+    fn eq(&self, other: &Self) -> bool {
+        let get_keys = |models: &Self| models.0.each_ref().map(|slot| Some(slot.as_ref()?.0));
+        get_keys(self) == get_keys(other)
+    }
+}
+
+impl SlotModels {
     /// Applies a checkpoint of `lease` to `base`, and verifies its checksum.
-    pub(super) fn decode_checkpoint(
+    pub fn decode_checkpoint(
         &self,
         lease: LeaseId,
         checkpoint: &Checkpoint,
         base: &RecordSet,
     ) -> Result<CheckpointResult, Error> {
         let Some(slot) = checkpoint.model else { return checkpoint.apply_to(base) };
-        let (_, key) = self.get_lease_models(lease)[slot as usize]
+        let (_, model) = (self.0[slot as usize].as_ref())
             .ok_or_else(|| Error::NotFound(format!("the {slot:?} model of lease {lease}")))?;
-        let (records, changed) = self.decoded_models[&key].apply_delta(
-            base,
-            checkpoint.transaction_count,
-            &checkpoint.delta,
-        )?;
+        let (records, changed) =
+            model.apply_delta(base, checkpoint.transaction_count, &checkpoint.delta)?;
         checkpoint.verify_result(records, changed)
+    }
+}
+
+impl State {
+    pub(super) fn get_slot_models(&self, lease: LeaseId) -> SlotModels {
+        let find_decoded = |(_, key)| (key, self.decoded_models[&key].clone());
+        SlotModels(self.get_lease_models(lease).map(|slot| slot.map(find_decoded)))
     }
 
     /// Decodes the models of a state that was loaded from a snapshot.

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::{
-    Affinity, DelegationNumber, Error, Height, KeyList, LeaseId, LeaseInfo, Placement,
-    count_grant_bytes,
+    Affinity, BlockVersion, DelegationNumber, Error, Height, KeyList, LeaseId, LeaseInfo,
+    Placement, count_grant_bytes,
 };
 
 use super::affinity::{AFFINITY_SET_SIZE, AffinityOrders};
@@ -43,7 +43,7 @@ impl Delegation {
     }
 }
 
-/// The leases of one block, indexed for placement.
+/// The leases of one block, indexed for placement. Updating it equals building it anew.
 #[derive(Default)]
 pub(super) struct LeaseRanking {
     height: Height,
@@ -92,7 +92,11 @@ impl LeaseRanking {
         self.rank_lease(lease);
     }
 
-    pub fn remove_lease(&mut self, lease: &Lease) {
+    pub fn remove_lease(&mut self, state: &State, lease: &Lease) {
+        // For the followers of version 3, an ended lease kept its position until the next block.
+        if state.uses_rules_of(BlockVersion::Four) {
+            self.orders.remove_lease(lease.info.id);
+        }
         self.unrank_lease(lease);
         if let Some(ids) = self.by_executor.get_mut(&lease.info.executor) {
             ids.remove(&lease.info.id);

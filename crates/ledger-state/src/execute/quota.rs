@@ -39,7 +39,7 @@ impl PendingBlock {
             return Ok(());
         }
         let mut trial = Self::new(self.state.clone(), self.remaining_writes);
-        trial.execute_transaction(signed, Some(signer), Vec::new())?;
+        trial.execute_transaction(signed, Some(signer), None)?;
         let after = [trial.state.get_quota(signer), trial.state.get_chain_quota()];
         let name = &self.state.get_principal(signer).name;
         let subjects = [format!("the state of principal {name:?}"), "the chain's state".to_owned()];
