@@ -45,6 +45,12 @@ enum Command {
     Ledger(node::LedgerArguments),
     /// Run an executor, or one per core.
     Executor(node::ExecutorArguments),
+    /// Compile one program for the executor that started this process.
+    #[command(name = leasehold_executor::COMPILER_COMMAND, hide = true)]
+    Compiler {
+        #[arg(long)]
+        bounds_checks: bool,
+    },
     #[command(flatten)]
     Client(client::ClientCommand),
     #[command(flatten)]
@@ -65,6 +71,9 @@ fn main() -> ExitCode {
     let result = match arguments.command {
         Command::Demo => demo::run_demo(),
         Command::Client(command) => return command.run(),
+        Command::Compiler { bounds_checks } => {
+            return leasehold_executor::run_compiler(bounds_checks);
+        }
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Init(arguments) => init::run_init(arguments),
         Command::Ledger(arguments) => node::run_ledger(arguments),

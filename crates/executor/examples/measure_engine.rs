@@ -215,6 +215,7 @@ fn start_harness(match_count: usize) -> Harness {
         key,
         voter_count: 1,
         seed: 0,
+        is_simulated: false,
         predecessor: None,
     };
     let mut harness = Harness {

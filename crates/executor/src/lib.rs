@@ -5,4 +5,4 @@
 pub mod engine;
 mod server;
 
-pub use server::run_executor;
+pub use server::{COMPILER_COMMAND, run_compiler, run_executor};

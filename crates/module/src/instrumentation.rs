@@ -7,6 +7,7 @@
 //! - The memory has a fixed size. `memory.size` and `memory.grow` use a global instead.
 //! - The entry point resets all mutable globals to their values after the start function.
 //! - A NaN becomes canonical wherever its bits could be observed, since those differ between CPUs.
+//! - `nop` only costs fuel, and is added wherever an instruction does the work of many.
 
 use leasehold_protocol::Error;
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
@@ -17,6 +18,8 @@ use wasm_encoder::{
 };
 use wasmparser::{FunctionBody, Operator, Parser, Payload};
 
+use crate::data_flow::Signatures;
+use crate::validation::validate_within_budget;
 use crate::{CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES};
 
 pub const BLOCK_BYTES: usize = 256;
@@ -25,17 +28,28 @@ pub const MAX_OVERHANG_BYTES: usize = 8;
 /// The marks of pages start at 0. Those of blocks end with their memory, so that a write beyond
 /// the guest's memory traps at its first mark.
 pub const BLOCK_MARKS_OFFSET: usize = PAGE_BYTES - MEMORY_PAGES * PAGE_BYTES / BLOCK_BYTES;
+/// The byte among the marks that a failed `memory.grow` sets.
+pub const FAILED_GROWTH_OFFSET: usize = MEMORY_PAGES;
+/// The functions that follow the module's own.
+pub const ADDED_FUNCTION_COUNT: u32 = 4;
+/// The fuel that the runtime must charge for a `nop`.
+pub const NOP_FUEL: u8 = 8;
 pub const MARKS_EXPORT: &str = "marks";
 /// Runs the start function, and saves the globals. It has the type of [`CALL_EXPORT`].
 pub const INITIALIZE_EXPORT: &str = "initialize";
 
 const MARKS_MEMORY: u32 = 1;
+/// Moving a value takes a quarter of the time of an average instruction.
+const VALUES_PER_NOP: usize = 4 * NOP_FUEL as usize;
+/// A function touches each page of its native frame on entry, and its size bounds that frame.
+const BODY_BYTES_PER_NOP: usize = 4096;
 
 type Result<T> = std::result::Result<T, reencode::Error>;
 
 /// Validates `module`, and returns its instrumented form.
 pub fn instrument_module(module: &[u8]) -> std::result::Result<Vec<u8>, Error> {
-    crate::validate_module(module)?;
+    // Earlier releases deployed modules without a budget.
+    validate_within_budget(module, usize::MAX)?;
     let rewritten = Rewriter::default().rewrite_module(module);
     rewritten.map_err(|error| Error::Invalid(format!("cannot instrument the module: {error}")))
 }
@@ -48,11 +62,9 @@ struct Rewriter<'a> {
     globals: GlobalSection,
     unchanged: Vec<RawSection<'a>>,
     bodies: Vec<FunctionBody<'a>>,
-    /// By type index.
-    parameter_counts: Vec<u32>,
-    /// By body.
-    type_indexes: Vec<u32>,
-    import_count: u32,
+    signatures: Signatures,
+    /// The custom section with the names of functions.
+    names: Option<RawSection<'a>>,
     mutable_globals: Vec<(u32, GlobalType, ConstExpr)>,
     initial_pages: i32,
     max_pages: i32,
@@ -73,29 +85,28 @@ impl<'a> Rewriter<'a> {
         for payload in Parser::new(0).parse_all(module) {
             self.read_payload(module, payload?)?;
         }
-        let first_function = self.import_count + self.functions.len();
+        let first_function = self.signatures.count_functions();
         let additions = Additions {
             page_count_global: self.globals.len(),
             mark_range_function: first_function,
             grow_function: first_function + 1,
         };
         let mut code = CodeSection::new();
-        for (body, &type_index) in self.bodies.iter().zip(&self.type_indexes) {
-            let parameter_count = self.parameter_counts[type_index as usize];
-            code.function(&rewrite_function(body, parameter_count, additions)?);
+        for (body_index, body) in self.bodies.iter().enumerate() {
+            code.function(&rewrite_function((body_index, body), &self.signatures, additions)?);
         }
         let grow = create_grow_function(additions.page_count_global, self.max_pages);
         let (initialize, call) = self.create_entry_points();
-        let signatures = [(2, 0), (1, 1), (1, 0), (1, 0)];
-        for (function, (parameter_count, result_count)) in
-            [create_mark_range_function(), grow, initialize, call].iter().zip(signatures)
+        let functions: [_; ADDED_FUNCTION_COUNT as usize] =
+            [(create_mark_range_function(), 2, 0), (grow, 1, 1), (initialize, 1, 0), (call, 1, 0)];
+        for (type_index, (function, parameter_count, result_count)) in
+            (self.signatures.count_types()..).zip(functions)
         {
-            self.functions.function(self.parameter_counts.len() as u32);
-            self.parameter_counts.push(parameter_count as u32);
+            self.functions.function(type_index);
             let [parameters, results] =
                 [parameter_count, result_count].map(|count| vec![ValType::I32; count]);
             self.types.ty().function(parameters, results);
-            code.function(function);
+            code.function(&function);
         }
         let mut exports = ExportSection::new();
         exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
@@ -114,22 +125,17 @@ impl<'a> Rewriter<'a> {
         {
             self.unchanged.push(RawSection { id, data: &module[range] });
         }
+        self.signatures.read_payload(&payload)?;
         match payload {
             Payload::TypeSection(reader) => {
-                for function_type in reader.clone().into_iter_err_on_gc_types() {
-                    self.parameter_counts.push(function_type?.params().len() as u32);
-                }
                 RoundtripReencoder.parse_type_section(&mut self.types, reader)?;
             }
-            Payload::ImportSection(reader) => {
-                self.import_count = reader.into_imports().count() as u32;
-            }
             Payload::FunctionSection(reader) => {
-                for type_index in reader {
-                    let type_index = type_index?;
-                    self.functions.function(type_index);
-                    self.type_indexes.push(type_index);
-                }
+                RoundtripReencoder.parse_function_section(&mut self.functions, reader)?;
+            }
+            Payload::CustomSection(reader) if reader.name() == "name" => {
+                let (id, data) = (SectionId::Custom.into(), &module[reader.range()]);
+                self.names = Some(RawSection { id, data });
             }
             Payload::MemorySection(reader) => {
                 for memory in reader {
@@ -209,6 +215,9 @@ impl<'a> Rewriter<'a> {
         module.section(&memories).section(&self.globals);
         copy_section(module.section(exports), SectionId::Element);
         copy_section(module.section(code), SectionId::Data);
+        if let Some(names) = &self.names {
+            module.section(names);
+        }
         module.finish()
     }
 }
@@ -224,11 +233,12 @@ struct Scratch {
 }
 
 fn rewrite_function(
-    body: &FunctionBody<'_>,
-    parameter_count: u32,
+    (body_index, body): (usize, &FunctionBody<'_>),
+    signatures: &Signatures,
     additions: Additions,
 ) -> Result<Function> {
-    let (mut locals, mut first) = (Vec::new(), parameter_count);
+    let (mut locals, mut first) =
+        (Vec::new(), signatures.get_body_arity(body_index).parameters as u32);
     for declaration in body.get_locals_reader()? {
         let (count, value_type) = declaration?;
         locals.push((count, RoundtripReencoder.val_type(value_type)?));
@@ -238,9 +248,12 @@ fn rewrite_function(
     let [address, length, i32, i64, f32, f64] = std::array::from_fn(|index| first + index as u32);
     let scratch = Scratch { address, length, i32, i64, f32, f64 };
     let mut function = Function::new(locals);
-    for operator in body.get_operators_reader()? {
+    append_nops(&mut function, body.as_bytes().len() / BODY_BYTES_PER_NOP);
+    let move_counts = signatures.count_moved_values(body, first as usize)?;
+    for (operator, move_count) in body.get_operators_reader()?.into_iter().zip(move_counts) {
         let (operator, sink) = (operator?, &mut function.instructions());
         match operator {
+            Operator::Nop => {}
             Operator::MemorySize { .. } => _ = sink.global_get(additions.page_count_global),
             Operator::MemoryGrow { .. } => _ = sink.call(additions.grow_function),
             _ => {
@@ -249,8 +262,13 @@ fn rewrite_function(
                 function.instruction(&RoundtripReencoder.instruction(operator)?);
             }
         }
+        append_nops(&mut function, move_count / VALUES_PER_NOP);
     }
     Ok(function)
+}
+
+fn append_nops(function: &mut Function, count: usize) {
+    (0..count).for_each(|_| _ = function.instructions().nop());
 }
 
 /// If `operator` reveals the bits of its last operand, replaces a NaN there with the canonical one.
@@ -331,7 +349,9 @@ fn create_grow_function(page_count: u32, max_pages: i32) -> Function {
     let mut function = Function::new([]);
     let sink = &mut function.instructions();
     sink.local_get(0).i32_const(max_pages).global_get(page_count).i32_sub().i32_gt_u();
-    sink.if_(BlockType::Empty).i32_const(-1).return_().end();
+    sink.if_(BlockType::Empty).i32_const(FAILED_GROWTH_OFFSET as i32).i32_const(1);
+    sink.i32_store8(MemArg { offset: 0, align: 0, memory_index: MARKS_MEMORY });
+    sink.i32_const(-1).return_().end();
     sink.global_get(page_count).global_get(page_count).local_get(0).i32_add();
     sink.global_set(page_count).end();
     function

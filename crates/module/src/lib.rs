@@ -1,6 +1,7 @@
 //! The WebAssembly module of a program: what the ledger accepts, and how an executor rewrites it.
 //! Nothing here runs a module.
 
+mod data_flow;
 mod instrumentation;
 mod validation;
 

@@ -1,23 +1,25 @@
 //! Checks a module against ABI version 1.
 
-use leasehold_protocol::limits::MAX_MODULE_BYTES;
-use leasehold_protocol::{Error, check_limit};
+use leasehold_protocol::{Error, check_limit, check_module_size};
 use wasmparser::ValType::{self, I32, I64};
 use wasmparser::types::{EntityType, TypesRef};
 use wasmparser::{BinaryReaderError, FuncType, Parser, Payload, Validator, WasmFeatures};
 
+use crate::data_flow::Signatures;
 use crate::{CALL_EXPORT, IMPORT_MODULE, MAX_GUEST_PAGES, MEMORY_EXPORT};
 
 /// Lime1 is what LLVM emits by default. In it, only stores, `memory.copy`, `memory.fill`,
 /// `memory.grow` and `global.set` change an instance, and the instrumentation relies on that.
 const FEATURES: WasmFeatures = WasmFeatures::LIME1;
 
-// These bound the time and the memory of a compilation, and the fixed cost of a call.
+// These bound the fixed cost of a call, and keep most compilations far from their limits.
 const MAX_FUNCTION_BYTES: usize = 128 * 1024;
 const MAX_FUNCTIONS: usize = 8192;
 const MAX_LOCALS: usize = 1024;
 const MAX_GLOBALS: usize = 256;
 const MAX_TABLE_ELEMENTS: usize = 8192;
+/// Bounds the time of a validation. Compilers emit less than one such value per byte.
+const MAX_CHECKED_VALUES: usize = 1 << 20;
 
 type Signature = (&'static [ValType], &'static [ValType]);
 
@@ -35,13 +37,21 @@ const IMPORTS: [(&str, Signature); 10] = [
     ("log_message", BYTES_ARGUMENT),
 ];
 
+/// Checks a module for deployment, in a time that is linear in its size.
 pub fn validate_module(module: &[u8]) -> Result<(), Error> {
-    check_limit("the module's size in bytes", module.len(), MAX_MODULE_BYTES)?;
+    validate_within_budget(module, MAX_CHECKED_VALUES)
+}
+
+pub(crate) fn validate_within_budget(
+    module: &[u8],
+    max_checked_values: usize,
+) -> Result<(), Error> {
+    check_module_size(module.len())?;
     if !Parser::is_core_wasm(module) {
         return Err(Error::Invalid("the program is not a binary WebAssembly module".to_owned()));
     }
-    // The validator's own work grows with the declared locals.
-    check_functions(module)?;
+    // The validator's own work grows with what this limits.
+    check_functions(module, max_checked_values)?;
     let types = Validator::new_with_features(FEATURES).validate_all(module);
     let types = types.map_err(describe_invalid_module)?;
     let types = types.as_ref();
@@ -53,20 +63,32 @@ pub fn validate_module(module: &[u8]) -> Result<(), Error> {
     check_limit("the module's table size", element_count as usize, MAX_TABLE_ELEMENTS)?;
     let page_count = types.memory_at(0).initial as usize;
     check_limit("the module's initial memory in pages of 64 KiB", page_count, MAX_GUEST_PAGES)
+        .map_err(|error| error.add_remedy("shrink its static data or its stack"))
 }
 
 pub(crate) fn describe_invalid_module(error: BinaryReaderError) -> Error {
     Error::Invalid(format!("the module is not valid WebAssembly with the Lime1 features: {error}"))
 }
 
-fn check_functions(module: &[u8]) -> Result<(), Error> {
+fn check_functions(module: &[u8], max_checked_values: usize) -> Result<(), Error> {
+    let check_code_limit = |subject, value, limit| {
+        check_limit(subject, value, limit)
+            .map_err(|error| error.add_remedy("build it with --release, or simplify its code"))
+    };
+    let (mut signatures, mut body_index, mut value_count) = (Signatures::default(), 0, 0);
     for payload in Parser::new(0).parse_all(module) {
-        match payload.map_err(describe_invalid_module)? {
+        let payload = payload.map_err(describe_invalid_module)?;
+        signatures.read_payload(&payload).map_err(describe_invalid_module)?;
+        match payload {
             Payload::CodeSectionStart { count, .. } => {
-                check_limit("the module's number of functions", count as usize, MAX_FUNCTIONS)?;
+                check_code_limit(
+                    "the module's number of functions",
+                    count as usize,
+                    MAX_FUNCTIONS,
+                )?;
             }
             Payload::CodeSectionEntry(body) => {
-                check_limit(
+                check_code_limit(
                     "a function's size in bytes",
                     body.as_bytes().len(),
                     MAX_FUNCTION_BYTES,
@@ -74,12 +96,18 @@ fn check_functions(module: &[u8]) -> Result<(), Error> {
                 let locals = body.get_locals_reader().map_err(describe_invalid_module)?;
                 let counts =
                     locals.into_iter().map_while(Result::ok).map(|(count, _)| count as usize);
-                check_limit("a function's number of locals", counts.sum(), MAX_LOCALS)?;
+                check_code_limit("a function's number of locals", counts.sum(), MAX_LOCALS)?;
+                let count =
+                    signatures.count_checked_values(&body, signatures.get_body_arity(body_index));
+                value_count += count.map_err(describe_invalid_module)?;
+                body_index += 1;
             }
             _ => {}
         }
     }
-    Ok(())
+    let subject = "the number of values that the module's calls, blocks and branches pass";
+    check_limit(subject, value_count, max_checked_values)
+        .map_err(|error| error.add_remedy("use fewer parameters and results"))
 }
 
 fn check_imports(types: TypesRef<'_>) -> Result<(), Error> {

@@ -12,6 +12,16 @@ const CLOCK: ClockId = ClockId::Monotonic;
 /// Only drivers call this. Protocol logic receives the time as an argument.
 #[inline]
 pub fn read_clock() -> Time {
-    let reading = clock_gettime(CLOCK);
+    read_time(CLOCK)
+}
+
+/// Returns the CPU time of the calling thread. Unlike `read_clock`, this is a system call.
+pub fn read_thread_clock() -> Time {
+    read_time(ClockId::ThreadCPUTime)
+}
+
+#[inline]
+fn read_time(clock: ClockId) -> Time {
+    let reading = clock_gettime(clock);
     Time::from_nanos(reading.tv_sec as u64 * 1_000_000_000 + reading.tv_nsec as u64)
 }

@@ -133,6 +133,14 @@ impl Error {
             Self::ProgramTrapped(_) => "program_trapped",
         }
     }
+
+    /// Adds to `TooLarge` how to get below the limit. Leaves any other error unchanged.
+    pub fn add_remedy(mut self, remedy: &str) -> Self {
+        if let Self::TooLarge { subject, .. } = &mut self {
+            *subject = format!("{subject} (to reduce it, {remedy})");
+        }
+        self
+    }
 }
 
 /// Returns `TooLarge` if `size` exceeds `limit`. `subject` names the quantity and its unit.

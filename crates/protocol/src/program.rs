@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MIN_TICK_PERIOD_MS;
-use crate::{Error, ProgramHash};
+use crate::limits::{MAX_MODULE_BYTES, MIN_TICK_PERIOD_MS};
+use crate::{Error, ProgramHash, check_limit};
 
 /// Starts a transaction that is a call, whose other bytes are the input. No operation has this kind.
 pub const CALL_MARKER: u8 = 0x7e;
@@ -12,6 +12,12 @@ pub const CALL_MARKER: u8 = 0x7e;
 #[inline]
 pub fn parse_call(transaction: &[u8]) -> Option<&[u8]> {
     transaction.strip_prefix(&[CALL_MARKER])
+}
+
+pub fn check_module_size(byte_count: usize) -> Result<(), Error> {
+    check_limit("the module's size in bytes", byte_count, MAX_MODULE_BYTES).map_err(|error| {
+        error.add_remedy("build it with --release, and with strip = \"debuginfo\" in the profile")
+    })
 }
 
 impl ProgramHash {

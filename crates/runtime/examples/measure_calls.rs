@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use leasehold_protocol::{KeyList, KeyTable, RecordSet, Sequence, apply_write_set};
-use leasehold_runtime::{Call, Cause, Output, Program};
+use leasehold_runtime::{Call, Cause, CompiledModule, MAX_FUEL, MemoryProtection, Output, Program};
 use leasehold_skirmish::{MODULE, rules};
 use rand::prelude::*;
 
@@ -28,13 +28,18 @@ fn apply_output(keys: &mut KeyTable, records: &mut RecordSet, output: &Output) {
         .expect("the writes fit");
 }
 
-fn main() -> Result<(), leasehold_protocol::Error> {
+fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut random = StdRng::seed_from_u64(1);
     let mut keys = KeyTable::new(KeyList::new((0..50).map(|index| format!("unit/{index}")))?);
     let mut create_match = || (0..50).map(|_| Some(random.random::<[u8; 64]>())).collect();
     let mut matches: Vec<RecordSet> = (0..MATCH_COUNT).map(|_| create_match()).collect();
     let start = Instant::now();
-    let (mut program, mut output) = (Program::compile(MODULE)?, Output::default());
+    let protection = match std::env::args().any(|argument| argument == "--bounds-checks") {
+        true => MemoryProtection::BoundsChecks,
+        false => MemoryProtection::GuardRegions,
+    };
+    let mut program = Program::instantiate(&CompiledModule::compile(MODULE, protection)?)?;
+    let mut output = Output::default();
     println!("compilation: {:?}", start.elapsed());
 
     measure_rounds("native tick", &mut matches, |records| {
@@ -45,7 +50,14 @@ fn main() -> Result<(), leasehold_protocol::Error> {
     });
     for (name, cause) in [("program tick", TICK), ("program input", INPUT)] {
         measure_rounds(name, &mut matches, |records| {
-            let call = Call { cause, sequence: Sequence(1), match_seed: 0, keys: &keys, records };
+            let call = Call {
+                cause,
+                sequence: Sequence(1),
+                random_seed: 0,
+                fuel_limit: MAX_FUEL,
+                keys: &keys,
+                records,
+            };
             program.run_call(&call, &mut output).expect("the game does not fail");
             apply_output(&mut keys, records, &output);
         });
@@ -55,7 +67,8 @@ fn main() -> Result<(), leasehold_protocol::Error> {
     let call = Call {
         cause: TICK,
         sequence: Sequence(1),
-        match_seed: 0,
+        random_seed: 0,
+        fuel_limit: MAX_FUEL,
         keys: &keys,
         records: &matches[0],
     };

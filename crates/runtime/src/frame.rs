@@ -36,7 +36,7 @@ pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Range<usize> {
     let input_start = TABLE_START + record_count * SPAN_BYTES;
     let header = [
         call.sequence.0,
-        derive_seed(call),
+        call.random_seed,
         tick,
         join_words(elapsed_periods, period_ms),
         join_words(slot, record_count as u32),
@@ -83,12 +83,4 @@ pub(crate) fn iterate_table(
 
 fn join_words(low: u32, high: u32) -> u64 {
     u64::from(low) | u64::from(high) << 32
-}
-
-/// The finalizer of MurmurHash3, so that the streams of consecutive calls are unrelated.
-fn derive_seed(call: &Call<'_>) -> u64 {
-    let mut value = call.match_seed ^ call.sequence.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    value = (value ^ (value >> 33)).wrapping_mul(0xff51_afd7_ed55_8ccd);
-    value = (value ^ (value >> 33)).wrapping_mul(0xc4ce_b9fe_1a85_ec53);
-    value ^ (value >> 33)
 }

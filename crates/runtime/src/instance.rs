@@ -1,41 +1,21 @@
-//! Compiles a program, and calls it.
+//! The instance of a program, and its calls.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 
 use leasehold_module::{
-    CALL_EXPORT, INITIALIZE_EXPORT, MARKS_EXPORT, MEMORY_EXPORT, instrument_module,
+    ADDED_FUNCTION_COUNT, CALL_EXPORT, FAILED_GROWTH_OFFSET, INITIALIZE_EXPORT, MARKS_EXPORT,
+    MEMORY_EXPORT,
 };
 use leasehold_protocol::limits::MAX_CALL_BYTES;
 use leasehold_protocol::{Error, check_limit};
-use wasmtime::{Config, Engine, Linker, Memory, Module, OperatorCost, Store, Trap, TypedFunc};
+use wasmtime::{Memory, Module, Store, Trap, TypedFunc};
 
 use crate::frame::{FRAME_START, write_frame};
-use crate::imports::{HostState, create_linker};
+use crate::imports::HostState;
 use crate::reset::{Baseline, take_frame_range, take_marked_ranges};
+use crate::traps::{TrapContext, describe_trap};
 use crate::write_set::encode_transaction;
-use crate::{Call, Cause, MAX_FUEL, Output};
-
-/// The native stack that a call may use.
-const MAX_STACK_BYTES: usize = 256 * 1024;
-
-static LINKER: LazyLock<Linker<HostState>> = LazyLock::new(|| {
-    let mut config = Config::new();
-    config.consume_fuel(true).max_wasm_stack(MAX_STACK_BYTES).wasm_backtrace_max_frames(None);
-    // An iteration of an empty loop takes as long as several other instructions.
-    config.operator_cost(OperatorCost {
-        Br: 4,
-        BrIf: 2,
-        BrTable: 8,
-        CallIndirect: 8,
-        ..OperatorCost::new()
-    });
-    // A memory is initialized once, so an image would only hold a file descriptor.
-    config.memory_init_cow(false).generate_address_map(false);
-    Engine::new(&config)
-        .and_then(|engine| create_linker(&engine))
-        .expect("the configuration is valid")
-});
+use crate::{Call, Cause, CompileError, CompiledModule, MAX_FUEL, MemoryProtection, Output};
 
 /// A compiled module with its one instance. Between calls, that is always in the same state.
 pub struct Program {
@@ -45,33 +25,50 @@ pub struct Program {
     marks: Memory,
     baseline: Baseline,
     reads_keys: bool,
+    function_count: u32,
     marked_ranges: Vec<Range<usize>>,
 }
 
 impl Program {
-    /// Takes tens of milliseconds or more, so it must not run on an event loop.
-    pub fn compile(module: &[u8]) -> Result<Self, Error> {
-        Self::instantiate(&instrument_module(module)?).map_err(describe_failure)
+    /// Compiles in this process, which suits only a trusted module.
+    pub fn compile(module: &[u8]) -> Result<Self, CompileError> {
+        Self::instantiate(&CompiledModule::compile(module, MemoryProtection::GuardRegions)?)
     }
 
-    fn instantiate(module: &[u8]) -> wasmtime::Result<Self> {
-        let module = Module::from_binary(LINKER.engine(), module)?;
-        let mut store = Store::new(LINKER.engine(), HostState::default());
+    /// Runs the start function. It takes milliseconds, so it must not run on an event loop.
+    pub fn instantiate(compiled: &CompiledModule) -> Result<Self, CompileError> {
+        let (module, linker) = (&compiled.module, compiled.protection.get_linker());
+        let function_count = count_own_functions(module);
+        let describe_failure = |error, has_failed_growth| {
+            let context = TrapContext { fuel_limit: MAX_FUEL, has_failed_growth, function_count };
+            CompileError::Program(describe_trap(&error, context))
+        };
+        let mut store = Store::new(linker.engine(), HostState::default());
         // Only data and element segments run here, and the module's size bounds those.
-        store.set_fuel(u64::MAX)?;
-        let instance = LINKER.instantiate(&mut store, &module)?;
-        store.set_fuel(MAX_FUEL)?;
-        instance.get_typed_func::<u32, ()>(&mut store, INITIALIZE_EXPORT)?.call(&mut store, 0)?;
+        store.set_fuel(u64::MAX).expect("fuel is enabled");
+        let instance =
+            linker.instantiate(&mut store, module).map_err(|error| match error.is::<Trap>() {
+                true => describe_failure(error, false),
+                false => CompileError::from_host_error(error),
+            })?;
         let [memory, marks] = [MEMORY_EXPORT, MARKS_EXPORT].map(|name| {
             instance.get_memory(&mut store, name).expect("the instrumentation exports it")
         });
+        let [initialize, entry_point] = [INITIALIZE_EXPORT, CALL_EXPORT].map(|name| {
+            instance.get_typed_func(&mut store, name).expect("the instrumentation exports it")
+        });
+        store.set_fuel(MAX_FUEL).expect("fuel is enabled");
+        let status = initialize.call(&mut store, 0);
+        let has_failed_growth = take_failed_growth(marks.data_mut(&mut store));
+        status.map_err(|error| describe_failure(error, has_failed_growth))?;
         store.data_mut().memory = Some(memory);
         let baseline = Baseline::new(&memory.data(&store)[..FRAME_START]);
         // A data segment or the start function may have written above the module's own memory.
         let frame_area = memory.data_mut(&mut store)[FRAME_START..].iter_mut();
         frame_area.filter(|byte| **byte != 0).for_each(|byte| *byte = 0);
         Ok(Self {
-            entry_point: instance.get_typed_func(&mut store, CALL_EXPORT)?,
+            entry_point,
+            function_count,
             reads_keys: module
                 .imports()
                 .any(|import| matches!(import.name(), "get_key" | "find_key")),
@@ -95,17 +92,23 @@ impl Program {
         let frame = write_frame(memory, call);
         host.record_count = call.records.len();
         host.keys = self.reads_keys.then(|| call.keys.get_keys().clone());
-        self.store.set_fuel(MAX_FUEL).expect("fuel is enabled");
+        let Call { fuel_limit, .. } = *call;
+        self.store.set_fuel(fuel_limit).expect("fuel is enabled");
         let status = self.entry_point.call(&mut self.store, FRAME_START as u32);
-        output.fuel = MAX_FUEL - self.store.get_fuel().expect("fuel is enabled");
+        output.fuel = fuel_limit - self.store.get_fuel().expect("fuel is enabled");
+        let has_failed_growth = take_failed_growth(self.marks.data_mut(&mut self.store));
 
         let mut effects = std::mem::take(&mut self.store.data_mut().effects);
         let memories = (self.memory.data(&self.store), self.marks.data(&self.store));
         let status = match (status, effects.rejection.take()) {
             (Err(error), _) => {
                 // Compiled code does not write back its fuel counter when it traps.
-                output.fuel = MAX_FUEL;
-                Err(describe_failure(error))
+                output.fuel = fuel_limit;
+                let function_count = self.function_count;
+                Err(describe_trap(
+                    &error,
+                    TrapContext { fuel_limit, has_failed_growth, function_count },
+                ))
             }
             (Ok(()), Some(message)) => Err(Error::ProgramRejected(message)),
             (Ok(()), None) => encode_transaction(memories, call, &effects, &mut output.operations),
@@ -132,11 +135,10 @@ impl Program {
     }
 }
 
-#[cold]
-fn describe_failure(error: wasmtime::Error) -> Error {
-    Error::ProgramTrapped(match (error.downcast_ref::<Error>(), error.downcast_ref::<Trap>()) {
-        (Some(Error::ProgramTrapped(message)), _) => message.clone(),
-        (_, Some(Trap::OutOfFuel)) => format!("the call used more than {MAX_FUEL} units of fuel"),
-        _ => format!("{error:#}"),
-    })
+fn count_own_functions(module: &Module) -> u32 {
+    (module.imports().len() + module.functions().len()) as u32 - ADDED_FUNCTION_COUNT
+}
+
+fn take_failed_growth(marks: &mut [u8]) -> bool {
+    std::mem::take(&mut marks[FAILED_GROWTH_OFFSET]) != 0
 }

@@ -4,26 +4,38 @@
 //! One instance serves all matches of a program. `leasehold_module` instruments it, so that it
 //! can be reset after each call at a cost in proportion to what the call wrote.
 
+mod compilation;
 mod frame;
 mod imports;
 mod instance;
 mod reset;
+mod traps;
 mod write_set;
 
 use leasehold_protocol::{KeyTable, RecordSet, Sequence, SlotIndex};
 
+pub use self::compilation::{CompileError, CompiledModule, MemoryProtection, generate_code};
 pub use self::instance::Program;
 
 /// About one unit per WebAssembly instruction.
 pub const MAX_FUEL: u64 = 1_000_000;
+
+/// Returns the seed of a call in a match with a public seed. It applies the finalizer of
+/// MurmurHash3, so that the streams of consecutive calls are unrelated.
+pub fn derive_call_seed(match_seed: u64, sequence: Sequence) -> u64 {
+    let mut value = match_seed ^ sequence.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    value = (value ^ (value >> 33)).wrapping_mul(0xff51_afd7_ed55_8ccd);
+    value = (value ^ (value >> 33)).wrapping_mul(0xc4ce_b9fe_1a85_ec53);
+    value ^ (value >> 33)
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Call<'a> {
     pub cause: Cause<'a>,
     /// The sequence that the transaction will take.
     pub sequence: Sequence,
-    /// Is the same for all calls of a match. With `sequence`, it determines the random numbers.
-    pub match_seed: u64,
+    pub random_seed: u64,
+    pub fuel_limit: u64,
     pub keys: &'a KeyTable,
     pub records: &'a RecordSet,
 }

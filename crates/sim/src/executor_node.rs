@@ -46,6 +46,7 @@ impl ExecutorNode {
             key: get_key(process),
             voter_count: VOTER_COUNT,
             seed: context.rng.random(),
+            is_simulated: true,
             predecessor,
         };
         Self {

@@ -40,7 +40,7 @@ pub(super) async fn deploy_program(context: &Context, arguments: DeployArguments
         .map_err(|error| Failure::invalid(format!("cannot read {path}: {error}")))?;
     if module.len() > MAX_MODULE_BYTES {
         let message = format!(
-            "{path} is above the limit of {MAX_MODULE_BYTES} bytes: build it with --release, and strip it"
+            "{path} is above the limit of {MAX_MODULE_BYTES} bytes: build it with --release, and with strip = \"debuginfo\" in the profile"
         );
         return Err(Failure::new("too_large", message));
     }

@@ -6,6 +6,7 @@
 mod bad_input;
 mod checkpoints;
 mod command_line;
+mod compilation;
 mod disks;
 mod elections;
 mod executor_faults;

@@ -1,8 +1,7 @@
 //! Programs: WebAssembly modules that run on the executor.
 
 use bytes::Bytes;
-use leasehold_protocol::limits::MAX_MODULE_BYTES;
-use leasehold_protocol::{Answer, Body, ProgramHash, ProgramInfo, Query, check_limit};
+use leasehold_protocol::{Answer, Body, ProgramHash, ProgramInfo, Query, check_module_size};
 
 use crate::{Client, Error, ReadOptions, Result};
 
@@ -10,7 +9,7 @@ impl Client {
     /// Stores a module on the ledger for this principal's delegations, and returns its name.
     /// Repeating it changes nothing.
     pub async fn deploy_program(&self, module: &[u8]) -> Result<ProgramHash> {
-        check_limit("the module's size in bytes", module.len(), MAX_MODULE_BYTES)?;
+        check_module_size(module.len())?;
         self.submit_for_one(Body::DeployProgram(Bytes::copy_from_slice(module))).await?;
         Ok(ProgramHash::compute(module))
     }

@@ -42,7 +42,7 @@ use self::ledger::feed::Feed;
 use self::ledger::lease::LeaseKeeper;
 use self::ledger::voters::Voters;
 pub use self::programs::{Compilation, CompilationJob};
-use self::programs::{Programs, TickContext};
+use self::programs::{ProgramHost, Programs, TickContext};
 pub use self::requests::turn::MAX_QUEUE_DELAY;
 use self::requests::turn::Turn;
 use self::standby::Standby;
@@ -67,6 +67,9 @@ pub struct EngineConfig {
     pub voter_count: usize,
     /// Must differ between two starts with the same key, or both could obtain the same lease.
     pub seed: u64,
+    /// Makes the engine deterministic: the random numbers of programs derive from `seed`, and the
+    /// duration of a call from its fuel. Otherwise both come from the operating system.
+    pub is_simulated: bool,
     /// The lease of a process that is certainly dead. The registration expires it.
     pub predecessor: Option<LeaseId>,
 }
@@ -118,7 +121,10 @@ impl Engine {
             channels: Channels::new(config.chain_id),
             unreachable: UnreachableReports::default(),
             standby: Standby::default(),
-            programs: Programs::default(),
+            programs: Programs::new(match config.is_simulated {
+                true => ProgramHost::create_simulated(config.seed),
+                false => ProgramHost::create_real(),
+            }),
             transition: Transition::default(),
             counters: Counters::default(),
             config,

@@ -28,6 +28,7 @@ use mio::{Poll, Waker};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
+pub use self::compiler::{COMPILER_COMMAND, run_compiler};
 use self::event_loop::{EventLoop, WAKER_TOKEN};
 use self::lease_file::LeaseFile;
 use self::links::{LinkEvent, Links};
@@ -82,6 +83,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         key: config.load_key()?,
         voter_count: config.voters.len(),
         seed: rand::random(),
+        is_simulated: false,
         predecessor: lease_file.as_ref().and_then(|file| file.predecessor),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()

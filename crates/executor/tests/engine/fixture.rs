@@ -393,6 +393,7 @@ fn create_engine(number: usize, seed: u64) -> Engine {
         key: create_key(2),
         voter_count: VOTER_COUNT,
         seed,
+        is_simulated: true,
         predecessor: None,
     })
 }

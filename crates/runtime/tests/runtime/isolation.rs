@@ -92,3 +92,55 @@ fn limits_the_start_function() {
         assert_error(leasehold_runtime::Program::compile(&module), expected);
     }
 }
+
+/// Each loop moves 1,000 values per iteration with a few instructions.
+#[test]
+fn charges_fuel_for_the_values_that_a_branch_or_a_call_moves() {
+    let (values, zeros) = ("i32 ".repeat(1000), "(local.get $input) ".repeat(1000));
+    let repeat = "(br_if $again (local.tee $index (i32.sub (local.get $index) (i32.const 1))))";
+    let rotation: String =
+        (0..999).map(|it| format!("(local.set {it} (local.get {}))", it + 1)).collect();
+    let declarations = format!(
+        "(type $wide (func (param {values}) (result {values})))
+         (func $pass (type $wide) {})
+         (func $rotate (param $index i32) (local {values})
+           (loop $again (if (i32.eqz (local.get $index)) (then {rotation})) {repeat}))",
+        "(local.get 0) ".repeat(1000)
+    );
+    for (body, min_fuel) in [
+        (format!("{zeros} (loop $again (type $wide) {repeat}) return"), 250),
+        (format!("{zeros} (loop $again (type $wide) (call $pass) {repeat}) return"), 1750),
+        ("(call $rotate (local.get $index))".to_owned(), 480),
+    ] {
+        let body = format!("(local.set $index (i32.const 200)) {body}");
+        let mut game = Match::new([Some([0])]);
+        game.send_input(&mut compile_text(&declarations, &body), &[]).unwrap();
+        assert!(
+            game.output.fuel > 200 * min_fuel,
+            "{} is not above 200 * {min_fuel}",
+            game.output.fuel
+        );
+    }
+}
+
+#[test]
+fn names_the_cause_the_location_and_the_remedy_of_a_trap() {
+    let declarations = "(func $_ZN4game4spin17h0123456789abcdefE (loop $again (br $again)))
+        (func $step (call $_ZN4game4spin17h0123456789abcdefE))
+        (func $allocate (if (i32.lt_s (memory.grow (i32.const 128)) (i32.const 0)) (then unreachable)))";
+    for (body, expected) in [
+        (
+            "(call $step)",
+            "units of fuel, in game::spin, called by step, called by function 3. End the loop",
+        ),
+        ("(call $allocate)", "could not grow beyond 7 MiB or its declared maximum, in allocate"),
+    ] {
+        let body = format!("(if (local.get $input) (then {body})) unreachable");
+        let (mut program, mut game) = (compile_text(declarations, &body), Match::new([Some([0])]));
+        assert_error(game.send_input(&mut program, &[1]), expected);
+        assert_error(
+            game.send_input(&mut program, &[0]),
+            "`unreachable` instruction, in function 3. To",
+        );
+    }
+}

@@ -4,7 +4,7 @@ mod random_modules;
 mod validation;
 
 use leasehold_protocol::{Error, KeyList, KeyTable, RecordSet, Sequence, apply_write_set};
-use leasehold_runtime::{Call, Cause, Output, Program};
+use leasehold_runtime::{Call, Cause, MAX_FUEL, Output, Program, derive_call_seed};
 
 /// `$value` is the address of record 0, and `$input` the input's first byte.
 fn assemble_module(declarations: &str, body: &str) -> Vec<u8> {
@@ -44,7 +44,14 @@ impl Match {
 
     fn run_call(&mut self, program: &mut Program, cause: Cause<'_>) -> Result<(), Error> {
         let Self { keys, records, sequence, output } = self;
-        let call = Call { cause, sequence: *sequence + 1, match_seed: 7, keys, records };
+        let call = Call {
+            cause,
+            sequence: *sequence + 1,
+            random_seed: derive_call_seed(7, *sequence),
+            fuel_limit: MAX_FUEL,
+            keys,
+            records,
+        };
         program.run_call(&call, output)?;
         *sequence += 1;
         let versions = &mut vec![(); records.len()];
@@ -57,7 +64,7 @@ impl Match {
 }
 
 #[track_caller]
-fn assert_error<T>(result: Result<T, Error>, expected: &str) {
+fn assert_error<T>(result: Result<T, impl ToString>, expected: &str) {
     let message = result.err().expect("the call must fail").to_string();
     assert!(message.contains(expected), "{message:?} lacks {expected:?}");
 }

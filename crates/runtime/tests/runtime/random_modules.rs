@@ -1,7 +1,7 @@
 //! Fuzzes the instrumentation: a reused instance must equal a new instance of the original module.
 
 use leasehold_module::{MAX_GUEST_PAGES, MEMORY_PAGES, PAGE_BYTES};
-use leasehold_runtime::Program;
+use leasehold_runtime::{CompiledModule, MemoryProtection, Program};
 use rand::prelude::*;
 use wasmtime::{Engine, Instance, Module, Store};
 
@@ -93,7 +93,10 @@ fn equals_a_new_instance_of_the_original_module() {
     for seed in 0..seed_count {
         let create_module =
             |page_count| generate_module(&mut StdRng::seed_from_u64(seed), page_count);
-        let mut program = Program::compile(&create_module(2)).unwrap();
+        let protection =
+            [MemoryProtection::GuardRegions, MemoryProtection::BoundsChecks][seed as usize % 2];
+        let compiled = CompiledModule::compile(&create_module(2), protection).unwrap();
+        let mut program = Program::instantiate(&compiled).unwrap();
         let original = Module::new(&engine, create_module(MEMORY_PAGES)).unwrap();
         let initial_memory = program.get_memory().to_vec();
         for input in StdRng::seed_from_u64(seed).random::<[u8; 4]>() {

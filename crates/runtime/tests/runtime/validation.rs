@@ -24,7 +24,7 @@ fn names_the_missing_export_and_the_forbidden_import() {
         );
     }
     assert_error(validate_module(b"#!/bin/sh"), "not a binary WebAssembly module");
-    assert_error(validate_module(&vec![0; 600_000]), "the module's size");
+    assert_error(validate_module(&vec![0; 600_000]), "build it with --release");
 }
 
 /// The instrumentation would not undo any of these.
@@ -55,6 +55,30 @@ fn refuses_every_other_way_to_change_an_instance() {
             "not valid WebAssembly",
         );
     }
+}
+
+/// The validator checks each result at each target, and each parameter at each call.
+#[test]
+fn refuses_at_deployment_what_is_slow_to_validate_but_still_compiles_it() {
+    let (values, targets) = ("i32 ".repeat(1000), "0 ".repeat(1100));
+    for body in [
+        format!("(block (result {values}) unreachable (br_table {targets})) unreachable"),
+        format!("unreachable {}", "(block (type $wide)) ".repeat(600)) + "unreachable",
+        format!("unreachable {}", "(call $wide) ".repeat(600)) + "unreachable",
+        format!("unreachable {}", "(call_indirect (type $wide)) ".repeat(600)) + "unreachable",
+        format!("(block (result {values}) unreachable {}) unreachable", "(br_if 0) ".repeat(1100)),
+    ] {
+        let declarations = format!(
+            "(table 1 funcref) (type $wide (func (param {values}) (result {values})))
+             (func $wide (type $wide) unreachable)"
+        );
+        let module = assemble_module(&declarations, &format!("return {body}"));
+        assert_error(validate_module(&module), "use fewer parameters and results");
+        // An earlier release may have stored it.
+        leasehold_module::instrument_module(&module).unwrap();
+    }
+    let returns = format!("(func (result {values}) unreachable {})", "return ".repeat(1100));
+    assert_error(validate_module(&assemble_module(&returns, "")), "use fewer parameters");
 }
 
 #[test]

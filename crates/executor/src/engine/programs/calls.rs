@@ -72,38 +72,32 @@ impl Turn<'_> {
 
         let slot = writer.delegation.machine.get_slots()[usize::from(position)].get_index();
         let cause = Cause::Input { slot, input };
-        let (result, cost) =
-            programs.run_call((index, writer.delegation), cause, self.counters, now);
+        let (share, start, number) = (state.share, programs.host.start_call(), submission.number);
+        let result = programs.run_call((index, writer.delegation), cause, self.counters, now);
+        let result = result.and_then(|()| {
+            let submission = programs.get_submission(number);
+            let Applied { entry, write_count } =
+                writer.apply_transaction(self.transition, position, &submission, now)?;
+            self.counters.applied_transactions += 1;
+            self.counters.applied_updates += write_count as u64;
+            self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
+            *work_bytes += self.channels.publish_update(writer.delegation, &entry);
+            Ok(entry.sequence)
+        });
+        let cost = programs.charge_call(share, start, now);
         let state = programs.matches[index].as_mut().expect("it was found above");
         state.bucket.charge_time(cost, MATCH_PERMILLE, now);
         if cost > SLOW_CALL {
             state.slow_until = now + SLOW_PERIOD;
-            programs.shares.table[state.share].slow_until = state.slow_until;
+            programs.shares.table[share].slow_until = state.slow_until;
         }
         *work_bytes += cost.as_nanos() as usize;
-        result?;
-
-        let number = submission.number;
-        let Applied { entry, write_count } = writer.apply_transaction(
-            self.transition,
-            position,
-            &programs.get_submission(number),
-            now,
-        )?;
-        self.counters.applied_transactions += 1;
-        self.counters.applied_updates += write_count as u64;
-        self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
-        *work_bytes += self.channels.publish_update(writer.delegation, &entry);
+        let sequence = result?;
         if let Some(value) = &programs.output.reply {
             self.channels
                 .send_message(address, &ExecutorResponse::Replied { channel: id, number, value });
         }
-        let applied = ExecutorResponse::Applied {
-            channel: id,
-            number,
-            sequence: entry.sequence,
-            run_length: 1,
-        };
+        let applied = ExecutorResponse::Applied { channel: id, number, sequence, run_length: 1 };
         self.channels.send_message(address, &applied);
         Ok(())
     }

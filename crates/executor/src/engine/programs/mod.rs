@@ -1,12 +1,11 @@
 //! Runs the programs of delegations, which are called *matches* here.
 //!
 //! A call or a tick only produces a transaction, which then takes the path of any other. So the
-//! log, checkpoints and standbys know nothing of programs but the number of the last tick. Random
-//! numbers need no state either: they derive from the name's origin and the sequence.
-//!
-//! This is the engine's only part that reads the clock, to charge owners for their programs' time.
+//! log, checkpoints and standbys know nothing of programs but the number of the last tick.
 
 mod calls;
+mod compilation;
+mod host;
 mod modules;
 mod shares;
 mod timers;
@@ -14,13 +13,13 @@ mod timers;
 use std::time::Duration;
 
 use leasehold_machine::Submission;
-use leasehold_os::read_clock;
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::{DelegationNumber, Ending, Error, Time};
-use leasehold_runtime::{Call, Cause, Output};
+use leasehold_runtime::{Call, Cause, MAX_FUEL, Output, derive_call_seed};
 
+pub use self::compilation::{Compilation, CompilationJob};
+pub(super) use self::host::ProgramHost;
 pub(super) use self::modules::ModuleKey;
-pub use self::modules::{Compilation, CompilationJob};
 use self::modules::{ModuleIndex, Modules};
 use self::shares::{Bucket, Shares};
 pub(super) use self::timers::TickContext;
@@ -30,10 +29,6 @@ use super::state::delegation::Delegation;
 use super::state::delegations::{DelegationIndex, Delegations};
 use super::state::schedule::Urgency;
 
-/// A call is charged its duration, but no more than these explain: the thread may be preempted.
-const MAX_FIXED_NANOS: u64 = 20_000;
-const MAX_NANOS_PER_FUEL: u64 = 10;
-
 /// While a tick is later than this, checkpoints get one slice per period: about a tenth of the core.
 const CHECKPOINT_SLICE_PERIOD: Duration = Duration::from_millis(4);
 
@@ -41,7 +36,7 @@ struct Match {
     number: DelegationNumber,
     module: ModuleIndex,
     share: usize,
-    seed: u64,
+    public_seed: Option<u64>,
     /// Limits its calls.
     bucket: Bucket,
     /// Until then, its calls are expected to be slow.
@@ -49,8 +44,8 @@ struct Match {
     timer: Option<Timer>,
 }
 
-#[derive(Default)]
 pub(super) struct Programs {
+    host: ProgramHost,
     pub modules: Modules,
     shares: Shares,
     /// By `DelegationIndex`.
@@ -61,6 +56,17 @@ pub(super) struct Programs {
 }
 
 impl Programs {
+    pub fn new(host: ProgramHost) -> Self {
+        Self {
+            host,
+            modules: Modules::default(),
+            shares: Shares::default(),
+            matches: Vec::new(),
+            output: Output::default(),
+            checkpoint_time: Time::ZERO,
+        }
+    }
+
     /// Does nothing for a delegation without a program. After a promotion, `last_tick_time` is when
     /// the last tick arrived from the primary.
     pub fn add_match(
@@ -79,7 +85,7 @@ impl Programs {
             number: assignment.number,
             module: self.modules.add_match((owner, program.hash)),
             share,
-            seed: program.hash.truncate() ^ assignment.origin.0.reverse_bits(),
+            public_seed: Some(program.hash.truncate() ^ assignment.origin.0.reverse_bits()),
             bucket: Bucket::default(),
             slow_until: Time::ZERO,
             timer,
@@ -124,31 +130,29 @@ impl Programs {
         self.modules.get_deadline().min(ticks_at)
     }
 
-    /// Runs the match's program, which leaves its transaction in `self.output`. Also returns the
-    /// time that the owner was charged.
+    /// Runs the match's program, which leaves its transaction in `self.output`.
     fn run_call(
         &mut self,
         (index, delegation): (DelegationIndex, &Delegation),
         cause: Cause<'_>,
         counters: &mut Counters,
         now: Time,
-    ) -> (Result<(), Error>, Duration) {
+    ) -> Result<(), Error> {
+        self.output.fuel = 0;
         let state = self.matches[index].as_ref().expect("the caller found the match");
         let Some(Ok(program)) = self.modules.get_program(state.module) else {
-            let error = Error::Unavailable("the executor is compiling the program".to_owned());
-            return (Err(error), Duration::ZERO);
+            return Err(Error::Unavailable("the executor is compiling the program".to_owned()));
         };
         let (machine, output) = (&delegation.machine, &mut self.output);
         let (sequence, keys, records) =
             (machine.get_sequence() + 1, machine.get_keys(), machine.get_records());
-        let start = read_clock();
-        let result = program
-            .run_call(&Call { cause, sequence, match_seed: state.seed, keys, records }, output);
-        let byte_count = (records.get_value_bytes() + output.operations.len()) as u64;
-        let max_nanos = MAX_FIXED_NANOS + MAX_NANOS_PER_FUEL * output.fuel + byte_count;
-        let cost = (read_clock() - start).min(Duration::from_nanos(max_nanos));
+        let random_seed = match state.public_seed {
+            Some(seed) => derive_call_seed(seed, sequence),
+            None => self.host.draw_seed(),
+        };
+        let call = Call { cause, sequence, random_seed, fuel_limit: MAX_FUEL, keys, records };
+        let result = program.run_call(&call, output);
         let share = &mut self.shares.table[state.share];
-        share.charge_time(cost, now);
         counters.program_calls += 1;
         counters.program_fuel += output.fuel;
         counters.program_traps += u64::from(matches!(result, Err(Error::ProgramTrapped(_))));
@@ -162,7 +166,14 @@ impl Programs {
                 false => counters.dropped_program_log_lines += 1,
             }
         }
-        (result, cost)
+        result
+    }
+
+    /// Charges `share` for the last call and for applying its transaction, and returns that time.
+    fn charge_call(&mut self, share: usize, start: Time, now: Time) -> Duration {
+        let cost = self.host.measure_call(start, self.output.fuel);
+        self.shares.table[share].charge_time(cost, now);
+        cost
     }
 
     /// Returns the transaction of the last call.

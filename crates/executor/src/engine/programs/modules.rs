@@ -8,9 +8,10 @@ use std::time::Duration;
 use leasehold_protocol::limits::MODULE_PART_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Error, Height, PrincipalId, ProgramHash, Query, Time};
-use leasehold_runtime::Program;
+use leasehold_runtime::{CompileError, Program};
 use slab::Slab;
 
+use super::compilation::{Compilation, CompilationGuard, CompilationJob};
 use crate::engine::ledger::voters::Voters;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,21 +22,9 @@ pub(super) type ModuleIndex = usize;
 /// Owners share no instance, even of the same module.
 pub(in crate::engine) type ModuleKey = (PrincipalId, ProgramHash);
 
-/// Work that must not run on the event loop.
-pub struct CompilationJob {
+struct Read {
     key: ModuleKey,
     module: Vec<u8>,
-}
-
-pub struct Compilation {
-    key: ModuleKey,
-    result: Result<Program, Error>,
-}
-
-impl CompilationJob {
-    pub fn run(self) -> Compilation {
-        Compilation { key: self.key, result: Program::compile(&self.module) }
-    }
 }
 
 struct Module {
@@ -43,6 +32,7 @@ struct Module {
     match_count: usize,
     /// `None` until it is compiled.
     program: Option<Result<Program, Error>>,
+    compilation: Option<CompilationGuard>,
 }
 
 #[derive(Default)]
@@ -52,19 +42,17 @@ pub(in crate::engine) struct Modules {
     /// The modules without a match, the least recently used first.
     idle: VecDeque<ModuleIndex>,
     /// Incomplete modules, which take turns. `request` is for the first.
-    reads: VecDeque<CompilationJob>,
+    reads: VecDeque<Read>,
     request: Option<RequestId>,
     request_at: Time,
     jobs: VecDeque<CompilationJob>,
-    /// Each owner has one compilation at a time, so a slow one delays no other owner's.
-    compiling_owners: Vec<PrincipalId>,
 }
 
 impl Modules {
     pub(super) fn add_match(&mut self, key: ModuleKey) -> ModuleIndex {
         let index = *self.indexes.entry(key).or_insert_with(|| {
-            self.reads.push_back(CompilationJob { key, module: Vec::new() });
-            self.table.insert(Module { key, match_count: 0, program: None })
+            self.reads.push_back(Read { key, module: Vec::new() });
+            self.table.insert(Module { key, match_count: 0, program: None, compilation: None })
         });
         self.table[index].match_count += 1;
         self.idle.retain(|&other| other != index);
@@ -95,7 +83,6 @@ impl Modules {
         self.indexes.remove(&key);
         self.request.take_if(|_| self.reads.front().is_some_and(|read| read.key == key));
         self.reads.retain(|read| read.key != key);
-        self.jobs.retain(|job| job.key != key);
     }
 
     #[inline]
@@ -131,8 +118,13 @@ impl Modules {
     pub fn handle_part(&mut self, id: RequestId, part: &[u8]) {
         let Some(mut read) = self.take_answered(id) else { return };
         read.module.extend_from_slice(part);
-        if part.len() == MODULE_PART_BYTES { &mut self.reads } else { &mut self.jobs }
-            .push_back(read);
+        if part.len() == MODULE_PART_BYTES {
+            self.reads.push_back(read);
+        } else {
+            let (job, guard) = CompilationJob::new(read.key, read.module);
+            self.table[self.indexes[&read.key]].compilation = Some(guard);
+            self.jobs.push_back(job);
+        }
         self.request_at = Time::ZERO;
     }
 
@@ -147,20 +139,26 @@ impl Modules {
         self.reads.push_back(read);
     }
 
-    fn take_answered(&mut self, id: RequestId) -> Option<CompilationJob> {
+    fn take_answered(&mut self, id: RequestId) -> Option<Read> {
         self.request.take_if(|awaited| *awaited == id).and_then(|_| self.reads.pop_front())
     }
 
     pub fn poll_job(&mut self) -> Option<CompilationJob> {
-        let position =
-            self.jobs.iter().position(|job| !self.compiling_owners.contains(&job.key.0))?;
-        self.jobs.remove(position).inspect(|job| self.compiling_owners.push(job.key.0))
+        std::iter::from_fn(|| self.jobs.pop_front()).find(|job| !job.is_cancelled())
     }
 
     pub fn finish_job(&mut self, Compilation { key, result }: Compilation) {
-        self.compiling_owners.retain(|&owner| owner != key.0);
-        if let Some(&index) = self.indexes.get(&key) {
-            self.table[index].program = Some(result);
+        let Some(&index) = self.indexes.get(&key) else { return };
+        if self.table[index].compilation.take().is_none() {
+            return;
+        }
+        match result {
+            Ok(program) => self.table[index].program = Some(Ok(program)),
+            Err(CompileError::Program(error)) => self.table[index].program = Some(Err(error)),
+            Err(error @ CompileError::Host(_)) => {
+                tracing::warn!(program = %key.1, %error, "cannot compile a program, and will retry");
+                self.reads.push_back(Read { key, module: Vec::new() });
+            }
         }
     }
 }

@@ -19,8 +19,8 @@ use crate::engine::state::delegations::{DelegationIndex, Delegations};
 
 /// The work of one call to `run_ticks`, for which clients wait.
 const SLICE: Duration = Duration::from_micros(200);
-/// What applying a tick counts toward a slice, and what writing it to each subscriber does.
-const APPLY_COST: Duration = Duration::from_micros(1);
+/// What a timer counts toward a slice besides its call, and what writing to each subscriber does.
+const TIMER_COST: Duration = Duration::from_nanos(250);
 const SUBSCRIBER_COST: Duration = Duration::from_micros(4);
 const COMPILATION_POLL_PERIOD: Duration = Duration::from_millis(20);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
@@ -59,7 +59,7 @@ impl Programs {
             && self.shares.table[share].get_deadline() <= context.now
             && let Some(Reverse((_, index, number))) = self.shares.table[share].timers.pop()
         {
-            work += APPLY_COST;
+            work += TIMER_COST;
             self.prefetch_next(share, context.delegations);
             if context.delegations.is_active(number, index)
                 && let Some(due) = self.run_timer(context, index, &mut work)
@@ -126,10 +126,12 @@ impl Programs {
 
         let elapsed_periods = u32::try_from(number - last_tick).unwrap_or(u32::MAX);
         let cause = Cause::Tick { number, elapsed_periods, period_ms };
-        let (result, cost) =
-            self.run_call((index, &context.delegations[index]), cause, context.counters, now);
-        *work += cost + SUBSCRIBER_COST * context.delegations[index].subscribers.len() as u32;
-        let result = result.and_then(|()| self.apply_tick(context, index, number));
+        let (share, start) = (state.share, self.host.start_call());
+        let result = self
+            .run_call((index, &context.delegations[index]), cause, context.counters, now)
+            .and_then(|()| self.apply_tick(context, index, number));
+        *work += self.charge_call(share, start, now)
+            + SUBSCRIBER_COST * context.delegations[index].subscribers.len() as u32;
         let timer = self.matches[index].as_mut()?.timer.as_mut()?;
         match result {
             // The program declined this tick, or the executor has no room for its growth yet.

@@ -1,0 +1,136 @@
+//! Both sides of a compilation in a child process, whose memory and time are limited.
+//!
+//! The child reads the module from its standard input. It writes the machine code to its standard
+//! output, or the module's fault to its standard error.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{ExitCode, Output, Stdio};
+use std::time::Duration;
+
+use leasehold_protocol::{Error, check_limit};
+use leasehold_runtime::{CompileError, CompiledModule, MemoryProtection, Program, generate_code};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::io::AsyncWriteExt;
+
+/// The hidden subcommand with which an executor starts its own binary. It calls [`run_compiler`].
+pub const COMPILER_COMMAND: &str = "compile-program";
+const BOUNDS_CHECKS_FLAG: &str = "--bounds-checks";
+
+const MAX_MEMORY_MEBIBYTES: u64 = 512;
+const MAX_CPU_SECONDS: u64 = 20;
+/// The executor keeps the code in its own memory.
+const MAX_CODE_BYTES: usize = 32 * 1024 * 1024;
+/// A child that lives this long within its CPU time is paused or starved.
+const TIMEOUT: Duration = Duration::from_secs(300);
+/// Cranelift recurses little, but a module chooses its input.
+const STACK_BYTES: usize = 16 * 1024 * 1024;
+/// The status of a panic too.
+const PROGRAM_FAULT_STATUS: u8 = 101;
+const CRASH_SIGNALS: [Signal; 4] = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL];
+
+/// Dropping the future kills the child.
+pub(super) async fn compile_in_child(module: &[u8]) -> Result<Program, CompileError> {
+    // Guard regions would leave the rest of the executor no address space.
+    let protection = match getrlimit(Resource::As).current {
+        Some(_) => MemoryProtection::BoundsChecks,
+        None => MemoryProtection::GuardRegions,
+    };
+    let output = tokio::time::timeout(TIMEOUT, run_child(module, protection)).await;
+    let output = output.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    let output =
+        output.map_err(|error| CompileError::Host(format!("cannot run the compiler: {error}")))?;
+    if !output.status.success() {
+        return Err(classify_failure(&output));
+    }
+    #[expect(unsafe_code, reason = "wasmtime cannot verify machine code")]
+    // SAFETY: The child is this binary, and succeeds only after it has written all of the code.
+    let compiled = unsafe { CompiledModule::load_code(&output.stdout, protection) }?;
+    Program::instantiate(&compiled)
+}
+
+async fn run_child(module: &[u8], protection: MemoryProtection) -> io::Result<Output> {
+    // On Linux, this is the running binary even after an upgrade has replaced its file.
+    let binary = match cfg!(target_os = "linux") {
+        true => "/proc/self/exe".into(),
+        false => std::env::current_exe()?,
+    };
+    let mut command = leasehold_os::create_node_command(binary);
+    command.arg0("leasehold").arg(COMPILER_COMMAND);
+    command.args((protection == MemoryProtection::BoundsChecks).then_some(BOUNDS_CHECKS_FLAG));
+    // The allocator would map 1 GiB before the limit on memory is set.
+    command.env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RUST_BACKTRACE", "0");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = tokio::process::Command::from(command).kill_on_drop(true).spawn()?;
+    child.stdin.take().expect("it is piped").write_all(module).await?;
+    child.wait_with_output().await
+}
+
+fn classify_failure(Output { status, stderr, .. }: &Output) -> CompileError {
+    const REMEDY: &str = "split its largest functions, and build it with --release";
+    let text = String::from_utf8_lossy(stderr).trim().replace(char::is_control, " ");
+    let is_signal = |signal: &Signal| status.signal() == Some(signal.as_raw());
+    let message = if is_signal(&Signal::XCPU) {
+        format!("compiling the module takes more than {MAX_CPU_SECONDS} s of CPU time: {REMEDY}")
+    } else if is_signal(&Signal::ABORT) && text.starts_with("memory allocation of") {
+        format!(
+            "compiling the module takes more than {MAX_MEMORY_MEBIBYTES} MiB of memory: {REMEDY}"
+        )
+    } else if CRASH_SIGNALS.iter().any(is_signal) {
+        format!("the module crashes the compiler ({status}): {text:.300}")
+    } else if status.code() == Some(PROGRAM_FAULT_STATUS.into()) {
+        format!("{text:.300}")
+    } else {
+        // For example, the kernel killed it because the host is out of memory.
+        return CompileError::Host(format!("the compiler ended with {status}: {text:.300}"));
+    };
+    CompileError::Program(Error::Invalid(message))
+}
+
+/// The main function of the child.
+pub fn run_compiler(has_bounds_checks: bool) -> ExitCode {
+    let protection = match has_bounds_checks {
+        true => MemoryProtection::BoundsChecks,
+        false => MemoryProtection::GuardRegions,
+    };
+    let (status, message) = match compile_standard_input(protection) {
+        Ok(Ok(())) => return ExitCode::SUCCESS,
+        Ok(Err(error)) => (PROGRAM_FAULT_STATUS.into(), error.to_string()),
+        Err(error) => (ExitCode::FAILURE, error.to_string()),
+    };
+    // The status suffices.
+    _ = io::stderr().write_all(message.as_bytes());
+    status
+}
+
+/// The outer error is the host's, and the inner one the module's.
+fn compile_standard_input(protection: MemoryProtection) -> io::Result<Result<(), Error>> {
+    leasehold_os::exit_with_parent()?;
+    limit_resources()?;
+    let mut module = Vec::new();
+    io::stdin().read_to_end(&mut module)?;
+    let compile = move || {
+        let code = generate_code(&module, protection)?;
+        check_limit("the size of the module's machine code in bytes", code.len(), MAX_CODE_BYTES)?;
+        Ok(code)
+    };
+    let result = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(compile)?.join();
+    match result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
+        Ok(code) => io::stdout().write_all(&code).and_then(|()| io::stdout().flush()).map(Ok),
+        Err(error) => Ok(Err(error)),
+    }
+}
+
+fn limit_resources() -> io::Result<()> {
+    let limits = [
+        (Resource::Data, MAX_MEMORY_MEBIBYTES << 20),
+        (Resource::Cpu, MAX_CPU_SECONDS),
+        (Resource::Core, 0),
+    ];
+    for (resource, limit) in limits {
+        setrlimit(resource, Rlimit { current: Some(limit), ..getrlimit(resource) })?;
+    }
+    // If the host runs out of memory, Linux then kills this process instead of an executor.
+    _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    Ok(())
+}

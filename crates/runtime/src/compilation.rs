@@ -1,0 +1,115 @@
+//! Compiles a module to machine code.
+
+use std::num::NonZeroUsize;
+use std::sync::LazyLock;
+
+use leasehold_module::{NOP_FUEL, instrument_module};
+use leasehold_protocol::Error;
+use wasmtime::{Config, Engine, Linker, Module, OperatorCost, WasmBacktraceDetails};
+
+use crate::imports::{HostState, create_linker};
+
+/// The native stack that a call may use.
+pub(crate) const MAX_STACK_BYTES: usize = 256 * 1024;
+/// The functions that the message of a trap names.
+const MAX_BACKTRACE_FRAMES: usize = 4;
+
+/// Why a module did not become a [`Program`](crate::Program).
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CompileError {
+    /// The module is at fault, so it would fail on any executor.
+    #[error(transparent)]
+    Program(#[from] Error),
+    /// This machine lacks a resource, so a later attempt or another executor may succeed.
+    #[error("this host cannot load the program: {0}")]
+    Host(String),
+}
+
+impl CompileError {
+    pub(crate) fn from_host_error(error: wasmtime::Error) -> Self {
+        Self::Host(format!("{error:#}"))
+    }
+}
+
+/// How compiled code is kept inside its memory. Both give the same results and use the same fuel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryProtection {
+    /// Is faster, but reserves 8 GiB of address space per program: see `journal/programs.md`.
+    GuardRegions,
+    /// Reserves 8.3 MiB per program.
+    BoundsChecks,
+}
+
+impl MemoryProtection {
+    pub(crate) fn get_linker(self) -> &'static Linker<HostState> {
+        use MemoryProtection::{BoundsChecks, GuardRegions};
+        static LINKERS: [LazyLock<Linker<HostState>>; 2] = [
+            LazyLock::new(|| GuardRegions.create_linker()),
+            LazyLock::new(|| BoundsChecks.create_linker()),
+        ];
+        &LINKERS[self as usize]
+    }
+
+    fn create_linker(self) -> Linker<HostState> {
+        let mut config = Config::new();
+        config.consume_fuel(true).max_wasm_stack(MAX_STACK_BYTES);
+        config.wasm_backtrace_max_frames(NonZeroUsize::new(MAX_BACKTRACE_FRAMES));
+        config.wasm_backtrace_details(WasmBacktraceDetails::Disable);
+        // An iteration of an empty loop takes as long as several other instructions.
+        config.operator_cost(OperatorCost {
+            Br: 4,
+            BrIf: 2,
+            BrTable: 8,
+            CallIndirect: 8,
+            Nop: NOP_FUEL,
+            ..OperatorCost::new()
+        });
+        // A memory is initialized once, so an image would only hold a file descriptor.
+        config.memory_init_cow(false).generate_address_map(false);
+        if self == Self::BoundsChecks {
+            config
+                .memory_reservation(0)
+                .memory_reservation_for_growth(0)
+                .memory_guard_size(1 << 16);
+        }
+        Engine::new(&config)
+            .and_then(|engine| create_linker(&engine))
+            .expect("the configuration is valid")
+    }
+}
+
+/// Returns the machine code of `module`. Its time and memory have no useful bound, so an executor
+/// calls this in a child process.
+pub fn generate_code(module: &[u8], protection: MemoryProtection) -> Result<Vec<u8>, Error> {
+    let code = protection.get_linker().engine().precompile_module(&instrument_module(module)?);
+    code.map_err(|error| Error::Invalid(format!("the module does not compile: {error:#}")))
+}
+
+/// Machine code without an instance. Clones share it.
+#[derive(Clone)]
+pub struct CompiledModule {
+    pub(crate) module: Module,
+    pub(crate) protection: MemoryProtection,
+}
+
+#[expect(unsafe_code, reason = "wasmtime cannot verify machine code")]
+impl CompiledModule {
+    /// Compiles in this process, which suits only a trusted module.
+    pub fn compile(module: &[u8], protection: MemoryProtection) -> Result<Self, CompileError> {
+        let code = generate_code(module, protection)?;
+        // SAFETY: `generate_code` has just returned it.
+        unsafe { Self::load_code(&code, protection) }
+    }
+
+    /// # Safety
+    ///
+    /// `code` must be a complete result of [`generate_code`].
+    pub unsafe fn load_code(
+        code: &[u8],
+        protection: MemoryProtection,
+    ) -> Result<Self, CompileError> {
+        // SAFETY: The caller's obligation.
+        let module = unsafe { Module::deserialize(protection.get_linker().engine(), code) };
+        Ok(Self { module: module.map_err(CompileError::from_host_error)?, protection })
+    }
+}
