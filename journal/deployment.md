@@ -66,8 +66,8 @@ the hash of its first state. Nodes do not compare that hash with each other, whi
 
 ## Stopping an executor host
 
-The unit first had `TimeoutStopSec=120`. A drain needs the ledger, so a stop during a longer outage ended in SIGKILL and a rollback. The
-executor's unit now has no timeout. The cost is that a hung executor blocks `systemctl stop` until an operator kills it.
+The unit first had `TimeoutStopSec=120`. A drain needs the ledger, so a stop during a longer outage ended in SIGKILL and a rollback. With
+no timeout, a drain that a bug kept from ending blocked `systemctl stop` for good. The executor's unit now waits 15 minutes.
 
 ## Upgrading from the first release
 

@@ -2,15 +2,13 @@
 
 use leasehold_protocol::wire::{CloseReason, LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
-    Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, LogEntry, NodeIndex, NodeRole,
-    Time, TransactionId,
+    Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
+    TransactionId,
 };
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
-use super::ledger::loader::Loaded;
 use super::standby::Standby;
-use super::state::delegations::DelegationIndex;
 use super::state::schedule::Urgency;
 use super::unreachable::sign_revoke;
 use super::{Engine, LedgerAction};
@@ -158,14 +156,7 @@ impl Engine {
     /// Returns the work in bytes.
     fn apply_event(&mut self, height: Height, event: LeaseEvent, now: Time) -> usize {
         match event {
-            LeaseEvent::Granted(notice) => {
-                let (number, group) = (notice.number, notice.group);
-                self.voters.loader.add_grant(height, notice);
-                // The standby may have reported its promotion before the feed does.
-                if group.is_some_and(|group| !self.standby.groups.expect_member(number, group)) {
-                    self.voters.loader.cancel_load(number);
-                }
-            }
+            LeaseEvent::Granted(notice) => self.start_load(height, notice),
             LeaseEvent::Committed { id, expiry_height, failures } => {
                 return self.confirm_commit(id, height, expiry_height, &failures);
             }
@@ -183,7 +174,7 @@ impl Engine {
                 }
             }
             LeaseEvent::KeysAdded { number, additions } => {
-                self.voters.loader.add_addition(height, number, additions);
+                self.start_addition(height, number, additions);
             }
             LeaseEvent::Revoked(number) => {
                 self.voters.loader.mark_revoked(number);
@@ -192,12 +183,9 @@ impl Engine {
                 }
             }
             LeaseEvent::Ended { number, end } => {
-                self.voters.loader.cancel_load(number);
-                self.standby.groups.finish_load(number);
-                if let Some(index) = self.delegations.find_index(number) {
-                    self.counters.reverted_delegations += u64::from(end.is_reverted);
-                    self.remove_delegation(index, &CloseReason::Ended(end));
-                }
+                let is_served = self.delegations.find_index(number).is_some();
+                self.counters.reverted_delegations += u64::from(is_served && end.is_reverted);
+                self.remove_delegation(number, &CloseReason::Ended(end));
             }
             LeaseEvent::Allowances(allowances) => {
                 self.programs.set_owner_count(allowances.len());
@@ -277,57 +265,13 @@ impl Engine {
         while work_bytes < SLICE_BYTES
             && let Some(loaded) = self.voters.loader.poll_loaded()
         {
-            work_bytes += EVENT_BYTES + self.apply_loaded(loaded, now);
+            work_bytes += EVENT_BYTES + self.finish_load(loaded, now);
         }
         self.voters.continue_transfers(now);
         match self.voters.loader.count_loads() {
             0 => self.channels.connections.retry_deferred_opens(),
             _ => self.channels.connections.retry_opens_periodically(now),
         }
-    }
-
-    /// Returns the work in bytes.
-    fn apply_loaded(&mut self, loaded: Loaded, now: Time) -> usize {
-        let Loaded { number, grant, is_revoked, additions } = loaded;
-        let mut work_bytes = grant.as_ref().map_or(0, |(grant, _)| grant.records.get_value_bytes());
-        if let Some((grant, terms)) = grant {
-            let index = match self.delegations.find_index(number) {
-                Some(promoted) => self.delegations.install_base(promoted, grant, now),
-                None => {
-                    let index = self.delegations.insert_grant(grant, terms);
-                    self.programs.add_match(index, &self.delegations[index], None);
-                    index
-                }
-            };
-            self.join_group(number, index, now);
-            if is_revoked {
-                self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
-            } else if terms.end_height <= self.feed.get_height() {
-                self.delegations.end_delegation(index, Ending::TimedOut, Urgency::Final);
-            }
-        }
-        let Some(index) = self.delegations.find_index(number) else { return work_bytes };
-        let buffer = &mut Vec::new();
-        for (number, addition) in &additions {
-            // A promoted standby may have it from the log.
-            if *number > self.delegations[index].machine.get_keys().get_addition_count()
-                && let Some(entry) = self.delegations.apply_addition(index, addition, buffer, now)
-            {
-                self.channels.replicate_entry(&self.delegations[index], LogEntry::Addition(entry));
-                work_bytes += entry.writes.len();
-                self.channels.publish_addition(&mut self.delegations, index, &entry);
-            }
-        }
-        work_bytes
-    }
-
-    pub(super) fn remove_delegation(&mut self, index: DelegationIndex, reason: &CloseReason) {
-        self.channels.close_delegation(&mut self.delegations, index, reason);
-        if let Some(membership) = self.delegations[index].membership {
-            self.standby.groups.remove_member(&mut self.channels, membership);
-        }
-        self.delegations.remove(index);
-        self.programs.remove_match(index);
     }
 
     /// Handles a commit's inclusion at `height`. Returns the work in bytes.
@@ -342,23 +286,20 @@ impl Engine {
         self.lease.confirm_renewal(&commit.renewal, height, expiry_height);
         self.voters.loader.confirm_intake_limit(commit.intake_limit);
         let work_bytes = commit.checkpoints.len() * CHECKPOINT_BYTES;
-        self.delegations.prefetch_committed(commit.checkpoints.iter().map(|sent| sent.index));
+        self.delegations
+            .prefetch_committed(commit.checkpoints.iter().map(|sent| sent.incarnation.index));
         for sent in commit.checkpoints {
-            if !self.delegations.is_active(sent.number, sent.index) {
-                continue;
-            }
+            let Some(index) = self.delegations.find_incarnation(sent.incarnation) else { continue };
             if let Some((number, error)) = failures.iter().find(|entry| entry.0 == sent.number) {
                 tracing::error!(%number, %error, "the ledger refused a checkpoint");
                 self.counters.failed_checkpoints += 1;
-                self.delegations.schedule.finish_checkpoint(sent.index, false);
+                self.delegations.schedule.finish_checkpoint(index, false);
             } else {
                 self.counters.committed_checkpoints += 1;
-                if let Some(entry) =
-                    self.delegations.commit_checkpoint(sent.index, sent.state, height)
-                {
-                    self.channels.replicate_entry(&self.delegations[sent.index], entry);
+                if let Some(entry) = self.delegations.commit_checkpoint(index, sent.state, height) {
+                    self.channels.replicate_entry(&self.delegations[index], entry);
                 }
-                self.channels.announce_watermark(&mut self.delegations, sent.index);
+                self.channels.announce_watermark(&mut self.delegations, index);
             }
         }
         work_bytes
@@ -372,7 +313,8 @@ impl Engine {
         self.counters.lost_leases += 1;
         self.counters.reverted_delegations += delegation_count as u64;
         for index in self.delegations.list_indexes() {
-            self.remove_delegation(index, &CloseReason::Error(Error::LeaseEnded(lease)));
+            let number = self.delegations[index].assignment.number;
+            self.remove_delegation(number, &CloseReason::Error(Error::LeaseEnded(lease)));
         }
         self.leave_groups(now);
         self.lease.abandon_lease();

@@ -2,12 +2,9 @@
 //! events about groups.
 
 use leasehold_protocol::wire::{CloseReason, RequestId};
-use leasehold_protocol::{
-    DelegationNumber, Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time,
-};
+use leasehold_protocol::{Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time};
 
 use super::standby::{Standby, StandbyContext};
-use super::state::delegations::DelegationIndex;
 use super::{ConnectionId, Engine, StreamAction, StreamId};
 
 impl Engine {
@@ -41,7 +38,10 @@ impl Engine {
     }
 
     /// Returns `None` without a lease.
-    fn borrow_standby(&mut self, now: Time) -> Option<(&mut Standby, StandbyContext<'_>)> {
+    pub(super) fn borrow_standby(
+        &mut self,
+        now: Time,
+    ) -> Option<(&mut Standby, StandbyContext<'_>)> {
         let context = StandbyContext {
             now,
             lease: self.lease.get_id()?,
@@ -129,19 +129,12 @@ impl Engine {
 
     /// Drops a group in which another executor was promoted, with all outputs that it holds.
     fn hand_over_group(&mut self, id: GroupId, now: Time) {
-        let (members, loading) = self.standby.groups.list_members(id);
+        let members = self.list_group_members(id);
         if !members.is_empty() {
             tracing::warn!(group = %id, member_count = members.len(), "the standby has taken over");
         }
-        loading.into_iter().for_each(|number| self.voters.loader.cancel_load(number));
-        self.checkpointer.forget_checkpoints(|number| {
-            let index = self.delegations.find_index(number);
-            let membership = index.and_then(|index| self.delegations[index].membership);
-            membership.is_some_and(|it| self.channels.gates[it.gate.into()].group == id)
-        });
-        for index in members {
-            let error = Error::StaleDelegation(self.delegations[index].assignment.number);
-            self.remove_delegation(index, &CloseReason::Error(error));
+        for number in members {
+            self.remove_delegation(number, &CloseReason::Error(Error::StaleDelegation(number)));
         }
         self.update_standby(now, |standby, context| standby.groups.remove_group(context, id, true));
     }
@@ -173,40 +166,9 @@ impl Engine {
             context.counters.promotions += 1;
         }
         standby.groups.insert_group(context.channels, info);
-        for member in members {
-            let number = member.notice.number;
-            context.voters.loader.add_grant(height, member.notice);
-            standby.groups.expect_member(number, info.id);
-            if member.is_revoked {
-                context.voters.loader.mark_revoked(number);
-            }
-            // The primary released nothing about a member that the stream lacks.
-            if let Some(state) = states.remove(&number) {
-                let last_tick_time = state.last_tick_time;
-                let index = context.delegations.insert_promoted(
-                    state,
-                    &member,
-                    (context.lease, height),
-                    now,
-                );
-                context.programs.add_match(index, &context.delegations[index], last_tick_time);
-                standby.groups.add_member(&mut context, info.id, index);
-            }
-        }
-    }
-
-    /// Adds a loaded delegation to its group, if it has one.
-    pub(super) fn join_group(
-        &mut self,
-        number: DelegationNumber,
-        index: DelegationIndex,
-        now: Time,
-    ) {
-        if let Some((standby, mut context)) = self.borrow_standby(now)
-            && let Some(group) = standby.groups.finish_load(number)
-            && context.delegations[index].membership.is_none()
-        {
-            standby.groups.add_member(&mut context, group, index);
+        let lease = context.lease;
+        for member in &members {
+            self.start_promoted((lease, height), member, states.remove(&member.notice.number), now);
         }
     }
 }

@@ -20,6 +20,7 @@ mod clients;
 mod events;
 mod failover;
 mod ledger;
+mod life_cycle;
 mod programs;
 mod requests;
 mod standby;
@@ -94,7 +95,8 @@ pub enum LedgerAction {
 /// [`Engine::take_stream_output`] for each connected stream.
 ///
 /// The engine only routes input to its parts, in one file per source: this one for clients,
-/// `events.rs` for the ledger, and `failover.rs` for other executors.
+/// `events.rs` for the ledger, and `failover.rs` for other executors. Only `life_cycle.rs` adds and
+/// removes delegations.
 pub struct Engine {
     config: EngineConfig,
     voters: Voters,

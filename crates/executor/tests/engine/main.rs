@@ -7,6 +7,7 @@ mod client;
 mod cluster;
 mod fixture;
 mod leases;
+mod life_cycle;
 mod models;
 mod programs;
 mod standby;

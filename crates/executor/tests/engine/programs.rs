@@ -9,20 +9,20 @@ use crate::client::*;
 use crate::cluster::Cluster;
 use crate::fixture::*;
 
-const PERIOD: Duration = Duration::from_millis(100);
+pub const PERIOD: Duration = Duration::from_millis(100);
 const INPUT_COUNT: usize = 2;
 
 fn assemble_counter() -> Vec<u8> {
     wat::parse_str(include_str!("../../../runtime/tests/counter.wat")).unwrap()
 }
 
-fn create_match(name: &str, module: &[u8], period: Option<Duration>) -> Delegate {
+pub fn create_match(name: &str, module: &[u8], period: Option<Duration>) -> Delegate {
     let tick_period_ms = period.map(|period| period.as_millis() as u32);
     let program = Some(ProgramTerms { hash: ProgramHash::compute(module), tick_period_ms });
     Delegate { program, ..create_delegate(name, 1) }
 }
 
-fn start_match(cluster: &mut Cluster, module: &[u8], request: Delegate) -> Assignment {
+pub fn start_match(cluster: &mut Cluster, module: &[u8], request: Delegate) -> Assignment {
     cluster.submit(Body::DeployProgram(module.to_vec().into()));
     let placement = Placement { executor: Some("executor-1".to_owned()), ..Placement::default() };
     let Effect::Delegated { assignment, .. } =

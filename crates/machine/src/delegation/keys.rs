@@ -49,6 +49,11 @@ impl DelegationMachine {
         self.get_releases().last().is_some_and(|release| release.sequence == self.sequence)
     }
 
+    /// Whether the ledger has yet to unlock a released key.
+    pub fn has_pending_releases(&self) -> bool {
+        !self.get_releases().is_empty()
+    }
+
     /// Returns how a checkpoint changes the keys of the committed one, which has `base_keys` at
     /// `base_sequence`, if it does. Also returns the sources of [`KeyChanges::compare_tables`].
     #[inline]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Commit, Credit, DelegationNumber, Ending, Height, LeaseId, SizeClass, Time, Transaction,
+    Body, Commit, Credit, Ending, Height, LeaseId, SizeClass, Time, Transaction,
 };
 
 use super::commits::{Commits, SentCheckpoint, SentCommit};
@@ -242,14 +242,6 @@ impl Checkpointer {
         context.voters.send_to_leader(LedgerRequest::Submit { id, transaction });
     }
 
-    /// Ignores the results of checkpoints of delegations that have left, and that may return.
-    pub fn forget_checkpoints(&mut self, has_left: impl Fn(DelegationNumber) -> bool) {
-        self.commits.forget_checkpoints(&has_left);
-        if let Some(plan) = &mut self.plan {
-            plan.packer.states.retain(|sent| !has_left(sent.number));
-        }
-    }
-
     /// Returns how long before its deadline the next plan should end.
     fn update_margin(&mut self) -> Duration {
         if self.commits.take_missed_deadline() {
@@ -359,7 +351,12 @@ impl Checkpointer {
             return work_bytes;
         }
         context.delegations.start_checkpoint(index, urgency, checkpoint.ending.as_ref());
-        plan.packer.push_checkpoint(checkpoint, size, SentCheckpoint { number, index, state });
+        let incarnation = context.delegations.get_incarnation(index);
+        plan.packer.push_checkpoint(
+            checkpoint,
+            size,
+            SentCheckpoint { number, incarnation, state },
+        );
         barrier.inspect(|&barrier| plan.packer.add_barrier(barrier));
         if plan.packer.is_full(&budget) {
             self.seal_commit(context, plan);

@@ -9,11 +9,11 @@ use crate::engine::clients::gate::{Barrier, Gates};
 use crate::engine::ledger::lease::Renewal;
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::committed::PendingState;
-use crate::engine::state::delegations::{DelegationIndex, Delegations};
+use crate::engine::state::delegations::{Delegations, Incarnation};
 
 pub(in crate::engine) struct SentCheckpoint {
     pub number: DelegationNumber,
-    pub index: DelegationIndex,
+    pub incarnation: Incarnation,
     pub state: PendingState,
 }
 
@@ -68,13 +68,6 @@ impl Commits {
         for waiting in self.transmissions.iter_mut().filter(|it| !it.commit.barriers.is_empty()) {
             waiting.commit.barriers.retain(|barrier| !barrier.is_passed(gates));
             waiting.send_request(voters, now);
-        }
-    }
-
-    /// Ignores the results of checkpoints of delegations that have left, and that may return.
-    pub fn forget_checkpoints(&mut self, has_left: impl Fn(DelegationNumber) -> bool) {
-        for Transmission { commit, .. } in &mut self.transmissions {
-            commit.checkpoints.retain(|sent| !has_left(sent.number));
         }
     }
 
@@ -144,8 +137,8 @@ impl Commits {
             expired_count += 1;
             delegations.schedule.record_commit_lag(commit.commit_lag_ms);
             let is_link_slow = voters.uplink.cancel_commit(request_id, now);
-            for SentCheckpoint { number, index, .. } in commit.checkpoints {
-                if delegations.is_active(number, index) {
+            for SentCheckpoint { number, incarnation, .. } in commit.checkpoints {
+                if let Some(index) = delegations.find_incarnation(incarnation) {
                     delegations.schedule.finish_checkpoint(index, false);
                     if is_link_slow {
                         self.upload.record_answer(number);

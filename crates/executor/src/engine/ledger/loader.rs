@@ -77,7 +77,7 @@ impl Load {
 pub(in crate::engine) struct Loaded {
     pub number: DelegationNumber,
     /// The terms, and whether it is revoked, reflect the feed's events since the grant.
-    pub grant: Option<(Grant, Terms)>,
+    pub grant: Option<(Grant, GrantNotice)>,
     pub is_revoked: bool,
     /// With their numbers, which ascend.
     pub additions: Vec<(u32, KeyAddition)>,
@@ -126,6 +126,11 @@ impl Loader {
         self.loads.contains_key(&number)
     }
 
+    /// Returns the notices of the grants that are being read.
+    pub fn iterate_grants(&self) -> impl Iterator<Item = &GrantNotice> {
+        self.loads.values().filter_map(|load| load.notice.as_ref())
+    }
+
     pub fn has_completed_loads(&self) -> bool {
         !self.completed.is_empty()
     }
@@ -141,8 +146,6 @@ impl Loader {
 
     pub fn add_grant(&mut self, height: Height, notice: GrantNotice) {
         let GrantNotice { number, byte_count, additions, .. } = notice;
-        // A delegation can return by a promotion while a load from its last term here remains.
-        self.remove_load(number);
         let key = QueueKey { is_unrevoked: true, height, byte_count, number };
         self.loads.insert(number, Load::new(key, Some(notice), additions, 0));
         self.queue.insert(key);
@@ -274,7 +277,7 @@ impl Loader {
                 Ok(()) if load.addition <= load.announced.count => _ = self.queue.insert(load.key),
                 Ok(()) => {
                     let Load { key, notice, grant, additions, .. } = self.remove_load(number)?;
-                    let grant = grant.zip(notice.map(|notice| notice.terms));
+                    let grant = grant.zip(notice);
                     return Some(Loaded {
                         number,
                         grant,
@@ -313,30 +316,5 @@ impl Loader {
         let is_limited = self.window.get_limiting_bytes_per_s().is_some();
         let min_bytes = if is_limited { MIN_INTAKE_BYTES } else { INITIAL_INTAKE_BYTES };
         (self.window.get_window_bytes() as u64 * INTAKE_WINDOWS).max(min_bytes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replaces_the_load_of_a_delegation_that_returns() {
-        let (mut loader, number) = (Loader::default(), DelegationNumber(1));
-        let additions = AdditionNotice { count: 1, byte_count: 100 };
-        let terms = Terms {
-            end_height: Height::MAX,
-            checkpoint_interval_ms: 1000,
-            weight: 1,
-            closed_slots: 0,
-            has_standby: true,
-            reassigns: false,
-            program: None,
-        };
-        loader.add_addition(Height(1), number, additions);
-        let notice = GrantNotice { number, terms, group: None, byte_count: 600, additions };
-        loader.add_grant(Height(9), notice);
-        loader.cancel_load(number);
-        assert_eq!(loader.poll_request(1, Time::ZERO), None);
     }
 }

@@ -26,13 +26,14 @@ pub(super) use self::timers::TickContext;
 use self::timers::Timer;
 use super::Counters;
 use super::state::delegation::Delegation;
-use super::state::delegations::{DelegationIndex, Delegations};
+use super::state::delegations::{DelegationIndex, Delegations, Incarnation};
 use super::state::schedule::Urgency;
 
 /// While a tick is later than this, checkpoints get one slice per period: about a tenth of the core.
 const CHECKPOINT_SLICE_PERIOD: Duration = Duration::from_millis(4);
 
 struct Match {
+    incarnation: Incarnation,
     number: DelegationNumber,
     module: ModuleIndex,
     share: usize,
@@ -71,17 +72,19 @@ impl Programs {
     /// the last tick arrived from the primary.
     pub fn add_match(
         &mut self,
-        index: DelegationIndex,
+        incarnation: Incarnation,
         delegation: &Delegation,
         last_tick_time: Option<Time>,
     ) {
-        let Delegation { assignment, owner, terms, .. } = *delegation;
+        let (Delegation { assignment, owner, terms, .. }, index) = (delegation, incarnation.index);
+        let owner = *owner;
         let Some(program) = terms.program else { return };
         let share = self.shares.find_or_insert(owner);
         self.shares.table[share].match_count += 1;
         self.matches.resize_with(self.matches.len().max(index + 1), || None);
         let timer = program.tick_period_ms.map(|period_ms| Timer::new(period_ms, last_tick_time));
         self.matches[index] = Some(Match {
+            incarnation,
             number: assignment.number,
             module: self.modules.add_match((owner, program.hash)),
             share,
@@ -91,11 +94,7 @@ impl Programs {
             timer,
         });
         // Also without a timer, this entry ends a match whose module does not compile.
-        self.shares.table[share].timers.push(std::cmp::Reverse((
-            Time::ZERO,
-            index,
-            assignment.number,
-        )));
+        self.shares.table[share].timers.push(std::cmp::Reverse((Time::ZERO, incarnation)));
     }
 
     pub fn remove_match(&mut self, index: DelegationIndex) {
@@ -104,8 +103,10 @@ impl Programs {
         let share = &mut self.shares.table[removed.share];
         share.match_count -= 1;
         if share.timers.len() > 2 * share.match_count {
-            share.timers.retain(|&std::cmp::Reverse((_, index, number))| {
-                self.matches[index].as_ref().is_some_and(|it| it.number == number)
+            share.timers.retain(|&std::cmp::Reverse((_, incarnation))| {
+                self.matches[incarnation.index]
+                    .as_ref()
+                    .is_some_and(|it| it.incarnation == incarnation)
             });
         }
     }

@@ -7,9 +7,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use leasehold_protocol::{DelegationNumber, Error, PrincipalId, Time};
+use leasehold_protocol::{Error, PrincipalId, Time};
 
-use crate::engine::state::delegations::DelegationIndex;
+use crate::engine::state::delegations::Incarnation;
 
 /// The rest of the core is for sockets, checkpoints, and delegations without a program.
 const PROGRAM_PERMILLE: u32 = 800;
@@ -46,7 +46,7 @@ impl Bucket {
 }
 
 /// An entry whose delegation has ended is dropped when it is due, or by `Programs::remove_match`.
-pub(super) type TimerEntry = Reverse<(Time, DelegationIndex, DelegationNumber)>;
+pub(super) type TimerEntry = Reverse<(Time, Incarnation)>;
 
 pub(super) struct Share {
     pub owner: PrincipalId,

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use leasehold_machine::{Applied, Transition, Writer};
+use leasehold_machine::{Applied, DelegationMachine, Transition, Writer};
 use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::{Error, LogEntry, Time};
 use leasehold_runtime::Cause;
@@ -15,7 +15,7 @@ use super::{Programs, abandon_match};
 use crate::engine::Counters;
 use crate::engine::clients::channels::Channels;
 use crate::engine::requests::lookahead::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
-use crate::engine::state::delegations::{DelegationIndex, Delegations};
+use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
 
 /// The work of one call to `run_ticks`, for which clients wait.
 const SLICE: Duration = Duration::from_micros(200);
@@ -57,14 +57,14 @@ impl Programs {
         let mut work = Duration::ZERO;
         while work < SLICE
             && self.shares.table[share].get_deadline() <= context.now
-            && let Some(Reverse((_, index, number))) = self.shares.table[share].timers.pop()
+            && let Some(Reverse((_, incarnation))) = self.shares.table[share].timers.pop()
         {
             work += TIMER_COST;
             self.prefetch_next(share, context.delegations);
-            if context.delegations.is_active(number, index)
+            if let Some(index) = context.delegations.find_incarnation(incarnation)
                 && let Some(due) = self.run_timer(context, index, &mut work)
             {
-                self.shares.table[share].timers.push(Reverse((due, index, number)));
+                self.shares.table[share].timers.push(Reverse((due, incarnation)));
             }
         }
         context.channels.close_slow_consumers(context.delegations);
@@ -73,7 +73,7 @@ impl Programs {
     /// Loads the records of the next match, and the rows of the two that can follow it.
     fn prefetch_next(&self, share: usize, delegations: &Delegations) {
         let entries = self.shares.table[share].timers.iter().take(3);
-        for (position, &Reverse((_, index, _))) in entries.enumerate() {
+        for (position, &Reverse((_, Incarnation { index, .. }))) in entries.enumerate() {
             match delegations.get(index) {
                 Some(delegation) if position == 0 => {
                     prefetch_records(delegation.machine.get_records(), MAX_CALL_PREFETCH_BYTES);
@@ -134,10 +134,8 @@ impl Programs {
             + SUBSCRIBER_COST * context.delegations[index].subscribers.len() as u32;
         let timer = self.matches[index].as_mut()?.timer.as_mut()?;
         match result {
-            // The program declined this tick, or the executor has no room for its growth yet.
-            Ok(()) | Err(Error::ProgramRejected(_) | Error::Overloaded { .. }) => {
-                timer.failure_count = 0
-            }
+            Ok(()) | Err(Error::ProgramRejected(_)) => timer.failure_count = 0,
+            Err(error) if !is_program_fault(&error, &context.delegations[index].machine) => {}
             Err(error) if timer.failure_count + 1 == MAX_FAILED_TICKS => {
                 abandon_match(context.delegations, index, &error);
             }
@@ -165,5 +163,18 @@ impl Programs {
         counters.applied_transactions += 1;
         counters.applied_updates += write_count as u64;
         Ok(())
+    }
+}
+
+/// Whether a tick would have failed with `error` on any executor, and at any load of the ledger.
+fn is_program_fault(error: &Error, machine: &DelegationMachine) -> bool {
+    match error {
+        // Released keys count toward the limits until the ledger has unlocked them.
+        Error::TooLarge { .. } => !machine.has_pending_releases(),
+        Error::ProgramTrapped(_)
+        | Error::Invalid(_)
+        | Error::Unauthorized(_)
+        | Error::OperationFailed { .. } => true,
+        _ => false,
     }
 }

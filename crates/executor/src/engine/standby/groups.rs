@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamStatus, decode_messages};
-use leasehold_protocol::{DelegationNumber, GroupChange, GroupId, GroupInfo, GroupReport};
-use rustc_hash::FxHashMap;
+use leasehold_protocol::{GroupChange, GroupId, GroupInfo, GroupReport};
 
 use super::StandbyContext;
 use super::candidates::Candidates;
@@ -28,8 +27,6 @@ pub enum StreamAction {
 #[derive(Default)]
 pub(in crate::engine) struct Groups {
     groups: BTreeMap<GroupId, Group>,
-    /// The group of each member that is being loaded.
-    loading: FxHashMap<DelegationNumber, GroupId>,
     candidates: Candidates,
     actions: VecDeque<StreamAction>,
     last_stream_id: StreamId,
@@ -86,10 +83,8 @@ impl Groups {
         self.update_group(info.id, |group| group.handle_change(context, info));
     }
 
-    /// Returns the group's members, and forgets and returns those that are being loaded.
-    pub fn list_members(&mut self, id: GroupId) -> (Vec<DelegationIndex>, Vec<DelegationNumber>) {
-        let loading = self.loading.extract_if(|_, group| *group == id).map(|(number, _)| number);
-        (self.groups.get(&id).map(Group::list_members).unwrap_or_default(), loading.collect())
+    pub fn list_members(&self, id: GroupId) -> Vec<DelegationIndex> {
+        self.groups.get(&id).map(Group::list_members).unwrap_or_default()
     }
 
     /// Removes a group without members. Its held outputs leave only if nobody was promoted in it.
@@ -110,17 +105,6 @@ impl Groups {
             self.actions.extend(group.get_stream().map(|(stream, _)| StreamAction::Close(stream)));
             context.channels.remove_gate(group.gate);
         }
-    }
-
-    /// Notes the group of a delegation whose load starts. Returns false if the group has left.
-    pub fn expect_member(&mut self, number: DelegationNumber, id: GroupId) -> bool {
-        self.loading.extend(self.contains(id).then_some((number, id)));
-        self.contains(id)
-    }
-
-    /// Returns the group that `expect_member` noted.
-    pub fn finish_load(&mut self, number: DelegationNumber) -> Option<GroupId> {
-        self.loading.remove(&number)
     }
 
     pub fn add_member(

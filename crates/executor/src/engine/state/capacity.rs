@@ -34,12 +34,15 @@ pub(in crate::engine) struct Capacity {
     max_bytes: u64,
     /// May exceed `max_bytes`: a grant is never refused.
     used_bytes: u64,
+    /// What the promoted delegations occupied as replicas. It extends `max_bytes`, so that a
+    /// failover leaves the executor as much room for growth as it had.
+    pub promoted_bytes: u64,
     owners: FxHashMap<PrincipalId, OwnerGrowth>,
 }
 
 impl Capacity {
     pub fn new(max_bytes: u64) -> Self {
-        Self { max_bytes, used_bytes: 0, owners: FxHashMap::default() }
+        Self { max_bytes, used_bytes: 0, promoted_bytes: 0, owners: FxHashMap::default() }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -68,9 +71,11 @@ impl Capacity {
             Err(Error::QuotaExceeded { subject: subject.to_owned(), size, limit })
         };
         let used_bytes = self.used_bytes + (new_bytes - usage.applied_bytes) as u64;
-        if used_bytes > self.max_bytes && new_bytes > granted_bytes + RESERVED_GROWTH_BYTES {
+        // Replicas have a limit of `max_bytes` too.
+        let max_bytes = self.max_bytes.saturating_add(self.promoted_bytes.min(self.max_bytes));
+        if used_bytes > max_bytes && new_bytes > granted_bytes + RESERVED_GROWTH_BYTES {
             let subject = "all records on the executor";
-            return create_error(subject, used_bytes, self.max_bytes);
+            return create_error(subject, used_bytes, max_bytes);
         }
         let grown = Usage { applied_bytes: new_bytes, ..usage };
         let added_bytes = grown.get_uncommitted_growth() - usage.get_uncommitted_growth();

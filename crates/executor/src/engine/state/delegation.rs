@@ -54,7 +54,11 @@ pub(in crate::engine) struct Delegation {
     pub assignment: Assignment,
     pub owner: PrincipalId,
     pub terms: Terms,
+    /// Its size when it started here.
     pub granted_bytes: u32,
+    /// It started from this executor's replica.
+    pub is_promoted: bool,
+    pub(super) serial: u64,
     /// The last contact on a writer's channel that has since closed.
     pub former_writer_contact: Time,
 }
@@ -74,6 +78,8 @@ impl Delegation {
             owner,
             terms,
             granted_bytes: value_bytes,
+            is_promoted: false,
+            serial: 0,
             former_writer_contact: Time::ZERO,
         }
     }

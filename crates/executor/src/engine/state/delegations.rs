@@ -25,9 +25,17 @@ const MAX_INHERITED_AGE_BLOCKS: u64 = 10;
 /// A delegation's position in the engine's tables. Reused after the delegation ends.
 pub(in crate::engine) type DelegationIndex = usize;
 
+/// One stay of a delegation in the table. Whatever can outlast that stay refers to it by this.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::engine) struct Incarnation {
+    pub index: DelegationIndex,
+    serial: u64,
+}
+
 pub(in crate::engine) struct Delegations {
     table: Slab<Delegation>,
     indexes: FxHashMap<DelegationNumber, DelegationIndex>,
+    last_serial: u64,
     /// The delegations that have not reached their `end_height`.
     end_heights: BTreeSet<(Height, DelegationIndex)>,
     pub schedule: Schedule,
@@ -43,6 +51,7 @@ impl Delegations {
         Self {
             table: Slab::new(),
             indexes: FxHashMap::default(),
+            last_serial: 0,
             end_heights: BTreeSet::new(),
             schedule: Schedule::default(),
             capacity: Capacity::new(capacity_bytes),
@@ -77,9 +86,17 @@ impl Delegations {
         self.table.iter().map(|(index, _)| index).collect()
     }
 
-    /// A revert can end a delegation while its checkpoint is in flight, and free its index.
-    pub fn is_active(&self, number: DelegationNumber, index: DelegationIndex) -> bool {
-        self.get(index).is_some_and(|delegation| delegation.machine.get_number() == number)
+    pub fn get_incarnation(&self, index: DelegationIndex) -> Incarnation {
+        Incarnation { index, serial: self.table[index].serial }
+    }
+
+    /// Returns `None` if the delegation has been removed since, even if it has returned.
+    #[inline]
+    pub fn find_incarnation(
+        &self,
+        Incarnation { index, serial }: Incarnation,
+    ) -> Option<DelegationIndex> {
+        self.get(index).is_some_and(|delegation| delegation.serial == serial).then_some(index)
     }
 
     pub fn insert_grant(&mut self, grant: Grant, terms: Terms) -> DelegationIndex {
@@ -110,8 +127,10 @@ impl Delegations {
         // The writers need time to arrive before a report of an unreachable executor counts.
         let index = self.insert(Delegation {
             former_writer_contact: now,
+            is_promoted: true,
             ..Delegation::new(state, committed, terms)
         });
+        self.capacity.promoted_bytes += u64::from(self.table[index].granted_bytes);
         self.schedule.set_awaiting_base(index, true);
         if is_changed {
             // The uncommitted transactions are at most as old as the last checkpoint.
@@ -151,7 +170,8 @@ impl Delegations {
     }
 
     fn insert(&mut self, delegation: Delegation) -> DelegationIndex {
-        let index = self.table.insert(delegation);
+        self.last_serial += 1;
+        let index = self.table.insert(Delegation { serial: self.last_serial, ..delegation });
         let delegation = &self.table[index];
         self.indexes.insert(delegation.assignment.number, index);
         self.end_heights.insert((delegation.terms.end_height, index));
@@ -163,12 +183,16 @@ impl Delegations {
     }
 
     /// The delegation's channels must be closed.
-    pub fn remove(&mut self, index: DelegationIndex) {
+    pub fn remove(&mut self, index: DelegationIndex) -> Delegation {
         let delegation = self.table.remove(index);
         self.indexes.remove(&delegation.assignment.number);
         self.end_heights.remove(&(delegation.terms.end_height, index));
         self.capacity.update_usage(delegation.owner, delegation.get_usage(), Usage::default());
+        if delegation.is_promoted {
+            self.capacity.promoted_bytes -= u64::from(delegation.granted_bytes);
+        }
         self.schedule.remove(index);
+        delegation
     }
 
     pub fn set_terms(&mut self, index: DelegationIndex, terms: Terms) {

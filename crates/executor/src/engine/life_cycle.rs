@@ -1,0 +1,140 @@
+//! The life cycle of a delegation on its executor.
+//!
+//! | State | Starts with | Held by |
+//! |---|---|---|
+//! | Loading | [`Engine::start_load`] | The loader, whose notice names its group |
+//! | Served | [`Engine::serve_delegation`] | The table, and the loader while it reads an addition or a promoted base |
+//! | Gone | [`Engine::remove_delegation`] | Nothing |
+//!
+//! A delegation can return, so its number and its index do not identify one stay. Timers and
+//! checkpoints in flight therefore name an `Incarnation`, which its removal invalidates.
+
+use leasehold_protocol::wire::CloseReason;
+use leasehold_protocol::{
+    AdditionNotice, DelegationNumber, Ending, GrantNotice, GroupId, Height, LeaseId, LogEntry,
+    PromotedMember, Time,
+};
+
+use super::Engine;
+use super::ledger::loader::Loaded;
+use super::state::delegation::MemberState;
+use super::state::delegations::DelegationIndex;
+use super::state::schedule::Urgency;
+
+// A standby can report its promotion before the feed does. The feed's events in between concern a
+// group or a delegation that has left, and must start nothing.
+impl Engine {
+    pub(super) fn start_load(&mut self, height: Height, notice: GrantNotice) {
+        if notice.group.is_none_or(|group| self.standby.groups.contains(group)) {
+            self.voters.loader.add_grant(height, notice);
+        }
+    }
+
+    pub(super) fn start_addition(
+        &mut self,
+        height: Height,
+        number: DelegationNumber,
+        additions: AdditionNotice,
+    ) {
+        if self.delegations.find_index(number).is_some() || self.voters.loader.is_loading(number) {
+            self.voters.loader.add_addition(height, number, additions);
+        }
+    }
+
+    /// Continues a delegation of a group in which the block at `height` promoted `lease`. It is
+    /// served at once from its replica, and the load supplies only the base of its checkpoints.
+    /// Without a `replica`, the primary has released nothing about it.
+    pub(super) fn start_promoted(
+        &mut self,
+        (lease, height): (LeaseId, Height),
+        member: &PromotedMember,
+        replica: Option<MemberState>,
+        now: Time,
+    ) {
+        self.start_load(height, member.notice);
+        if member.is_revoked {
+            self.voters.loader.mark_revoked(member.notice.number);
+        }
+        if let Some(state) = replica {
+            let last_tick_time = state.last_tick_time;
+            let index = self.delegations.insert_promoted(state, member, (lease, height), now);
+            self.serve_delegation(index, member.notice.group, last_tick_time, now);
+        }
+    }
+
+    /// Returns the work in bytes.
+    pub(super) fn finish_load(&mut self, loaded: Loaded, now: Time) -> usize {
+        let Loaded { number, grant, is_revoked, additions } = loaded;
+        let mut work_bytes = grant.as_ref().map_or(0, |(grant, _)| grant.records.get_value_bytes());
+        if let Some((grant, GrantNotice { terms, group, .. })) = grant {
+            let index = match self.delegations.find_index(number) {
+                Some(promoted) => self.delegations.install_base(promoted, grant, now),
+                None => {
+                    let index = self.delegations.insert_grant(grant, terms);
+                    self.serve_delegation(index, group, None, now);
+                    index
+                }
+            };
+            if is_revoked {
+                self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
+            } else if terms.end_height <= self.feed.get_height() {
+                self.delegations.end_delegation(index, Ending::TimedOut, Urgency::Final);
+            }
+        }
+        let Some(index) = self.delegations.find_index(number) else { return work_bytes };
+        let buffer = &mut Vec::new();
+        for (number, addition) in &additions {
+            // A promoted standby may have it from the log.
+            if *number > self.delegations[index].machine.get_keys().get_addition_count()
+                && let Some(entry) = self.delegations.apply_addition(index, addition, buffer, now)
+            {
+                self.channels.replicate_entry(&self.delegations[index], LogEntry::Addition(entry));
+                work_bytes += entry.writes.len();
+                self.channels.publish_addition(&mut self.delegations, index, &entry);
+            }
+        }
+        work_bytes
+    }
+
+    /// Starts the program of a new row of the table, and its replication.
+    fn serve_delegation(
+        &mut self,
+        index: DelegationIndex,
+        group: Option<GroupId>,
+        last_tick_time: Option<Time>,
+        now: Time,
+    ) {
+        self.programs.add_match(
+            self.delegations.get_incarnation(index),
+            &self.delegations[index],
+            last_tick_time,
+        );
+        if let Some((group, (standby, mut context))) = group.zip(self.borrow_standby(now)) {
+            standby.groups.add_member(&mut context, group, index);
+        }
+    }
+
+    /// The only way in which a delegation leaves, in whichever state it is.
+    pub(super) fn remove_delegation(&mut self, number: DelegationNumber, reason: &CloseReason) {
+        self.voters.loader.cancel_load(number);
+        let Some(index) = self.delegations.find_index(number) else { return };
+        self.channels.close_delegation(&mut self.delegations, index, reason);
+        if let Some(membership) = self.delegations.remove(index).membership {
+            self.standby.groups.remove_member(&mut self.channels, membership);
+        }
+        self.programs.remove_match(index);
+        self.checkpointer.commits.upload.record_answer(number);
+    }
+
+    /// Returns the delegations of a group, served or loading.
+    pub(super) fn list_group_members(&self, group: GroupId) -> Vec<DelegationNumber> {
+        let served = self.standby.groups.list_members(group).into_iter();
+        let mut numbers: Vec<_> =
+            served.map(|index| self.delegations[index].assignment.number).collect();
+        let loading = self.voters.loader.iterate_grants().filter(|it| it.group == Some(group));
+        let is_unserved =
+            |number: &DelegationNumber| self.delegations.find_index(*number).is_none();
+        numbers.extend(loading.map(|notice| notice.number).filter(is_unserved));
+        numbers
+    }
+}
