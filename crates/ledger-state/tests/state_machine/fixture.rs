@@ -86,6 +86,10 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
     }
 }
 
+pub fn create_program_terms(hash: ProgramHash) -> ProgramTerms {
+    ProgramTerms { hash, tick_period_ms: None }
+}
+
 pub fn create_resume(numbers: &[DelegationNumber]) -> Body {
     Body::Resume { delegations: numbers.to_vec(), placement: Placement::default() }
 }

@@ -97,7 +97,7 @@ impl Match {
     }
 }
 
-fn create_addition(number: DelegationNumber, keys: &[impl AsRef<str>]) -> AddKeys {
+pub fn create_addition(number: DelegationNumber, keys: &[impl AsRef<str>]) -> AddKeys {
     let (keys, unlocked_keys) = (KeyList::new(keys).unwrap(), KeyList::default());
     AddKeys {
         delegation: number,

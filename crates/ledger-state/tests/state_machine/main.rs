@@ -3,6 +3,7 @@
 mod administrator;
 mod blocks;
 mod credits;
+mod determinism;
 mod fixture;
 mod groups;
 mod history;
@@ -17,6 +18,7 @@ mod programs;
 mod queries;
 mod quotas;
 mod random_history;
+mod random_requests;
 mod reassignment;
 mod sharing;
 mod snapshots;

@@ -1,4 +1,4 @@
-//! Replays the blocks of release a4b9bbc, and compares with the snapshots that it wrote.
+//! Replays the blocks of each release, and compares with the snapshots that its followers wrote.
 
 use std::io::Read;
 
@@ -8,30 +8,31 @@ use leasehold_ledger_state::State;
 use crate::fixture::*;
 use crate::snapshots::write_snapshot;
 
+/// `scripts/record-replay-fixture` records them.
+const A4B9BBC: &[u8] = include_bytes!("../fixtures/a4b9bbc.replay.gz");
+const A5ADE5C: &[u8] = include_bytes!("../fixtures/a5ade5c.replay.gz");
+
 /// A number of empty blocks, one more block, and sometimes the resulting snapshot.
 type Step = (u64, Bytes, Option<Bytes>);
 
-fn load_steps() -> Vec<Step> {
-    let (file, mut encoding) = (include_bytes!("../fixtures/a4b9bbc.replay.gz"), Vec::new());
-    flate2::read::GzDecoder::new(&file[..]).read_to_end(&mut encoding).unwrap();
+fn load_steps(file: &[u8]) -> Vec<Step> {
+    let mut encoding = Vec::new();
+    flate2::read::GzDecoder::new(file).read_to_end(&mut encoding).unwrap();
     wire::decode_value(&encoding).unwrap()
-}
-
-fn create_empty_block(state: &State) -> Block {
-    let (version, height) = (BlockVersion::Two, state.get_height() + 1);
-    Block { version, height, sealed_unix_ms: 0, transactions: Vec::new() }
 }
 
 /// A failure means that a layout changed without its migration, or that a new rule or new state
 /// applies to old blocks: see `State::uses_rules_of`.
-#[test]
-fn replaying_old_blocks_gives_each_migrated_snapshot() {
+fn replay_and_compare(file: &[u8]) {
     let mut state = Ledger::new().state;
-    for (empty_block_count, block, snapshot) in load_steps() {
+    for (empty_block_count, block, snapshot) in load_steps(file) {
+        let block = Block::decode(&block).unwrap();
+        let mut empty_block = Block { transactions: Vec::new(), ..block.clone() };
         for _ in 0..empty_block_count {
-            state = state.apply_block(&create_empty_block(&state)).unwrap().0;
+            empty_block.height = state.get_height() + 1;
+            state = state.apply_block(&empty_block).unwrap().0;
         }
-        state = state.apply_block(&Block::decode(&block).unwrap()).unwrap().0;
+        state = state.apply_block(&block).unwrap().0;
         let Some(snapshot) = snapshot else { continue };
         let migrated = State::read_snapshot(&snapshot[..]).unwrap();
         assert_eq!(describe_state(&state), describe_state(&migrated));
@@ -41,10 +42,22 @@ fn replaying_old_blocks_gives_each_migrated_snapshot() {
     }
 }
 
+#[test]
+fn replaying_the_blocks_of_a4b9bbc_gives_each_migrated_snapshot() {
+    replay_and_compare(A4B9BBC);
+}
+
+#[test]
+fn replaying_the_blocks_of_a5ade5c_gives_each_migrated_snapshot() {
+    replay_and_compare(A5ADE5C);
+}
+
 /// Makes the common differences readable.
 fn describe_state(state: &State) -> Vec<Answer> {
     let queries = [
         Query::Leases(None),
+        Query::Groups,
+        Query::Quotas,
         Query::ListDelegations { owner: OWNER_ID, after: None, limit: 999 },
         Query::ListDelegations { owner: OTHER_OWNER_ID, after: None, limit: 999 },
     ];
@@ -53,7 +66,7 @@ fn describe_state(state: &State) -> Vec<Answer> {
 
 #[test]
 fn migrated_state_ends_its_delegations_under_the_current_rules() {
-    for snapshot in load_steps().into_iter().filter_map(|(_, _, snapshot)| snapshot) {
+    for snapshot in load_steps(A4B9BBC).into_iter().filter_map(|(_, _, snapshot)| snapshot) {
         let mut ledger = Ledger::from_state(State::read_snapshot(&snapshot[..]).unwrap());
         let query = Query::ListRecords { prefix: String::new(), after: None, limit: 999 };
         let list_values = |ledger: &Ledger| match ledger.answer_query(query.clone()) {
@@ -69,15 +82,30 @@ fn migrated_state_ends_its_delegations_under_the_current_rules() {
 }
 
 #[test]
+fn every_migrated_delegation_of_a5ade5c_gets_its_outcome() {
+    for snapshot in load_steps(A5ADE5C).into_iter().filter_map(|(_, _, snapshot)| snapshot) {
+        let mut ledger = Ledger::from_state(State::read_snapshot(&snapshot[..]).unwrap());
+        ledger.advance_blocks(3 * TTL);
+        ledger.skip_blocks(RESUMABLE_BLOCKS + 100);
+        assert_usage(&ledger.state);
+        for owner in [OWNER_ID, OTHER_OWNER_ID] {
+            let page = ledger.answer_query(Query::ListDelegations { owner, after: None, limit: 9 });
+            assert_eq!(page, Answer::DelegationPage { delegations: Vec::new(), has_more: false });
+        }
+    }
+}
+
+#[test]
 fn old_formats_are_refused_once_the_chain_has_a_current_block() {
-    let (_, block, _) = load_steps().swap_remove(1);
-    let transaction = Block::decode(&block).unwrap().transactions.remove(0);
-    assert_matches!(
-        SignedTransaction::decode(transaction),
-        Err(Error::Malformed(message)) if message.contains("format version 1")
-    );
-    let mut ledger = Ledger::new();
-    ledger.advance_blocks(1);
-    let error = ledger.state.apply_block(&create_empty_block(&ledger.state)).err().unwrap();
-    assert!(error.to_string().contains("follows one of version 4"), "{error}");
+    for (file, version) in [(A4B9BBC, 1), (A5ADE5C, 2)] {
+        let mut block = Block::decode(&load_steps(file)[1].1).unwrap();
+        assert_matches!(
+            SignedTransaction::decode(block.transactions.remove(0)),
+            Err(Error::Malformed(message)) if message.contains(&format!("format version {version}"))
+        );
+        let mut ledger = Ledger::new();
+        ledger.advance_blocks(1);
+        let error = ledger.state.apply_block(&block).err().unwrap();
+        assert!(error.to_string().contains("follows one of version 4"), "{error}");
+    }
 }

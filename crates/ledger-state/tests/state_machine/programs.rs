@@ -13,7 +13,7 @@ fn a_program_survives_a_snapshot_and_is_only_its_owners_until_no_match_needs_it(
     let (mut ledger, hash) = (Ledger::new(), ProgramHash::compute(MODULE));
     let lease = ledger.register_lease("executor");
     ledger.submit(OWNER, Body::DeployProgram(Bytes::from_static(MODULE))).unwrap();
-    let program = Some(ProgramTerms { hash, tick_period_ms: None });
+    let program = Some(create_program_terms(hash));
     let number = ledger
         .submit_delegate(Delegate { program, ..create_delegate("m", &["a"]) })
         .unwrap()

@@ -69,6 +69,20 @@ fn invalid_genesis_is_refused() {
     assert!(describe(&with_principals(&[0, 0]), Some(&file)).contains("listed twice"));
 }
 
+/// Data directories have recorded these hashes, which release a5ade5c computed.
+#[test]
+fn genesis_keeps_the_hash_of_the_oldest_release_that_has_its_parameters() {
+    let (mut genesis, file) = create_import(&[("key".to_owned(), b"value".to_vec())]);
+    for (max_state_bytes, expected) in [
+        (16 << 30, "82a1b537696aa37968b96f594868b07b"),
+        (1 << 30, "9a404567c9f15c62068d3acebb3b4b48"),
+    ] {
+        genesis.parameters.max_state_bytes = max_state_bytes;
+        let state = State::from_genesis(&genesis, Some(&mut &file[..])).unwrap();
+        assert_eq!(state.get_recorded_hash().to_string(), expected);
+    }
+}
+
 #[test]
 fn every_truncation_and_changed_byte_of_a_snapshot_is_detected() {
     let snapshot = write_snapshot(&Ledger::with_delegation().0.state);
