@@ -37,6 +37,8 @@ pub struct Cluster {
     pub has_tight_quotas: bool,
     /// The probability that a client sends an invalid request in one step.
     pub refusal_probability: f64,
+    /// The probability that a new match has a program, once its owner has deployed one.
+    pub program_probability: f64,
     executor_settings: Vec<ExecutorSettings>,
 }
 
@@ -82,6 +84,7 @@ impl Cluster {
             },
             has_tight_quotas: rng.random_ratio(1, 3),
             refusal_probability: draw_element(rng, &[0.0, 0.005, 0.02, 0.06]),
+            program_probability: draw_element(rng, &[0.0, 0.3, 0.3, 0.8]),
             executor_settings,
         }
     }

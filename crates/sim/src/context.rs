@@ -7,13 +7,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_consensus::Message;
-use leasehold_protocol::{Checkpoint, DelegationNumber, LeaseId, Time};
+use leasehold_protocol::{Checkpoint, DelegationNumber, Height, LeaseId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::bandwidth::LinkId;
 use crate::checker::Checker;
-use crate::cluster::{Cluster, LEDGER_NODES, ProcessIndex};
+use crate::cluster::{Cluster, EXECUTORS, LEDGER_NODES, ProcessIndex};
 use crate::genesis::create_genesis_state;
 use crate::ledger_node::NodeTask;
 use crate::network::{ConnectionId, Network, Side};
@@ -61,7 +61,11 @@ pub struct Context {
     pub counters: Counters,
     /// The range of one sync or snapshot write on each ledger node, in microseconds.
     pub disk_latencies: [Range<u64>; LEDGER_NODES.end],
+    /// The number of faults that make each executor's compilations fail.
+    pub memory_fault_counts: [u32; EXECUTORS.end],
     pub phase: Phase,
+    /// The height at which the faults stopped.
+    pub recovery_height: Height,
     /// The ledger nodes that have answered a default read that began after the faults.
     pub serving_nodes: BTreeSet<ProcessIndex>,
     /// Every match that a client has requested, so that others can join it.
@@ -94,7 +98,9 @@ impl Context {
             cluster,
             counters: Counters::new(),
             disk_latencies: std::array::from_fn(|_| NORMAL_DISK_LATENCY),
+            memory_fault_counts: [0; EXECUTORS.end],
             phase: Phase::Faults,
+            recovery_height: Height::ZERO,
             serving_nodes: BTreeSet::new(),
             matches: Vec::new(),
             sent_checkpoints: BTreeMap::new(),
@@ -133,6 +139,12 @@ impl Context {
 
     pub fn draw_duration(&mut self, microseconds: Range<u64>) -> Duration {
         Duration::from_micros(self.rng.random_range(microseconds))
+    }
+
+    /// Returns a number that no other call returns.
+    pub fn allocate_id(&mut self) -> u64 {
+        self.event_count += 1;
+        self.event_count
     }
 
     pub fn increment_counter(&mut self, name: &'static str) {

@@ -4,17 +4,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_executor::engine::{
-    self, Engine, EngineConfig, LedgerAction, StreamAction, StreamId,
+    self, CompilationJob, Engine, EngineConfig, LedgerAction, StreamAction, StreamId,
 };
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{Body, NodeIndex, SignedTransaction, Time};
+use leasehold_protocol::wire::{
+    ExecutorRequest, ExecutorResponse, LedgerRequest, LedgerResponse, RequestId, StreamStatus,
+    decode_messages,
+};
+use leasehold_protocol::{Body, GroupEpoch, GroupId, NodeIndex, SignedTransaction, Time};
+use leasehold_runtime::CompileError;
 use rand::Rng;
 
 use crate::cluster::{ProcessIndex, get_executor_name, parse_address};
 use crate::context::{Context, Phase};
 use crate::genesis::{CHAIN_ID, get_key};
 use crate::network::{ConnectionId, Payload, Side};
+use crate::program::instantiate_program;
 
 pub struct ExecutorNode {
     process: ProcessIndex,
@@ -23,6 +28,10 @@ pub struct ExecutorNode {
     clients: BTreeMap<ConnectionId, engine::ConnectionId>,
     /// The connections to standbys, and whether each has completed its handshake.
     streams: BTreeMap<ConnectionId, (StreamId, bool)>,
+    /// The group and the number of the stream on each connection from a primary.
+    incoming_streams: BTreeMap<ConnectionId, (GroupId, GroupEpoch)>,
+    /// Each finishes at its time.
+    compilations: Vec<(Time, CompilationJob)>,
     applied_count: u64,
     pub is_suspended: bool,
     pub is_draining: bool,
@@ -55,6 +64,8 @@ impl ExecutorNode {
             voter_connections: [None; VOTER_COUNT],
             clients: BTreeMap::new(),
             streams: BTreeMap::new(),
+            incoming_streams: BTreeMap::new(),
+            compilations: Vec::new(),
             applied_count: 0,
             is_suspended: true,
             is_draining: false,
@@ -64,6 +75,7 @@ impl ExecutorNode {
     pub fn record_counters(&self, context: &mut Context) {
         let counters = self.engine.get_status(Time::ZERO).counters;
         for (name, count) in [
+            ("executor.applied_tick", counters.applied_ticks),
             ("executor.modeled_checkpoint", counters.modeled_checkpoints),
             ("executor.promoted", counters.promotions),
             ("executor.standby_detached", counters.standby_detachments),
@@ -74,6 +86,23 @@ impl ExecutorNode {
         ] {
             *context.counters.entry(name).or_default() += count;
         }
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        self.compilations.iter().map(|(time, _)| *time).fold(self.engine.get_deadline(), Time::min)
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context, now: Time) {
+        for (_, job) in self.compilations.extract_if(.., |(time, _)| *time <= now) {
+            let result = if context.memory_fault_counts[self.process] > 0 {
+                context.increment_counter("executor.compilation_failed");
+                Err(CompileError::Host("out of memory".to_owned()))
+            } else {
+                Ok(instantiate_program(job.get_module()))
+            };
+            self.engine.finish_compilation(job.finish(result));
+        }
+        self.engine.run_tasks(now);
     }
 
     pub fn handle_payload(
@@ -119,6 +148,12 @@ impl ExecutorNode {
                 context.send_payload(connection, Side::Server, Payload::Accept([0; 16]));
             }
             (Payload::Frame(frame), _, Some(client)) => {
+                if !self.incoming_streams.contains_key(&connection)
+                    && let Some(Ok(ExecutorRequest::OpenStream(open))) =
+                        decode_messages(&frame).next()
+                {
+                    self.incoming_streams.insert(connection, (open.group, open.number));
+                }
                 // A driver reports how long a frame waited, and the engine sheds load by it.
                 let is_overloaded =
                     context.phase == Phase::Faults && context.rng.random_ratio(1, 200);
@@ -150,6 +185,10 @@ impl ExecutorNode {
         }
         if let Some(job) = self.engine.poll_training_job() {
             self.engine.finish_training(job.run());
+        }
+        while let Some(job) = self.engine.poll_compilation_job() {
+            let max_us = if context.rng.random_ratio(1, 8) { 3_000_000 } else { 100_000 };
+            self.compilations.push((now + context.draw_duration(0..max_us), job));
         }
         while let Some(action) = self.engine.poll_ledger_action() {
             context.write_trace(self.process, format_args!("{action:?}"));
@@ -257,6 +296,14 @@ impl ExecutorNode {
         };
         let mut frame = Vec::new();
         self.engine.take_output(client, now, &mut frame);
+        let is_acknowledgement = |response| {
+            matches!(response, Ok(ExecutorResponse::Replicated(StreamStatus::Acknowledged { .. })))
+        };
+        if let Some(&stream) = self.incoming_streams.get(&connection)
+            && decode_messages(&frame).any(is_acknowledgement)
+        {
+            context.checker.failovers.check_acknowledgement(context.now, self.process, stream);
+        }
         if !frame.is_empty() {
             context.send_payload(connection, Side::Server, Payload::Frame(frame));
         }

@@ -12,6 +12,7 @@ mod genesis;
 mod ledger_node;
 mod liveness;
 mod network;
+mod program;
 mod run;
 mod suite;
 mod workload;

@@ -3,9 +3,13 @@
 
 use leasehold_protocol::{GroupInfo, Time};
 
-use crate::cluster::{CLIENTS, ProcessIndex};
+use crate::cluster::{CLIENTS, ProcessIndex, parse_executor_name};
+use crate::context::Context;
 use crate::executor_node::ExecutorNode;
 use crate::world::{Program, World};
+
+/// A tick that commits earlier after the faults may have been applied during them.
+const CHECKPOINT_DELAY_BLOCKS: u64 = 8;
 
 fn iterate_executors(world: &World) -> impl Iterator<Item = (ProcessIndex, &ExecutorNode)> {
     let executors = world.context.cluster.executors.clone();
@@ -18,6 +22,9 @@ pub fn describe_missing_recovery(world: &World) -> Option<String> {
     let describe_process = |index: ProcessIndex| match &world.processes[index].program {
         Program::Stopped(_) => Some(format!("process {index} is stopped")),
         Program::Client(_) => None,
+        Program::Executor(node) if node.is_draining => {
+            Some(format!("the drain of executor {index} does not end"))
+        }
         Program::Executor(node) => {
             let has_lease = node.engine.get_lease_id().is_some() && !node.is_suspended;
             (!has_lease).then(|| format!("executor {index} has no confirmed lease"))
@@ -38,6 +45,22 @@ pub fn describe_missing_recovery(world: &World) -> Option<String> {
     (context.cluster.list_processes().into_iter().find_map(describe_process))
         .or_else(describe_leases)
         .or_else(describe_groups)
+        .or_else(|| describe_stopped_timer(world))
+}
+
+/// An executor with little capacity may keep refusing a tick's growth.
+fn describe_stopped_timer(world: &World) -> Option<String> {
+    let Context { checker, cluster, recovery_height, .. } = &world.context;
+    let active = checker.list_active_delegations().iter();
+    active.filter_map(|&number| checker.find_delegation(number)).find_map(|info| {
+        info.terms.program?.tick_period_ms?;
+        let (record, tick_height) = checker.timers.find_timer(&info.name)?;
+        let capacity_bytes =
+            cluster.get_settings(parse_executor_name(&info.executor)).capacity_bytes;
+        (tick_height < *recovery_height + CHECKPOINT_DELAY_BLOCKS
+            && (record.growth_bytes == 0 || capacity_bytes == u64::MAX))
+            .then(|| format!("delegation {} commits no tick", info.assignment.number))
+    })
 }
 
 /// Whether another executor has capacity for its own delegations and for a copy of all that exist.
@@ -75,6 +98,15 @@ pub fn describe_unfinished_work(world: &World) -> Option<String> {
     (CLIENTS.into_iter().find_map(describe_process))
         .or_else(|| active.map(|number| format!("delegation {number} is active")))
         .or_else(|| {
+            checker.model.fees.find_open_pool().map(|key| format!("{key} keeps an unearned fee"))
+        })
+        .or_else(|| {
             servers.filter(|&it| world.context.cluster.contains(it)).find_map(describe_process)
         })
+}
+
+/// A drain reveals a load or a replica that has outlived its delegation.
+pub fn describe_unfinished_drain(world: &World) -> Option<String> {
+    let (index, _) = iterate_executors(world).find(|(_, node)| !node.engine.is_drained())?;
+    Some(format!("the drain of idle executor {index} does not end"))
 }

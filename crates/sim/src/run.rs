@@ -8,16 +8,21 @@ use leasehold_protocol::{Height, StateHash, Time};
 use crate::cluster::{CLIENTS, PROCESS_COUNT, VOTERS};
 use crate::context::{Context, Counters, Phase};
 use crate::faults::Faults;
-use crate::liveness::{describe_missing_recovery, describe_unfinished_work};
+use crate::liveness::{
+    describe_missing_recovery, describe_unfinished_drain, describe_unfinished_work,
+};
 use crate::world::World;
 
 pub const FAULT_PHASE_BLOCKS: Height = Height(150);
 /// Covers an election, the expiry of a lease, and the longest backoff from a standby.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(45);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
+const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Three connected, recovered voters must commit a block within this time. It covers two elections
 /// and a snapshot transfer.
 const MAX_STALL: Duration = Duration::from_secs(8);
+
+const MAX_STEP: Duration = Duration::from_millis(200);
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct RunSummary {
@@ -61,7 +66,7 @@ pub fn run_simulation(seed: u64, is_tracing: bool) -> RunSummary {
 
 impl Run {
     fn take_step(&mut self) {
-        let duration = self.world.context.draw_duration(0..200_000);
+        let duration = self.world.context.draw_duration(0..MAX_STEP.as_micros() as u64);
         self.world.run_for(duration);
         let now = self.world.context.now;
         self.check_deadlines();
@@ -77,6 +82,11 @@ impl Run {
         let World { context, processes, .. } = &mut self.world;
         let (network, height) = (&context.network, context.checker.get_height());
         let executors = context.cluster.executors.clone();
+        let faults = context.checker.failovers.faults.iter();
+        let present = faults.filter(|fault| fault.end_time + MAX_STEP >= context.now);
+        for &executor in present.flat_map(|fault| &fault.executors) {
+            context.checker.revokes.record_disturbance(executor, height);
+        }
         for (client, executor) in executors.flat_map(|it| CLIENTS.map(move |client| (client, it))) {
             let ends = [client, executor];
             let is_cut = !network.are_connected(client, executor)
@@ -164,18 +174,14 @@ impl Run {
 
     fn finish(mut self) -> RunSummary {
         self.world.context.phase = Phase::Recovery;
+        self.world.context.recovery_height = self.world.context.checker.get_height();
         self.faults.end_faults(&mut self.world, Time::MAX);
         self.run_until_achieved(RECOVERY_TIMEOUT, describe_missing_recovery);
-        for index in self.world.context.cluster.executors.clone() {
-            if self.world.processes[index].get_executor().is_some_and(|node| node.is_draining) {
-                self.world.context.checker.record_executor_fault(index);
-                self.world.stop_process(index);
-                self.world.start_process(index);
-            }
-        }
         self.world.context.phase = Phase::Completion;
         self.run_until_achieved(COMPLETION_TIMEOUT, describe_unfinished_work);
         let executors = self.world.context.cluster.executors.clone();
+        executors.clone().for_each(|index| self.world.start_drain(index));
+        self.run_until_achieved(IDLE_DRAIN_TIMEOUT, describe_unfinished_drain);
         executors.for_each(|index| self.world.stop_process(index));
         let Context { mut counters, checker, event_count, .. } = self.world.context;
         checker.check_outcome_feed();

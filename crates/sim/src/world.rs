@@ -183,7 +183,7 @@ impl World {
                 match program {
                     Program::Stopped(_) => {}
                     Program::Ledger(node) => node.handle_timeout(now),
-                    Program::Executor(node) => node.engine.run_tasks(now),
+                    Program::Executor(node) => node.handle_timeout(context, now),
                     Program::Client(node) => node.handle_timeout(context, now),
                 }
             }
@@ -244,7 +244,7 @@ impl World {
             }
             Program::Executor(node) => {
                 node.flush_outputs(context, now);
-                node.engine.get_deadline()
+                node.get_deadline()
             }
             Program::Client(node) => {
                 node.flush_outputs(context);

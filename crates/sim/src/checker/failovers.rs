@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::{
-    DelegationInfo, DelegationNumber, EndReason, GroupChange, GroupEpoch, GroupId, GroupInfo,
-    LeaseEvent, LeaseId, Time,
+    DelegationInfo, DelegationNumber, EndReason, GroupAction, GroupChange, GroupEpoch, GroupId,
+    GroupInfo, LeaseEvent, LeaseId, Time,
 };
 
 use super::Checker;
@@ -32,20 +32,37 @@ struct Protection {
 pub struct FailoverHistory {
     pub faults: Vec<ExecutorFault>,
     /// When each executor first asked for a change of a group's epoch.
-    request_times: BTreeMap<(ProcessIndex, GroupId, GroupEpoch), Time>,
+    request_times: BTreeMap<(ProcessIndex, GroupId, GroupEpoch), (Time, GroupAction)>,
     protections: BTreeMap<DelegationNumber, Protection>,
 }
 
 impl FailoverHistory {
     pub fn record_request(&mut self, now: Time, executor: ProcessIndex, change: &GroupChange) {
-        self.request_times.entry((executor, change.group, change.epoch)).or_insert(now);
+        self.request_times
+            .entry((executor, change.group, change.epoch))
+            .or_insert((now, change.action));
+    }
+
+    /// Losing a transaction by breaking this rule takes several further faults, so it is checked
+    /// directly.
+    pub fn check_acknowledgement(
+        &self,
+        now: Time,
+        standby: ProcessIndex,
+        (group, number): (GroupId, GroupEpoch),
+    ) {
+        assert!(
+            !matches!(self.request_times.get(&(standby, group, number)), Some(&(time, GroupAction::Promote)) if time < now),
+            "P6: executor {standby} acknowledges stream {number} of group {group} after its `Promote`"
+        );
     }
 
     /// `info` has just reverted, because its lease expired.
     fn check_single_failure(&self, info: &DelegationInfo) {
         let (number, failed) = (info.assignment.number, parse_executor_name(&info.executor));
         let Some(Protection { group, executors }) = self.protections.get(&number) else { return };
-        let Some(&request_time) = self.request_times.get(&(failed, group.id, group.epoch)) else {
+        let Some(&(request_time, _)) = self.request_times.get(&(failed, group.id, group.epoch))
+        else {
             return;
         };
         let faults: Vec<_> = (self.faults.iter())

@@ -2,16 +2,20 @@
 //! starts with the name of the property.
 
 mod failovers;
+mod fees;
+mod keys;
 mod leases;
 mod log;
 mod model;
 mod reservations;
 mod revokes;
 mod standbys;
+mod timers;
 
 use std::sync::Arc;
 
 pub use failovers::ExecutorFault;
+pub use fees::{FEE_AMOUNT, Fee};
 use leasehold_client_core::Rollback;
 use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_ledger_state::State;
@@ -19,7 +23,7 @@ use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{
     Answer, DelegationInfo, DelegationNumber, Height, Query, Time, WatchBlock, WatchFilter,
 };
-pub use model::{MARKS_BYTES, Model, Transfer, TransferId};
+pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
 
 use crate::context::Counters;
 
@@ -33,6 +37,7 @@ pub struct Checker {
     pub revokes: revokes::RevokeHistory,
     outputs: standbys::OutputHistory,
     pub failovers: failovers::FailoverHistory,
+    pub timers: timers::TimerHistory,
     pub model: Model,
 }
 
@@ -54,6 +59,7 @@ impl Checker {
             revokes: Default::default(),
             outputs: Default::default(),
             failovers: Default::default(),
+            timers: Default::default(),
             model: Model::new(),
         }
     }
@@ -87,6 +93,8 @@ impl Checker {
             let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
             self.check_automatic_revokes(&infos, counters);
             self.check_failovers(&infos);
+            self.timers.check_block(&block);
+            infos.iter().for_each(|info| self.check_end_cause(info));
             self.check_delegations(now, counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
             self.model.check_block(&previous_state, &block, counters);

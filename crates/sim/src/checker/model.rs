@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 
 use leasehold_ledger_core::BlockRecord;
 use leasehold_ledger_state::State;
-use leasehold_protocol::{Answer, KeyList, Outcome, Query, Records, WatchFilter};
+use leasehold_protocol::{Answer, KeyList, Query, Records, WatchFilter};
 
+use super::fees::Fees;
+use super::keys::KeyHistory;
 use crate::cluster::CLIENTS;
 use crate::context::Counters;
 use crate::genesis::{
@@ -31,20 +33,18 @@ pub struct Transfer {
     pub target: usize,
     pub amount: u64,
     pub moves_item: bool,
-    /// The target may be locked, and the ledger then holds the amount.
-    pub is_credit: bool,
 }
 
-/// An entry fee, which stays in its pool unless it is refunded.
-struct Fee {
-    pool_key: String,
-    payer: usize,
-    amount: u64,
+/// What a transfer adds to its marks record.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub id: TransferId,
+    pub offset: u32,
+    pub addend: i64,
 }
 
 struct TransferHistory {
     transfer: Transfer,
-    is_direct: bool,
     is_included: bool,
     /// Whether its client was told that it committed, or that it has no effect.
     reported_inclusion: Option<bool>,
@@ -59,8 +59,8 @@ struct Marks {
 pub struct Model {
     transfers: Vec<TransferHistory>,
     marks: BTreeMap<String, Marks>,
-    /// By the name of their match.
-    fees: BTreeMap<String, Fee>,
+    keys: KeyHistory,
+    pub fees: Fees,
     /// Each includes the account's held credit.
     balances: [i64; ACCOUNT_COUNT],
     item_counts: [i64; ACCOUNT_COUNT],
@@ -77,7 +77,7 @@ fn read_mark(value: &[u8], mark_index: usize) -> u8 {
     value.get(index / MARKS_PER_BYTE).map_or(0, |byte| byte >> (index % MARKS_PER_BYTE * 2) & 3)
 }
 
-fn read_records(state: &State, query: &Query) -> Records {
+pub(super) fn read_records(state: &State, query: &Query) -> Records {
     match state.answer_query(query) {
         Ok(Answer::Records(records)) => records,
         answer => panic!("a read gives {answer:?}"),
@@ -115,7 +115,8 @@ impl Model {
         Self {
             transfers: Vec::new(),
             marks: BTreeMap::new(),
-            fees: BTreeMap::new(),
+            keys: KeyHistory::default(),
+            fees: Fees::default(),
             balances: [INITIAL_BALANCE as i64; ACCOUNT_COUNT],
             item_counts: std::array::from_fn(|account| has_initial_item(account).into()),
             query: Query::Records(KeyList::new(keys).expect("the keys are valid")),
@@ -126,14 +127,8 @@ impl Model {
         self.transfers.len()
     }
 
-    /// Returns the new transfer's ID, and the offset and the addend that mark it in `marks_key`.
-    /// Returns `None` if that record is full.
-    pub fn add_transfer(
-        &mut self,
-        marks_key: &str,
-        transfer: Transfer,
-        is_direct: bool,
-    ) -> Option<(TransferId, u32, i64)> {
+    /// Returns `None` if the record `marks_key` is full.
+    pub fn add_transfer(&mut self, marks_key: &str, transfer: Transfer) -> Option<Mark> {
         let marks = self.marks.entry(marks_key.to_owned()).or_default();
         let mark_index = marks.transfers.len();
         let offset = mark_index / MARKS_PER_INTEGER * 8;
@@ -141,16 +136,10 @@ impl Model {
             return None;
         }
         marks.transfers.push(self.transfers.len());
-        let history =
-            TransferHistory { transfer, is_direct, is_included: false, reported_inclusion: None };
+        let history = TransferHistory { transfer, is_included: false, reported_inclusion: None };
         self.transfers.push(history);
-        Some((self.transfers.len() - 1, offset as u32, 1 << (mark_index % MARKS_PER_INTEGER * 2)))
-    }
-
-    /// The fee is paid by the transaction that creates the marks record `name`.
-    pub fn add_fee(&mut self, name: &str, pool_key: String, payer: usize, amount: u64) {
-        self.marks.entry(name.to_owned()).or_default();
-        self.fees.insert(name.to_owned(), Fee { pool_key, payer, amount });
+        let addend = 1 << (mark_index % MARKS_PER_INTEGER * 2);
+        Some(Mark { id: self.transfers.len() - 1, offset: offset as u32, addend })
     }
 
     /// Called when a client is told that a transfer committed, or that it has no effect.
@@ -183,17 +172,13 @@ impl Model {
             self.diff_marks(key, value.unwrap_or_default(), &mut included);
         }
         let accounts = read_records(block.effects.get_state(), &self.query);
-        if included.iter().any(|id| self.transfers[*id].is_direct) {
-            let joins = block.effects.to_watch_block(&WatchFilter::Prefix("joined/".to_owned()));
-            self.check_locks(
-                &included,
-                &joins.keys,
-                &read_records(previous_state, &self.query),
-                &accounts,
-            );
-        }
+        self.keys.check_block(previous_state, block);
         included.into_iter().for_each(|id| self.include_transfer(id));
-        self.refund_fees(previous_state, block.effects.get_state(), counters);
+        let pools = block.effects.to_watch_block(&WatchFilter::Prefix("pool/".to_owned()));
+        let states = [previous_state, block.effects.get_state()];
+        for (payer, amount) in self.fees.check_block(states, &pools.keys, &self.keys, counters) {
+            self.balances[payer] += amount;
+        }
         check_held_credits(block.effects.get_state(), &accounts, counters);
         let values: Vec<_> = accounts.values.iter().collect();
         for account in 0..ACCOUNT_COUNT {
@@ -215,11 +200,6 @@ impl Model {
 
     fn diff_marks(&mut self, key: &str, value: &[u8], included: &mut Vec<TransferId>) {
         let Some(marks) = self.marks.get_mut(key) else { return };
-        if let Some(fee) =
-            self.fees.get(key).filter(|_| marks.value.is_empty() && !value.is_empty())
-        {
-            self.balances[fee.payer] -= fee.amount as i64;
-        }
         for (index, id) in marks.transfers.iter().enumerate() {
             match (read_mark(&marks.value, index), read_mark(value, index)) {
                 (0, 0) | (1, 1) => {}
@@ -229,54 +209,6 @@ impl Model {
             }
         }
         marks.value = value.to_vec();
-    }
-
-    /// Exactly the matches that ended without a finish in this block return their fee.
-    fn refund_fees(&mut self, previous_state: &State, state: &State, counters: &mut Counters) {
-        let after_cursor = Some(previous_state.get_last_outcome_cursor());
-        let answer =
-            state.answer_query(&Query::Outcomes { owner: None, after_cursor, limit: 1024 });
-        let Ok(Answer::Outcomes { entries, .. }) = answer else { panic!("{answer:?}") };
-        for entry in entries {
-            let Some(Fee { pool_key, payer, amount }) = self.fees.remove(&entry.name) else {
-                continue;
-            };
-            let is_refunded = !matches!(entry.outcome, Outcome::Finished { .. });
-            let refund = if is_refunded { amount } else { 0 };
-            self.balances[payer] += refund as i64;
-            *counters.entry("ledger.refund").or_default() += u64::from(is_refunded);
-            let query = Query::Records(KeyList::new([&pool_key]).expect("the key is valid"));
-            assert!(
-                read_records(state, &query).values.get_value(0)
-                    == Some(&(amount - refund).to_le_bytes()),
-                "conservation: {pool_key} should have paid a refund of {refund}"
-            );
-        }
-    }
-
-    /// `joins` are the keys that this block's additions wrote. An account that joins may have left
-    /// the same delegation earlier in the block.
-    fn check_locks(
-        &self,
-        included: &[TransferId],
-        joins: &[String],
-        before: &Records,
-        after: &Records,
-    ) {
-        for &id in included.iter().filter(|id| self.transfers[**id].is_direct) {
-            let transfer = self.transfers[id].transfer;
-            let target = Some(transfer.target).filter(|_| !transfer.is_credit);
-            for account in [transfer.source].into_iter().chain(target) {
-                let [before, after] = [before, after]
-                    .map(|records| records.metadata[account].delegation.map(|lock| lock.0));
-                assert!(
-                    before.is_none()
-                        || before != after
-                        || joins.iter().any(|key| key.ends_with(&format!("/{account}"))),
-                    "P2: direct transfer {id} changes account {account} of delegation {before:?}"
-                );
-            }
-        }
     }
 
     fn include_transfer(&mut self, id: TransferId) {

@@ -14,6 +14,9 @@ const DECISION_BLOCKS: u64 = 5;
 /// A fault can cause a revoke for this many blocks: the client's backoff, and the report's lifetime.
 const REPORT_BLOCKS: u64 = 45;
 
+/// A healthy executor needs at most this many blocks for a final checkpoint.
+const HAND_BACK_BLOCKS: u64 = 10;
+
 /// A writer that its executor has served since `height`, with a working path ever since.
 struct ServedWriter {
     delegation: DelegationNumber,
@@ -29,6 +32,8 @@ pub struct RevokeHistory {
     /// The last height at which each executor was unreachable on a new connection, or could not
     /// send a final checkpoint.
     outage_heights: BTreeMap<ProcessIndex, Height>,
+    /// The last height at which a fault could delay each executor's final checkpoints.
+    disturbance_heights: BTreeMap<ProcessIndex, Height>,
 }
 
 impl RevokeHistory {
@@ -47,6 +52,10 @@ impl RevokeHistory {
     /// The path between `client` and `executor` may be silent for longer than a writer is awaited.
     pub fn record_path_fault(&mut self, client: ProcessIndex, executor: ProcessIndex) {
         self.writers.retain(|key, writer| (key.0, writer.executor) != (client, executor));
+    }
+
+    pub fn record_disturbance(&mut self, executor: ProcessIndex, height: Height) {
+        self.disturbance_heights.insert(executor, height);
     }
 
     pub fn record_outage(&mut self, executor: ProcessIndex, height: Height) {
@@ -68,15 +77,37 @@ impl Checker {
         self.revokes.writers.insert((client, handle), writer);
     }
 
+    /// An executor without a fault returns a revoked delegation before the ledger reverts it, also
+    /// one that learned of the revoke from its promotion.
+    fn check_hand_back(&self, info: &DelegationInfo) {
+        if !info.end.as_ref().is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
+        {
+            return;
+        }
+        let start_height = self.get_height().saturating_sub(HAND_BACK_BLOCKS);
+        let earlier =
+            super::find_delegation(self.get_state_at(start_height), info.assignment.number);
+        let executor = parse_executor_name(&info.executor);
+        let disturbance_height = self.revokes.disturbance_heights.get(&executor);
+        assert!(
+            earlier.is_none_or(|earlier| earlier.assignment.lease != info.assignment.lease)
+                || disturbance_height
+                    .is_some_and(|&height| height + HAND_BACK_BLOCKS >= start_height),
+            "P5: healthy executor {executor} does not return revoked delegation {}",
+            info.assignment.number
+        );
+    }
+
     /// `infos` are the delegations that were active before the latest block, as of that block.
     pub(super) fn check_automatic_revokes(
         &self,
         infos: &[DelegationInfo],
         counters: &mut Counters,
     ) {
-        let RevokeHistory { explicit_origins, writers, outage_heights } = &self.revokes;
+        let RevokeHistory { explicit_origins, writers, outage_heights, .. } = &self.revokes;
         for info in infos {
             let number = info.assignment.number;
+            self.check_hand_back(info);
             let Some(revoke_height) =
                 info.revoke_height.filter(|_| !explicit_origins.contains(&info.assignment.origin))
             else {

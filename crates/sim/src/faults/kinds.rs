@@ -50,6 +50,7 @@ pub const FAULTS: &[(&str, StartFault)] = &[
         faults.pick_executor(world).and_then(|it| faults.pause(it, world))
     }),
     ("fault.executor_credit_loss", Faults::drop_credits),
+    ("fault.executor_out_of_memory", Faults::fail_compilations),
     ("fault.executor_drain", Faults::drain_executor),
     ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
     ("fault.executor_cut_from_leader", Faults::cut_executor_from_leader),
@@ -344,7 +345,8 @@ impl Faults {
     fn leave_executor_with_clients(&mut self, world: &mut World) -> Option<()> {
         let (index, client) = (self.pick_executor(world)?, pick_running(CLIENTS, world)?);
         self.mark_executor(index);
-        let others: Vec<_> = (0..EXECUTORS.end).filter(|&other| other != index).collect();
+        let end = if world.context.rng.random() { EXECUTORS.end } else { PROCESS_COUNT };
+        let others: Vec<_> = (0..end).filter(|other| ![index, client].contains(other)).collect();
         self.separate_groups(&[index, client], &others, world);
         Some(())
     }
@@ -389,6 +391,13 @@ impl Faults {
         let index = self.pick_executor(world)?;
         world.start_drain(index);
         Some(())
+    }
+
+    fn fail_compilations(&mut self, world: &mut World) -> Option<()> {
+        let index = self.pick_executor(world)?;
+        self.end_time += world.context.draw_duration(0..15_000_000);
+        world.context.memory_fault_counts[index] += 1;
+        self.add_undo(Undo::RestoreMemory(index))
     }
 
     /// The executor still renews, but cannot send a checkpoint that is larger than one write.

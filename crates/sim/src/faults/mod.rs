@@ -27,6 +27,7 @@ enum Undo {
     RestoreDatagrams,
     RestoreConnections(ProcessIndex),
     RestoreCredits(ProcessIndex),
+    RestoreMemory(ProcessIndex),
     EndCongestion(ProcessIndex),
     AllowDrop(ProcessIndex),
     RestoreBandwidth([LinkId; 2]),
@@ -143,6 +144,7 @@ impl Faults {
             Undo::RestoreDatagrams => context.network.loss_fault_count -= 1,
             Undo::RestoreConnections(index) => context.network.delay_fault_counts[index] -= 1,
             Undo::RestoreCredits(index) => context.network.credit_fault_counts[index] -= 1,
+            Undo::RestoreMemory(index) => context.memory_fault_counts[index] -= 1,
             Undo::RestoreBandwidth(links) => context.lift_bandwidth_limit(links),
             Undo::EndCongestion(index) => context.network.congestion_fault_counts[index] -= 1,
             Undo::EndExecutorFault(_) | Undo::AllowDrop(_) => {}

@@ -6,22 +6,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_client_core::{
-    ConnectionState, Error, Event, HandleOptions, Rollback, State, Transaction, TransactionNumber,
+    ConnectionState, Error, Event, HandleOptions, Rollback, State, Transaction, TransactionBuffer,
+    TransactionNumber,
 };
 use leasehold_client_core::{Credential, HandleId, Target};
 use leasehold_protocol::{
-    Access, Answer, Body, Continuation, Delegate, DelegationInfo, EndReason, KeyList, KeySet,
-    Query, Rule, Scope, Time, Token, TokenOptions,
+    Access, Answer, Body, Continuation, Delegate, DelegationInfo, DelegationNumber, EndReason,
+    KeySet, Query, Rule, Scope, Time, Token, TokenOptions,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::keys::{draw_item_prefixes, draw_release, list_locked_accounts};
-use super::payments::{add_entry_fee, draw_credit, get_pool_key};
+use super::payments::{Admission, draw_admission, draw_credit};
+use super::programs::draw_call;
 use super::{Match, Request, Workload, create_delegate, draw_transfer};
 use crate::checker::{MARKS_BYTES, TransferId};
+use crate::cluster::draw_element;
 use crate::context::{Context, Phase};
 use crate::genesis::{ACCOUNT_COUNT, CHAIN_ID, get_balance_key, get_item_key, get_key};
+use crate::program::get_timer_key;
+
+/// Leaves room for a timer's record under the smallest budget's limit on a delegation.
+const MAX_PADDING_BYTES: usize = 20_000;
 
 struct PendingTransaction {
     transfer: Option<TransferId>,
@@ -36,6 +43,8 @@ pub struct Handle {
     resumes_automatically: bool,
     /// The match began after the faults stopped.
     is_last_match: bool,
+    /// The fraction of its turns in which a writer submits. A group of idle writers has no entry in flight.
+    activity: f64,
     has_opened: bool,
     is_subscribed: bool,
     /// The applied state, as the last snapshot and the updates since give it.
@@ -106,7 +115,7 @@ impl Workload {
     ) {
         let is_owner = matches!(credential, Credential::Owner(_));
         let is_last_match = context.phase == Phase::Completion;
-        let replays = is_owner && slot.is_some() && context.rng.random();
+        let replays = is_owner && slot.is_some() && !target.has_program && context.rng.random();
         let options = HandleOptions {
             slot,
             is_subscribed: context.rng.random_ratio(1, 4),
@@ -123,6 +132,7 @@ impl Workload {
             is_writer: slot.is_some(),
             resumes_automatically: options.resumes_automatically,
             is_last_match,
+            activity: draw_element(&mut context.rng, &[1.0, 1.0, 0.2, 0.02]),
             has_opened: false,
             is_subscribed: options.is_subscribed,
             state: None,
@@ -143,17 +153,20 @@ impl Workload {
         let prefixes = draw_item_prefixes(context, &accounts);
         let item_keys = accounts.iter().map(|it| get_item_key(*it)).filter(|_| prefixes.is_empty());
         let account_keys = accounts.iter().map(|it| get_balance_key(*it)).chain(item_keys);
-        let keys = KeyList::new(account_keys.chain([
-            name.clone(),
-            get_padding_key(&name),
-            get_pool_key(&name),
-        ]))
-        .expect("the keys are valid");
+        // The program finds the first two by their indexes.
+        let own_keys = [name.clone(), get_timer_key(&name), get_padding_key(&name)];
+        let keys = own_keys.into_iter().chain(account_keys).collect();
         let mut opening = Transaction::new().put(&name, [0; MARKS_BYTES]);
-        if prefixes.is_empty() {
-            (_, opening) = draw_transfer(context, &name, &accounts, false, opening)
-                .expect("the marks record is new");
+        let (program, timer) = self.draw_program(context).unzip();
+        if let Some(timer) = timer {
+            opening = opening.put(get_timer_key(&name), timer.encode());
         }
+        if prefixes.is_empty() {
+            (_, opening) =
+                draw_transfer(context, &name, &accounts, opening).expect("the marks record is new");
+        }
+        let Admission { keys, unlocked_keys, operations, refunds } =
+            draw_admission(context, (&name, false), keys, opening);
         let delegate = Delegate {
             duration_blocks: context.rng.random_range(20..100),
             checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
@@ -161,11 +174,21 @@ impl Workload {
             has_standby: context.rng.random(),
             reassigns: context.rng.random_ratio(1, 3),
             prefixes,
+            unlocked_keys,
+            operations,
+            refunds,
+            program,
             ..create_delegate(name.clone(), keys.clone())
         };
-        let delegate = add_entry_fee(context, delegate, opening);
         let has_padding = context.rng.random_ratio(1, 6);
-        let target = Match { owner: self.process, name, accounts, keys, has_padding };
+        let target = Match {
+            owner: self.process,
+            name,
+            accounts,
+            keys,
+            has_padding,
+            has_program: program.is_some(),
+        };
         context.matches.push(target.clone());
         let credential = Credential::Owner(self.key.clone());
         self.open_handle(
@@ -219,7 +242,7 @@ impl Workload {
                     self.submit_transfer(context, id, false)
                 }
                 _ if context.phase != Phase::Faults => drop(self.core.acknowledge_rollback(id)),
-                ..250 if is_writer => {
+                ..250 if is_writer && context.rng.random_bool(self.handles[&id].activity) => {
                     let count = context.rng.random_range(1..=3);
                     (0..count).for_each(|_| self.submit_transfer(context, id, false));
                 }
@@ -235,7 +258,13 @@ impl Workload {
                     context.write_trace(self.process, format_args!("{id:?} releases its slot"));
                     context.increment_counter("client.released");
                 }
-                630..632 if is_owner => {
+                // Applications tend to revoke while the executor does not answer.
+                draw @ (630..632 | 900..910)
+                    if is_owner
+                        && (draw < 900
+                            || self.core.get_connection_state(id)
+                                != ConnectionState::Connected) =>
+                {
                     self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
                     context.write_trace(self.process, format_args!("{id:?} revokes"));
                     context.checker.revokes.record_explicit_revoke(started.assignment.origin);
@@ -255,8 +284,14 @@ impl Workload {
                     self.submit_body(context, now, Body::Close(vec![number]), Request::Control);
                 }
                 670..700 if is_owner => {
-                    let name = self.handles[&id].target.name.clone();
-                    self.add_account(context, now, (&name, number));
+                    let target = self.handles[&id].target.clone();
+                    self.add_account(context, now, (&target, number), 0);
+                    if context.rng.random_ratio(1, 30) {
+                        self.submit_transfer(context, id, true);
+                    }
+                }
+                800..803 if is_owner && !self.handles[&id].target.has_program => {
+                    self.provoke_decline(context, now, (id, number));
                 }
                 666 if is_owner => {
                     let body = Body::CloseSlots { delegation: number, slots: 0b100 };
@@ -267,15 +302,39 @@ impl Workload {
         }
     }
 
+    /// Grows a match on its executor and on the ledger at once. Only one of the two fits its limit.
+    fn provoke_decline(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        (id, number): (HandleId, DelegationNumber),
+    ) {
+        let byte_count = context.cluster.budget.get_max_delegation_bytes() / 2;
+        if byte_count <= MAX_PADDING_BYTES {
+            let target = self.handles[&id].target.clone();
+            self.add_account(context, now, (&target, number), byte_count);
+            let growth = Transaction::new().put(get_padding_key(&target.name), vec![0; byte_count]);
+            let buffer = growth.resolve_for_executor(&target.keys).expect("the keys match");
+            self.submit_buffer(context, id, (None, &buffer), false);
+        }
+    }
+
     fn submit_transfer(&mut self, context: &mut Context, id: HandleId, is_finish: bool) {
-        let handle = self.handles.get_mut(&id).expect("the handle is open");
-        let Match { name, accounts, keys, has_padding, .. } = &handle.target;
+        let Match { name, accounts, keys, has_padding, has_program, .. } =
+            &self.handles[&id].target;
         let started = self.core.get_started(id).map(|started| started.assignment.number);
         let locked = started.map(|number| list_locked_accounts(context, number));
         let accounts = locked.as_ref().filter(|locked| locked.len() > 1).unwrap_or(accounts);
+        if *has_program
+            && !is_finish
+            && context.rng.random()
+            && let Some((transfer, buffer)) = draw_call(context, name, accounts)
+        {
+            return self.submit_buffer(context, id, (Some(transfer), &buffer), false);
+        }
         let mut base = draw_release(context, accounts, Transaction::new());
         if (*has_padding || context.has_slow_executor()) && context.rng.random_ratio(1, 8) {
-            let mut padding = vec![0; context.rng.random_range(0..20_000)];
+            let mut padding = vec![0; context.rng.random_range(0..MAX_PADDING_BYTES)];
             context.rng.fill(&mut padding[..]);
             base = base.put(get_padding_key(name), padding);
         } else if accounts[0].is_multiple_of(2) {
@@ -287,11 +346,22 @@ impl Workload {
         let has_transfer = !is_finish || context.rng.random();
         // A player's credit is refused.
         let draw = if is_finish && context.rng.random() { draw_credit } else { draw_transfer };
-        let drawn = has_transfer.then(|| draw(context, name, accounts, false, base));
+        let drawn = has_transfer.then(|| draw(context, name, accounts, base));
         let (transfer, transaction) = drawn.flatten().unzip();
         let buffer =
             transaction.unwrap_or_default().resolve_for_executor(keys).expect("the keys match");
-        match self.core.submit_transaction(id, &buffer, is_finish.then_some(b"result")) {
+        self.submit_buffer(context, id, (transfer, &buffer), is_finish);
+    }
+
+    fn submit_buffer(
+        &mut self,
+        context: &mut Context,
+        id: HandleId,
+        (transfer, buffer): (Option<TransferId>, &TransactionBuffer),
+        is_finish: bool,
+    ) {
+        let handle = self.handles.get_mut(&id).expect("the handle is open");
+        match self.core.submit_transaction(id, buffer, is_finish.then_some(b"result")) {
             Ok(number) => {
                 let trace = format_args!("{id:?} submits {number} {transfer:?} finish={is_finish}");
                 context.write_trace(self.process, trace);
@@ -425,7 +495,11 @@ fn create_player_scope() -> Scope {
     let all = || KeySet::from_prefix("");
     let marks = (0..MARKS_BYTES as u32).step_by(8).map(|offset| Rule::increase_at(all(), offset));
     let rules = marks.chain([Rule::put(all()), Rule::delete(all()), Rule::transfer(all(), all())]);
-    let options =
-        TokenOptions { may_finish: true, max_bytes: u32::MAX, ..TokenOptions::from_rules(rules) };
+    let options = TokenOptions {
+        may_finish: true,
+        may_call: true,
+        max_bytes: u32::MAX,
+        ..TokenOptions::from_rules(rules)
+    };
     options.to_scope().expect("the rules are valid")
 }

@@ -5,7 +5,8 @@ use leasehold_protocol::{AddKeys, Answer, Body, DelegationNumber, KeyList, Query
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Request, Workload, draw_transfer};
+use super::payments::{Admission, draw_admission};
+use super::{Match, Request, Workload, draw_transfer};
 use crate::context::Context;
 use crate::genesis::{ACCOUNT_COUNT, get_balance_key, get_item_key};
 
@@ -52,26 +53,29 @@ pub fn draw_release(
 }
 
 impl Workload {
-    /// Adds a random account to the match `name`, with a trade between it and an unlocked one.
+    /// Adds a random account to a match, with a trade between it and an unlocked one. It also adds a
+    /// record of `extra_bytes`, unless that is 0.
     pub(super) fn add_account(
         &mut self,
         context: &mut Context,
         now: Time,
-        (name, delegation): (&str, DelegationNumber),
+        (target, delegation): (&Match, DelegationNumber),
+        extra_bytes: usize,
     ) {
         let joiner = context.rng.random_range(0..ACCOUNT_COUNT);
         let trader = (joiner + context.rng.random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT;
-        // It tells the model that the account's lock began in this block.
-        let ticket = format!("joined/{name}/{joiner}");
-        let once = Transaction::new().expect_absent(&ticket).put(&ticket, []);
+        let (mut keys, mut base) =
+            (vec![get_balance_key(joiner), get_item_key(joiner)], Transaction::new());
+        if extra_bytes > 0 {
+            let key = format!("extra/{}", context.allocate_id());
+            base = base.put(&key, vec![0; extra_bytes]);
+            keys.push(key);
+        }
         let marks_key = format!("marks/direct-{}", context.checker.model.get_transfer_count());
-        let (id, trade) = draw_transfer(context, &marks_key, &[joiner, trader], true, once)
+        let (id, trade) = draw_transfer(context, &marks_key, &[joiner, trader], base)
             .expect("the marks record is new");
-        let keys = KeyList::new([get_balance_key(joiner), get_item_key(joiner)])
-            .expect("the keys are valid");
-        let (unlocked_keys, operations) =
-            trade.resolve_with_unlocked_keys(&keys).expect("the keys are valid");
-        let (operations, refunds) = (operations.as_bytes().to_vec().into(), Default::default());
+        let Admission { keys, unlocked_keys, operations, refunds } =
+            draw_admission(context, (&target.name, true), keys, trade);
         let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds };
         self.submit_body(context, now, Body::AddKeys(request), Request::DirectWrite(id));
     }

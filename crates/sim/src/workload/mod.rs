@@ -4,6 +4,7 @@ mod bulk;
 mod handles;
 mod keys;
 mod payments;
+mod programs;
 mod quotas;
 mod recovery;
 mod refusals;
@@ -23,7 +24,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use self::handles::Handle;
-use crate::checker::{Transfer, TransferId};
+use crate::checker::{Mark, Transfer, TransferId};
 use crate::cluster::ProcessIndex;
 use crate::context::{Context, Phase};
 use crate::genesis::{ACCOUNT_COUNT, ITEM_VALUE, get_balance_key, get_item_key, get_key};
@@ -37,6 +38,7 @@ pub struct Match {
     keys: KeyList,
     /// Some of its transactions rewrite a large record, so that checkpoints cost several writes.
     has_padding: bool,
+    has_program: bool,
 }
 
 enum Request {
@@ -102,14 +104,12 @@ fn draw_transfer(
     context: &mut Context,
     marks_key: &str,
     accounts: &[usize],
-    is_direct: bool,
     base: Transaction,
 ) -> Option<(TransferId, Transaction)> {
     let [source, target] = accounts.choose_multiple_array(&mut context.rng)?;
     let (amount, moves_item) = (context.rng.random_range(1..12), context.rng.random_ratio(1, 8));
-    let transfer = Transfer { source, target, amount, moves_item, is_credit: false };
-    let (id, offset, addend) =
-        context.checker.model.add_transfer(marks_key, transfer, is_direct)?;
+    let transfer = Transfer { source, target, amount, moves_item };
+    let Mark { id, offset, addend } = context.checker.model.add_transfer(marks_key, transfer)?;
     // The mark comes first, so that a failed guard must undo it.
     let mut transaction = base.add_at(marks_key, offset, addend);
     if moves_item {
@@ -155,8 +155,8 @@ impl Workload {
             self.submit_invalid_request(context, now);
         }
         match context.rng.random_range(0..1000) {
-            0..40 if self.handles.len() < self.max_handles => self.start_match(context, now),
-            40..47 if self.handles.len() < self.max_handles + 2 => self.join_match(context, now),
+            0..35 if self.handles.len() < self.max_handles => self.start_match(context, now),
+            35..50 if self.handles.len() < self.max_handles + 2 => self.join_match(context, now),
             50..65 => self.write_directly(context, now),
             65 if context.rng.random_ratio(1, 4) => {
                 (0..40).for_each(|_| self.write_directly(context, now));
@@ -165,6 +165,9 @@ impl Workload {
             900.. if context.bulk_target.is_some() => self.start_bulk_burst(context, now),
             70..200 if self.requests.len() < 50 => self.start_read(context, now),
             203 if context.cluster.has_tight_quotas => self.tighten_quota(context, now),
+            210..230 if context.cluster.program_probability > 0.0 => {
+                self.change_programs(context, now)
+            }
             204..207 => self.restore_quotas(context, now),
             200..203 if !self.is_watching => self.start_watch(context, now),
             _ => {}
@@ -192,7 +195,7 @@ impl Workload {
         let marks_key = format!("marks/direct-{}", context.checker.model.get_transfer_count());
         let draw =
             if context.rng.random_ratio(1, 3) { payments::draw_credit } else { draw_transfer };
-        let (id, transaction) = draw(context, &marks_key, &accounts, true, Transaction::new())
+        let (id, transaction) = draw(context, &marks_key, &accounts, Transaction::new())
             .expect("the marks record is new");
         self.submit_body(context, now, to_write(&transaction), Request::DirectWrite(id));
     }

@@ -1,36 +1,48 @@
 //! Entry fees from unlocked accounts, their refunds, and credits to any account.
 
+use bytes::Bytes;
 use leasehold_client_core::Transaction;
-use leasehold_protocol::{Delegate, KeyList};
+use leasehold_protocol::KeyList;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::checker::{Transfer, TransferId};
+use crate::checker::{FEE_AMOUNT, Fee, Mark, Transfer, TransferId};
 use crate::context::Context;
 use crate::genesis::{ACCOUNT_COUNT, get_balance_key};
 
-pub fn get_pool_key(name: &str) -> String {
-    format!("pool/{name}")
+/// The fields that `Delegate` and `AddKeys` share.
+pub struct Admission {
+    pub keys: KeyList,
+    pub unlocked_keys: KeyList,
+    pub operations: Bytes,
+    pub refunds: Bytes,
 }
 
-/// Completes a request whose keys include its pool. `opening` runs with the lock. Half of the
-/// requests also take a refundable fee from any account, which may be in another match.
-pub fn add_entry_fee(context: &mut Context, request: Delegate, opening: Transaction) -> Delegate {
-    let (mut opening, mut refunds) = (opening, Transaction::new());
-    if context.rng.random() {
-        let (payer, amount) = (context.rng.random_range(0..ACCOUNT_COUNT), 2);
-        let (wallet, pool) = (get_balance_key(payer), get_pool_key(&request.name));
-        context.checker.model.add_fee(&request.name, pool.clone(), payer, amount);
-        opening = opening.transfer(&wallet, &pool, amount);
-        refunds = refunds.credit(pool, wallet, amount);
+/// Locks `keys`, and runs `transaction` with the lock. Half of the results also lock a pool, and
+/// take a refundable fee from any account, which may be in another match.
+pub fn draw_admission(
+    context: &mut Context,
+    (match_name, is_join): (&str, bool),
+    mut keys: Vec<String>,
+    mut transaction: Transaction,
+) -> Admission {
+    let mut refunds = Transaction::new();
+    if !is_join && context.rng.random() {
+        let payer = context.rng.random_range(0..ACCOUNT_COUNT);
+        let (wallet, pool) = (get_balance_key(payer), format!("pool/{}", context.allocate_id()));
+        let fee = Fee { match_name: match_name.to_owned(), payer, is_join };
+        context.checker.model.fees.add_fee(pool.clone(), fee);
+        transaction = transaction.transfer(&wallet, &pool, FEE_AMOUNT);
+        refunds = refunds.credit(&pool, wallet, FEE_AMOUNT);
+        keys.push(pool);
     }
-    let resolve = |transaction: Transaction| -> (KeyList, _) {
+    let keys = KeyList::new(keys).expect("the keys are valid");
+    let [(unlocked_keys, operations), (_, refunds)] = [transaction, refunds].map(|transaction| {
         let (keys, operations) =
-            transaction.resolve_with_unlocked_keys(&request.keys).expect("the keys are valid");
-        (keys, operations.as_bytes().to_vec().into())
-    };
-    let ((unlocked_keys, operations), (_, refunds)) = (resolve(opening), resolve(refunds));
-    Delegate { unlocked_keys, operations, refunds, ..request }
+            transaction.resolve_with_unlocked_keys(&keys).expect("the keys are valid");
+        (keys, Bytes::copy_from_slice(operations.as_bytes()))
+    });
+    Admission { keys, unlocked_keys, operations, refunds }
 }
 
 /// Returns a credit from one of `accounts` to any account, or `None` if `marks_key` is full.
@@ -38,15 +50,13 @@ pub fn draw_credit(
     context: &mut Context,
     marks_key: &str,
     accounts: &[usize],
-    is_direct: bool,
     base: Transaction,
 ) -> Option<(TransferId, Transaction)> {
     let source = *accounts.choose(&mut context.rng)?;
     let (target, amount) =
         (context.rng.random_range(0..ACCOUNT_COUNT), context.rng.random_range(1..12));
-    let transfer = Transfer { source, target, amount, moves_item: false, is_credit: true };
-    let (id, offset, addend) =
-        context.checker.model.add_transfer(marks_key, transfer, is_direct)?;
+    let transfer = Transfer { source, target, amount, moves_item: false };
+    let Mark { id, offset, addend } = context.checker.model.add_transfer(marks_key, transfer)?;
     let transaction = base.add_at(marks_key, offset, addend);
     Some((id, transaction.credit(get_balance_key(source), get_balance_key(target), amount)))
 }

@@ -56,8 +56,6 @@ fn draw_invalid_delegate(context: &mut Context) -> Delegate {
         _ => {
             let executor = Some(get_executor_name(PROCESS_COUNT));
             let placement = Placement { executor, is_required: true, ..Placement::default() };
-            let placement =
-                Placement { executor: placement.executor.map(|_| String::new()), ..placement };
             Delegate { placement, ..request }
         }
     }

@@ -1,0 +1,137 @@
+//! Follows the keys that enter and leave delegations, from the transactions of each block, and
+//! checks P2 for direct writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leasehold_ledger_core::BlockRecord;
+use leasehold_ledger_state::State;
+use leasehold_protocol::{
+    AddKeys, Answer, Body, Checkpoint, Commit, Delegate, DelegationNumber, Effect, Error, KeyList,
+    LeaseEvent, Query, SignedTransaction, TransactionId,
+};
+
+use super::find_delegation;
+use super::model::read_records;
+
+#[derive(Default)]
+pub struct KeyHistory {
+    /// The additions that no checkpoint covers yet, by their delegation's origin and their number.
+    pending_additions: BTreeMap<(DelegationNumber, u32), KeyList>,
+    /// The added keys that an executor accepted, or declined, in a committed checkpoint.
+    pub accepted_keys: BTreeSet<String>,
+    pub declined_keys: BTreeSet<String>,
+}
+
+/// Yields the checkpoints of the included transaction `id` that took effect.
+fn iterate_committed<'a>(
+    block: &BlockRecord,
+    id: TransactionId,
+    commit: &'a Commit,
+) -> impl Iterator<Item = &'a Checkpoint> {
+    let get_failures = |event| match event {
+        LeaseEvent::Committed { id: other, failures, .. } if other == id => Some(failures),
+        _ => None,
+    };
+    let events = block.effects.to_feed_block(commit.lease).events;
+    let failures = events.into_iter().find_map(get_failures).expect("the feed shows each commit");
+    for (number, error) in &failures {
+        assert!(
+            matches!(error, Error::StaleDelegation(_)),
+            "checkpoints: the ledger refuses one of delegation {number}: {error}"
+        );
+    }
+    commit.checkpoints.iter().filter(move |it| failures.iter().all(|(n, _)| *n != it.delegation))
+}
+
+fn get_origin(state: &State, number: DelegationNumber) -> DelegationNumber {
+    find_delegation(state, number).expect("a delegation is retained").assignment.origin
+}
+
+impl KeyHistory {
+    pub(super) fn check_block(&mut self, previous_state: &State, block: &BlockRecord) {
+        let state = block.effects.get_state();
+        let mut unlocked = BTreeSet::new();
+        for (record, included) in block.transactions.iter().zip(block.effects.get_transactions()) {
+            let Ok(effect) = &included.receipt.result else { continue };
+            let signed = SignedTransaction::decode(record.encoding.clone());
+            let body = signed.expect("an included transaction decodes").transaction.body;
+            let written = match (&body, effect) {
+                (Body::Write { keys, .. }, _) => vec![keys],
+                (
+                    Body::Delegate(Delegate { keys, unlocked_keys, .. }),
+                    Effect::Delegated { is_new: true, .. },
+                ) => vec![keys, unlocked_keys],
+                (
+                    Body::AddKeys(AddKeys { keys, unlocked_keys, .. }),
+                    &Effect::KeysAdded { delegation, addition_count },
+                ) => {
+                    let id = (get_origin(state, delegation), addition_count);
+                    self.pending_additions.insert(id, keys.clone());
+                    vec![keys, unlocked_keys]
+                }
+                (Body::Commit(commit), _) if !commit.checkpoints.is_empty() => {
+                    for checkpoint in iterate_committed(block, record.id, commit) {
+                        let keys = self.follow_checkpoint(previous_state, checkpoint);
+                        unlocked.extend(keys.into_iter().map(|key| (checkpoint.delegation, key)));
+                    }
+                    continue;
+                }
+                _ => continue,
+            };
+            written
+                .into_iter()
+                .for_each(|keys| check_locks([previous_state, state], keys, &unlocked));
+        }
+    }
+
+    /// Returns the keys that the checkpoint releases or declines.
+    fn follow_checkpoint(
+        &mut self,
+        previous_state: &State,
+        checkpoint: &Checkpoint,
+    ) -> Vec<String> {
+        let Some(changes) = &checkpoint.key_changes else { return Vec::new() };
+        let answer = previous_state.answer_query(&Query::Checkpoint(checkpoint.delegation));
+        let Ok(Answer::Checkpoint(Some(base))) = answer else { unreachable!("{answer:?}") };
+        let to_text = |key: &leasehold_protocol::EncodedKey| {
+            key.to_text(&base.keys).expect("the checkpoint is valid")
+        };
+        let mut unlocked: Vec<_> = changes.released.iter().map(|(key, _)| to_text(key)).collect();
+        let inserted: Vec<_> = changes.inserted.iter().map(to_text).collect();
+        let origin = get_origin(previous_state, checkpoint.delegation);
+        let covered = (origin, 0)..=(origin, changes.addition_count);
+        for (_, keys) in self.pending_additions.extract_if(covered, |_, _| true) {
+            for key in keys.iter().map(str::to_owned) {
+                if inserted.contains(&key) || unlocked.contains(&key) {
+                    self.accepted_keys.insert(key);
+                } else {
+                    self.declined_keys.insert(key.clone());
+                    unlocked.push(key);
+                }
+            }
+        }
+        unlocked
+    }
+}
+
+/// A transaction has written or locked `keys`. If a delegation held one before the block and
+/// outlives the block, an earlier checkpoint of the block must have `unlocked` it.
+fn check_locks(
+    [previous_state, state]: [&State; 2],
+    keys: &KeyList,
+    unlocked: &BTreeSet<(DelegationNumber, String)>,
+) {
+    if keys.is_empty() {
+        return;
+    }
+    let before = read_records(previous_state, &Query::Records(keys.clone()));
+    for (key, metadata) in keys.iter().zip(before.metadata) {
+        let Some((holder, _)) = metadata.delegation else { continue };
+        let info = find_delegation(state, holder).expect("a delegation is retained");
+        assert!(
+            info.end.is_some() && !info.is_reserved || unlocked.contains(&(holder, key.to_owned())),
+            "P2: block {} writes {key}, which delegation {holder} has not released",
+            state.get_height()
+        );
+    }
+}

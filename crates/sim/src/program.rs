@@ -1,0 +1,77 @@
+//! The modules of `program.wat`, and the encodings that it reads.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use leasehold_protocol::ProgramHash;
+use leasehold_protocol::limits::MODULE_PART_BYTES;
+use leasehold_runtime::{CompiledModule, MemoryProtection, Program};
+
+use crate::checker::{Mark, Transfer};
+use crate::genesis::get_balance_key;
+
+pub const TIMER_KEY_PREFIX: &str = "timer/";
+pub const MAX_TIMER_BYTES: u64 = 6_000;
+
+pub struct Module {
+    pub bytes: Bytes,
+    pub hash: ProgramHash,
+}
+
+/// They differ only in the length of a custom section. The last one is read in two parts.
+pub static MODULES: LazyLock<[Module; 3]> = LazyLock::new(|| {
+    let text =
+        include_str!("program.wat").trim_end().strip_suffix(')').expect("a module is a list");
+    [0, 1, MODULE_PART_BYTES].map(|byte_count| {
+        let text = format!(r#"{text} (@custom "padding" "{}"))"#, "x".repeat(byte_count));
+        let bytes = Bytes::from(wat::parse_str(text).expect("the module is valid"));
+        Module { hash: ProgramHash::compute(&bytes), bytes }
+    })
+});
+
+/// All runs share one compilation. Panics unless `module` is one of `MODULES`.
+pub fn instantiate_program(module: &[u8]) -> Program {
+    static COMPILED: LazyLock<CompiledModule> = LazyLock::new(|| {
+        CompiledModule::compile(&MODULES[0].bytes, MemoryProtection::BoundsChecks)
+            .expect("the module compiles")
+    });
+    assert!(MODULES.iter().any(|it| it.bytes == module), "programs: an executor misreads a module");
+    Program::instantiate(&COMPILED).expect("the module starts")
+}
+
+pub fn get_timer_key(match_name: &str) -> String {
+    format!("{TIMER_KEY_PREFIX}{match_name}")
+}
+
+/// The integers at the start of the record that each tick changes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TimerRecord {
+    /// The sum of `elapsed_periods` over all applied ticks.
+    pub period_sum: u64,
+    pub last_tick: u64,
+    /// Every tick from this number on traps, unless it is 0.
+    pub first_trap: u64,
+    /// Each tick appends this much. Beyond `MAX_TIMER_BYTES`, it drops all that was appended.
+    pub growth_bytes: u64,
+}
+
+impl TimerRecord {
+    pub fn encode(self) -> Vec<u8> {
+        [self.period_sum, self.last_tick, self.first_trap, self.growth_bytes, MAX_TIMER_BYTES]
+            .map(u64::to_le_bytes)
+            .concat()
+    }
+
+    pub fn decode(value: &[u8]) -> Self {
+        let [period_sum, last_tick, first_trap, growth_bytes] =
+            std::array::from_fn(|index| u64::from_le_bytes(value.as_chunks().0[index]));
+        Self { period_sum, last_tick, first_trap, growth_bytes }
+    }
+}
+
+/// Returns the input of a call: three integers, and two keys of 10 bytes.
+pub fn encode_call(mark: Mark, transfer: Transfer) -> Vec<u8> {
+    let integers = [mark.offset.into(), mark.addend as u64, transfer.amount].map(u64::to_le_bytes);
+    let keys = [transfer.source, transfer.target].map(get_balance_key).concat();
+    [integers.as_flattened(), keys.as_bytes()].concat()
+}

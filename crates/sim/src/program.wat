@@ -1,0 +1,57 @@
+;; The workload's program. Record 0 has the match's marks, and record 1 is a `TimerRecord`.
+(module
+  (import "leasehold_v1" "find_key" (func $find_key (param i32 i32) (result i32)))
+  (import "leasehold_v1" "reject" (func $reject (param i32 i32)))
+  (memory (export "memory") 1)
+
+  ;; Returns the address of a record's entry in the frame's table.
+  (func $get_entry (param $frame i32) (param $index i32) (result i32)
+    (i32.add (i32.add (local.get $frame) (i32.const 48)) (i32.shl (local.get $index) (i32.const 3))))
+
+  (func $add_integer (param $address i32) (param $addend i64)
+    (i64.store (local.get $address) (i64.add (i64.load (local.get $address)) (local.get $addend))))
+
+  (func $handle_tick (param $frame i32)
+    (local $entry i32) (local $length i32) (local $number i64)
+    (local.set $entry (call $get_entry (local.get $frame) (i32.const 1)))
+    (local.set $length (i32.load offset=4 (local.get $entry)))
+    (local.set $number (i64.load offset=16 (local.get $frame)))
+    ;; The new value is built at address 0.
+    (memory.copy (i32.const 0) (i32.load (local.get $entry)) (local.get $length))
+    ;; A `first_trap` of 0 wraps to the greatest integer.
+    (if (i64.gt_u (local.get $number) (i64.sub (i64.load (i32.const 16)) (i64.const 1)))
+      (then unreachable))
+    (call $add_integer (i32.const 0) (i64.load32_u offset=24 (local.get $frame)))
+    (i64.store (i32.const 8) (local.get $number))
+    (memory.fill (local.get $length) (i32.wrap_i64 (local.get $number)) (i32.load (i32.const 24)))
+    (local.set $length (i32.add (local.get $length) (i32.load (i32.const 24))))
+    (if (i32.gt_u (local.get $length) (i32.load (i32.const 32)))
+      (then (local.set $length (i32.const 40))))
+    (i32.store (local.get $entry) (i32.const 0))
+    (i32.store offset=4 (local.get $entry) (local.get $length)))
+
+  ;; Runs the transfer that `encode_call` describes.
+  (func $handle_input (param $frame i32)
+    (local $input i32) (local $source i32) (local $target i32) (local $amount i64)
+    (local.set $input (i32.load offset=40 (local.get $frame)))
+    (local.set $amount (i64.load offset=16 (local.get $input)))
+    ;; The mark comes first, so that a rejection must undo it.
+    (call $add_integer
+      (i32.add (i32.load offset=48 (local.get $frame)) (i32.load (local.get $input)))
+      (i64.load offset=8 (local.get $input)))
+    (local.set $source (call $find_key (i32.add (local.get $input) (i32.const 24)) (i32.const 10)))
+    (local.set $target (call $find_key (i32.add (local.get $input) (i32.const 34)) (i32.const 10)))
+    (block $invalid
+      (br_if $invalid (i32.lt_s (i32.or (local.get $source) (local.get $target)) (i32.const 0)))
+      (local.set $source (i32.load (call $get_entry (local.get $frame) (local.get $source))))
+      (local.set $target (i32.load (call $get_entry (local.get $frame) (local.get $target))))
+      (br_if $invalid (i64.lt_u (i64.load (local.get $source)) (local.get $amount)))
+      (call $add_integer (local.get $source) (i64.sub (i64.const 0) (local.get $amount)))
+      (call $add_integer (local.get $target) (local.get $amount))
+      return)
+    (call $reject (i32.add (local.get $input) (i32.const 24)) (i32.const 20)))
+
+  (func (export "leasehold_call_v1") (param $frame i32)
+    (if (i64.eqz (i64.load offset=16 (local.get $frame)))
+      (then (call $handle_input (local.get $frame)))
+      (else (call $handle_tick (local.get $frame))))))
