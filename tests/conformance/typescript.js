@@ -62,6 +62,8 @@ const CLIENT_COMMANDS = {
       fees: source && [{ source, target, amount: BigInt(amount) }],
       prefixes: options.prefix && [options.prefix],
       program: options.program,
+      tickMs: options.tick_hz && 1000 / Number(options.tick_hz),
+      randomSeed: options.seed && BigInt(options.seed),
       executor: options.executor,
       checkpointIntervalMs: Number(options.interval_ms ?? 1000),
       autoResume: "auto_resume" in options || undefined,

@@ -97,6 +97,9 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>The period of the program's timer. It has none by default.</summary>
     public TimeSpan? TickPeriod { get; set; }
 
+    /// <summary>A public seed for the program's random numbers, for tests and replays. Anyone can then predict them.</summary>
+    public ulong? RandomSeed { get; set; }
+
     /// <summary>Runs atomically with the lock. It may also name undelegated records, without locking them.</summary>
     public Transaction? Transaction { get; set; }
 
@@ -130,7 +133,8 @@ public sealed class DelegateOptions : HandleOptions
         fields["keys"] = Keys;
         fields["prefixes"] = Prefixes;
         fields["program"] = Program;
-        fields["tick_ms"] = TickPeriod;
+        fields["tick_ns"] = TickPeriod;
+        fields["random_seed"] = RandomSeed;
         fields["transaction"] = Transaction;
         fields["fees"] = Fees.Select(fee => fee.ToFields());
         fields["refunds"] = Refunds.Select(refund => refund.ToFields());

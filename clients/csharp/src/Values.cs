@@ -58,6 +58,8 @@ internal static unsafe class Values
         bool boolean => leasehold_create_boolean(boolean),
         ulong integer => leasehold_create_integer(integer),
         int integer and >= 0 => leasehold_create_integer((ulong)integer),
+        TimeSpan duration when duration >= TimeSpan.Zero && name.EndsWith("_ns") =>
+            leasehold_create_integer(Math.Min((ulong)duration.Ticks, ulong.MaxValue / 100) * 100),
         TimeSpan duration when duration >= TimeSpan.Zero => leasehold_create_integer((ulong)Math.Ceiling(duration.TotalMilliseconds)),
         string text => CreateText(StrictUtf8.GetBytes(text)),
         byte[] bytes => leasehold_create_bytes(bytes, (nuint)bytes.Length),

@@ -131,7 +131,10 @@ export class Client {
   /** Locks the keys and opens a handle. It is idempotent on `name`, so a retry charges no fee. */
   async delegate(name: string, options: DelegateOptions): Promise<Delegation> {
     const transaction = options.transaction?.getEncoding();
-    return this.#openHandle("delegate", options, { name, transaction });
+    const { tickMs = 0 } = options;
+    // The core takes only integers.
+    const period = tickMs % 1 > 0 ? { tickMs: undefined, tickNs: Math.round(tickMs * 1e6) } : {};
+    return this.#openHandle("delegate", options, { name, transaction, ...period });
   }
 
   /** Opens a handle on one of this key's delegations, and fences the slot's previous holder. */

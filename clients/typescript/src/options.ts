@@ -53,8 +53,10 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   prefixes?: readonly string[];
   /** The hash that `deployProgram` returned. */
   program?: string;
-  /** The period of the program's timer. It has none by default. */
+  /** The period of the program's timer, such as `1000 / 60`. It has none by default. */
   tickMs?: number;
+  /** A public seed for the program's random numbers, for tests. Anyone can then predict them. */
+  randomSeed?: number | bigint;
   /** The executor that must take the delegation. The least loaded by default. */
   executor?: string;
   /** Replicates the delegation to a second executor, so that the failure of one loses nothing. */

@@ -91,7 +91,13 @@ export interface DelegationInfo {
     checkpointIntervalMs: number;
     weight: number;
     closedSlots: bigint;
-    program: { hash: string; tickMs: number | null } | null;
+    program: {
+      hash: string;
+      /** Rounded to the nearest integer. */
+      tickMs: number | null;
+      tickNs: number | null;
+      randomSeed: bigint | null;
+    } | null;
   };
   revokeHeight: number | null;
   committedSequence: number;

@@ -51,8 +51,13 @@ pub struct Delegation {
     /// The hash of its program.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub program: Option<String>,
+    /// It may have a fraction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub tick_period_ms: Option<u32>,
+    #[schema(value_type = Option<f64>)]
+    pub tick_period_ms: Option<serde_json::Number>,
+    /// The public seed of its program's random numbers, in decimal. Without one, they are secret.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub random_seed: Option<String>,
     /// Set if the name ended with this delegation.
     pub outcome: Option<Outcome>,
 }
@@ -221,7 +226,14 @@ impl From<&DelegationInfo> for Delegation {
             checkpoint_interval_ms: info.terms.checkpoint_interval_ms,
             weight: info.terms.weight,
             program: info.terms.program.map(|program| program.hash.to_string()),
-            tick_period_ms: info.terms.program.and_then(|program| program.tick_period_ms),
+            tick_period_ms: info
+                .terms
+                .program
+                .and_then(|program| to_milliseconds(program.tick_period_ns?)),
+            random_seed: info
+                .terms
+                .program
+                .and_then(|program| Some(program.random_seed?.to_string())),
             outcome: match continuation {
                 Some(Continuation::Terminal(outcome)) => Some(outcome.into()),
                 _ => None,
@@ -284,5 +296,13 @@ impl From<&LeaseInfo> for Lease {
             is_draining: lease.is_draining,
             is_cordoned: lease.is_cordoned,
         }
+    }
+}
+
+/// A whole number stays an integer in JSON.
+fn to_milliseconds(nanoseconds: u64) -> Option<serde_json::Number> {
+    match nanoseconds % 1_000_000 {
+        0 => Some((nanoseconds / 1_000_000).into()),
+        _ => serde_json::Number::from_f64(nanoseconds as f64 / 1e6),
     }
 }

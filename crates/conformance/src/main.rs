@@ -82,6 +82,9 @@ impl Adapter {
             ["delegate", handle, name, keys, options, ref operations @ ..] => {
                 let builder = client.delegate(name).keys(keys.split(','));
                 let builder = builder.transaction(build_transaction(operations));
+                let tick_rate =
+                    options.split(',').find_map(|option| option.strip_prefix("tick_hz="));
+                let tick_period = tick_rate.map(|rate| Duration::from_secs(1) / parse_word(rate));
                 let builder = options.split(',').fold(builder, |builder, option| {
                     match option.split_once('=').unwrap_or((option, "")) {
                         ("executor", executor) => builder.executor(executor),
@@ -96,7 +99,9 @@ impl Adapter {
                         ("standby", _) => builder.standby(true),
                         ("reassign", _) => builder.reassign(true),
                         ("prefix", prefix) => builder.prefix(prefix),
-                        ("program", hash) => builder.program(parse_word(hash), None),
+                        ("program", hash) => builder.program(parse_word(hash), tick_period),
+                        ("tick_hz", _) => builder,
+                        ("seed", seed) => builder.random_seed(parse_word(seed)),
                         ("replay", _) => builder.replay(true),
                         ("subscribe", _) => builder.subscribe(),
                         _ => panic!("the option {option} is unknown"),

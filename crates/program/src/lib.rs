@@ -38,6 +38,7 @@ pub struct Tick {
     pub number: u64,
     /// The periods since the last applied tick: more than 1 if ticks were missed or failed.
     pub elapsed_periods: u32,
+    /// Rounded up or down, such that the values of consecutive ticks add up to the time.
     pub period_ms: u32,
 }
 
@@ -128,7 +129,8 @@ impl Context {
         self.sequence
     }
 
-    /// Returns the next number of SplitMix64. Whoever can read the ledger can predict it.
+    /// Returns the next number of SplitMix64. Each call has a new seed, which only the executor
+    /// knows, unless the delegation has a public `random_seed`.
     pub fn draw_random(&mut self) -> u64 {
         self.random_state = self.random_state.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let mut value = self.random_state;

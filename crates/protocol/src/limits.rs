@@ -44,7 +44,11 @@ pub const MAX_MODULE_BYTES: usize = 512 * 1024;
 pub const MODULE_PART_BYTES: usize = 16 * 1024;
 /// Applies to the input of a call, and to its reply.
 pub const MAX_CALL_BYTES: usize = 16 * 1024;
-pub const MIN_TICK_PERIOD_MS: u32 = 10;
+pub const MIN_TICK_PERIOD: Duration = Duration::from_millis(10);
+/// A program receives its period as 32 bits of milliseconds.
+pub const MAX_TICK_PERIOD: Duration = Duration::from_millis(u32::MAX as u64);
+/// The fuel of one call: about one unit per WebAssembly instruction.
+pub const DEFAULT_FUEL: u32 = 1_000_000;
 
 /// A frame that a server accepts.
 pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_TRANSACTION_BYTES + 1024;

@@ -1,8 +1,10 @@
 //! Programs: WebAssembly modules that an executor runs for a delegation.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_MODULE_BYTES, MIN_TICK_PERIOD_MS};
+use crate::limits::{DEFAULT_FUEL, MAX_MODULE_BYTES, MAX_TICK_PERIOD, MIN_TICK_PERIOD};
 use crate::{Error, ProgramHash, check_limit};
 
 /// Starts a transaction that is a call, whose other bytes are the input. No operation has this kind.
@@ -43,16 +45,34 @@ pub struct ProgramInfo {
 pub struct ProgramTerms {
     /// The delegation's owner has deployed it.
     pub hash: ProgramHash,
-    pub tick_period_ms: Option<u32>,
+    pub tick_period_ns: Option<u64>,
+    /// Makes the random numbers a function of this and the sequence, which anyone can compute.
+    /// Without it, each call's seed comes from the executor's secure generator.
+    pub random_seed: Option<u64>,
+    /// Per call.
+    pub fuel_limit: u32,
 }
 
 impl ProgramTerms {
+    /// A `tick_period` above the maximum becomes the maximum.
+    pub fn new(hash: ProgramHash, tick_period: Option<Duration>) -> Self {
+        let tick_period_ns =
+            tick_period.map(|period| period.min(MAX_TICK_PERIOD).as_nanos() as u64);
+        Self { hash, tick_period_ns, random_seed: None, fuel_limit: DEFAULT_FUEL }
+    }
+
+    pub fn get_tick_period(&self) -> Option<Duration> {
+        self.tick_period_ns.map(Duration::from_nanos)
+    }
+
     pub fn check_limits(&self) -> Result<(), Error> {
-        match self.tick_period_ms {
-            Some(period_ms) if period_ms < MIN_TICK_PERIOD_MS => Err(Error::Invalid(format!(
-                "the tick period is {period_ms} ms, below the minimum of {MIN_TICK_PERIOD_MS}"
-            ))),
-            _ => Ok(()),
+        match self.get_tick_period() {
+            Some(period) if !(MIN_TICK_PERIOD..=MAX_TICK_PERIOD).contains(&period) => {
+                Err(Error::Invalid(format!(
+                    "the tick period is {period:?}, but must be from {MIN_TICK_PERIOD:?} to {MAX_TICK_PERIOD:?}"
+                )))
+            }
+            _ => check_limit("the fuel of a call", self.fuel_limit as usize, DEFAULT_FUEL as usize),
         }
     }
 }

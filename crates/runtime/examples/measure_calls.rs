@@ -1,16 +1,18 @@
 //! Times the benchmark's game natively and as a program, over 10,000 matches of 50 records.
 
 use std::hint::black_box;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use leasehold_protocol::limits::DEFAULT_FUEL;
 use leasehold_protocol::{KeyList, KeyTable, RecordSet, Sequence, apply_write_set};
-use leasehold_runtime::{Call, Cause, CompiledModule, MAX_FUEL, MemoryProtection, Output, Program};
+use leasehold_runtime::{Call, Cause, CompiledModule, MemoryProtection, Output, Program};
 use leasehold_skirmish::{MODULE, rules};
 use rand::prelude::*;
 
 const MATCH_COUNT: usize = 10_000;
 const ROUND_COUNT: usize = 20;
-const TICK: Cause = Cause::Tick { number: 1, elapsed_periods: 1, period_ms: 100 };
+const TICK: Cause =
+    Cause::Tick { number: 1, elapsed_periods: 1, period: Duration::from_millis(100) };
 const INPUT: Cause = Cause::Input { slot: 1, input: &[1, 2, 3, 4, 5] };
 
 /// Prints the fastest round, since noise only adds time.
@@ -54,7 +56,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 cause,
                 sequence: Sequence(1),
                 random_seed: 0,
-                fuel_limit: MAX_FUEL,
+                fuel_limit: DEFAULT_FUEL.into(),
                 keys: &keys,
                 records,
             };
@@ -68,7 +70,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         cause: TICK,
         sequence: Sequence(1),
         random_seed: 0,
-        fuel_limit: MAX_FUEL,
+        fuel_limit: DEFAULT_FUEL.into(),
         keys: &keys,
         records: &matches[0],
     };

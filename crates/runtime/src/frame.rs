@@ -1,6 +1,7 @@
 //! The frame of ABI version 1: a header, the record table, the input and the values.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use leasehold_module::{MAX_GUEST_PAGES, MEMORY_PAGES, PAGE_BYTES};
 use leasehold_protocol::limits::{MAX_CALL_BYTES, MAX_DELEGATION_BYTES, MAX_RECORDS};
@@ -28,8 +29,8 @@ const _: () = assert!(
 pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Range<usize> {
     let (slot, input, tick, elapsed_periods, period_ms) = match call.cause {
         Cause::Input { slot, input } => (slot.into(), input, 0, 0, 0),
-        Cause::Tick { number, elapsed_periods, period_ms } => {
-            (TIMER_SLOT, &[][..], number, elapsed_periods, period_ms)
+        Cause::Tick { number, elapsed_periods, period } => {
+            (TIMER_SLOT, &[][..], number, elapsed_periods, round_period(number, period))
         }
     };
     let record_count = call.records.len();
@@ -79,6 +80,15 @@ pub(crate) fn iterate_table(
     entries
         .map(|&entry| u64::from_le_bytes(entry))
         .map(|entry| (entry as u32, (entry >> 32) as u32))
+}
+
+/// Returns the whole milliseconds of tick `number`, such that those of consecutive ticks add up
+/// to the time that has passed: 16, 17, 17 and so on at 60 Hz.
+fn round_period(number: u64, period: Duration) -> u32 {
+    const NANOS_PER_MS: u64 = 1_000_000;
+    let fraction = u64::from(period.subsec_nanos()) % NANOS_PER_MS;
+    let has_carry = (number % NANOS_PER_MS) * fraction % NANOS_PER_MS < fraction;
+    period.as_millis() as u32 + u32::from(has_carry)
 }
 
 fn join_words(low: u32, high: u32) -> u64 {

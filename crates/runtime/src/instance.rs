@@ -6,7 +6,7 @@ use leasehold_module::{
     ADDED_FUNCTION_COUNT, CALL_EXPORT, FAILED_GROWTH_OFFSET, INITIALIZE_EXPORT, MARKS_EXPORT,
     MEMORY_EXPORT,
 };
-use leasehold_protocol::limits::MAX_CALL_BYTES;
+use leasehold_protocol::limits::{DEFAULT_FUEL, MAX_CALL_BYTES};
 use leasehold_protocol::{Error, check_limit};
 use wasmtime::{Memory, Module, Store, Trap, TypedFunc};
 
@@ -15,7 +15,10 @@ use crate::imports::HostState;
 use crate::reset::{Baseline, take_frame_range, take_marked_ranges};
 use crate::traps::{TrapContext, describe_trap};
 use crate::write_set::encode_transaction;
-use crate::{Call, Cause, CompileError, CompiledModule, MAX_FUEL, MemoryProtection, Output};
+use crate::{Call, Cause, CompileError, CompiledModule, MemoryProtection, Output};
+
+/// For the start function, which serves all matches of a program.
+const START_FUEL: u64 = DEFAULT_FUEL as u64;
 
 /// A compiled module with its one instance. Between calls, that is always in the same state.
 pub struct Program {
@@ -40,7 +43,7 @@ impl Program {
         let (module, linker) = (&compiled.module, compiled.protection.get_linker());
         let function_count = count_own_functions(module);
         let describe_failure = |error, has_failed_growth| {
-            let context = TrapContext { fuel_limit: MAX_FUEL, has_failed_growth, function_count };
+            let context = TrapContext { fuel_limit: START_FUEL, has_failed_growth, function_count };
             CompileError::Program(describe_trap(&error, context))
         };
         let mut store = Store::new(linker.engine(), HostState::default());
@@ -57,7 +60,7 @@ impl Program {
         let [initialize, entry_point] = [INITIALIZE_EXPORT, CALL_EXPORT].map(|name| {
             instance.get_typed_func(&mut store, name).expect("the instrumentation exports it")
         });
-        store.set_fuel(MAX_FUEL).expect("fuel is enabled");
+        store.set_fuel(START_FUEL).expect("fuel is enabled");
         let status = initialize.call(&mut store, 0);
         let has_failed_growth = take_failed_growth(marks.data_mut(&mut store));
         status.map_err(|error| describe_failure(error, has_failed_growth))?;

@@ -12,13 +12,12 @@ mod reset;
 mod traps;
 mod write_set;
 
+use std::time::Duration;
+
 use leasehold_protocol::{KeyTable, RecordSet, Sequence, SlotIndex};
 
 pub use self::compilation::{CompileError, CompiledModule, MemoryProtection, generate_code};
 pub use self::instance::Program;
-
-/// About one unit per WebAssembly instruction.
-pub const MAX_FUEL: u64 = 1_000_000;
 
 /// Returns the seed of a call in a match with a public seed. It applies the finalizer of
 /// MurmurHash3, so that the streams of consecutive calls are unrelated.
@@ -43,7 +42,7 @@ pub struct Call<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum Cause<'a> {
     Input { slot: SlotIndex, input: &'a [u8] },
-    Tick { number: u64, elapsed_periods: u32, period_ms: u32 },
+    Tick { number: u64, elapsed_periods: u32, period: Duration },
 }
 
 /// What a call produced. After an error, only `log_lines` and `fuel` have a meaning.

@@ -53,7 +53,7 @@ fn describe_stopped_timer(world: &World) -> Option<String> {
     let Context { checker, cluster, recovery_height, .. } = &world.context;
     let active = checker.list_active_delegations().iter();
     active.filter_map(|&number| checker.find_delegation(number)).find_map(|info| {
-        info.terms.program?.tick_period_ms?;
+        info.terms.program?.tick_period_ns?;
         let (record, tick_height) = checker.timers.find_timer(&info.name)?;
         let capacity_bytes =
             cluster.get_settings(parse_executor_name(&info.executor)).capacity_bytes;

@@ -47,6 +47,8 @@ async Task<object> RunCommandAsync(string[] words)
                 Fees = options.GetValueOrDefault("fee")?.Split(':') is [var source, var target, var amount] ? [new(source, target, ulong.Parse(amount))] : [],
                 Prefixes = options.TryGetValue("prefix", out var prefix) ? [prefix] : [],
                 Program = options.GetValueOrDefault("program"),
+                TickPeriod = options.TryGetValue("tick_hz", out var rate) ? TimeSpan.FromSeconds(1) / int.Parse(rate) : null,
+                RandomSeed = options.TryGetValue("seed", out var seed) ? ulong.Parse(seed) : null,
                 Executor = options.GetValueOrDefault("executor"),
                 CheckpointInterval = TimeSpan.FromMilliseconds(int.Parse(options.GetValueOrDefault("interval_ms", "1000"))),
                 AutoResume = options.ContainsKey("auto_resume") ? true : null,

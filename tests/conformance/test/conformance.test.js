@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { DevCluster } from "@leasehold/client/node";
 import { BINARY, SDKS, startAdapter } from "../adapters.js";
 
@@ -28,7 +30,8 @@ async function startCluster(cleanUp, ...options) {
   };
 }
 
-const { startOwner, startGuest } = await startCluster(after, "--tls");
+const healthy = await startCluster(after, "--tls");
+const { startOwner, startGuest } = healthy;
 
 describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
   for (const sdk of SDKS) {
@@ -131,6 +134,16 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
         assert.equal(Number(next), (position += Number(roll)));
       }
       assert.equal(await run(`outcome ${key}`), `finished ${toHex(key)}`);
+    });
+
+    test(`${sdk} passes a tick period of 60 Hz and a public seed exactly`, async (context) => {
+      const [run, key, seed] = [await startOwner(context, sdk), `${sdk}/timer`, 2n ** 64n - 1n];
+      const options = `program=${await run(`deploy ${RACE_PROGRAM}`)},tick_hz=60,seed=${seed}`;
+      const number = await run(`delegate game ${key} ${key} ${options}`);
+      const command = ["delegation", number, "--json", "--profile", healthy.cluster.profilePath];
+      const view = JSON.parse((await promisify(execFile)(BINARY, command)).stdout);
+      assert.ok(Math.abs(view.tick_period_ms - 1000 / 60) < 1e-3, `${view.tick_period_ms}`);
+      assert.equal(view.random_seed, `${seed}`);
     });
 
     test(`${sdk} fences a holder, and revokes, resumes and abandons`, async (context) => {

@@ -48,9 +48,13 @@ pub struct DelegateArguments {
     /// Run this program on the executor: a hash that `program deploy` printed.
     #[arg(long, value_name = "HASH")]
     program: Option<leasehold_protocol::ProgramHash>,
-    /// The period of the program's timer [default: no timer]
+    /// The period of the program's timer, such as 100ms or 16.667ms [default: no timer]
     #[arg(long, value_name = "PERIOD", requires = "program", value_parser = humantime::parse_duration)]
     tick: Option<Duration>,
+    /// Derive the program's random numbers from this public seed, for tests and replays. Anyone
+    /// can then predict them [default: secret seeds]
+    #[arg(long, value_name = "N", requires = "program")]
+    random_seed: Option<u64>,
 }
 
 /// What `delegate` and `add-keys` run together with the lock.
@@ -115,6 +119,9 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
         .weight(arguments.weight);
     if let Some(hash) = arguments.program {
         builder = builder.program(hash, arguments.tick);
+    }
+    if let Some(seed) = arguments.random_seed {
+        builder = builder.random_seed(seed);
     }
     builder = builder.transaction(arguments.payments.build_transfers()?);
     for prefix in arguments.prefixes {
@@ -265,7 +272,8 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
             ("standby", delegation.standby.as_deref().unwrap_or("none attached").to_owned())
         }),
         delegation.program.clone().map(|hash| ("program", hash)),
-        delegation.tick_period_ms.map(|period_ms| ("tick", format!("{period_ms} ms"))),
+        delegation.tick_period_ms.as_ref().map(|period_ms| ("tick", format!("{period_ms} ms"))),
+        delegation.random_seed.clone().map(|seed| ("random seed", seed)),
         Some(("state", format_state(delegation))),
         Some(("checkpoint", format!("sequence {committed_sequence} at height {committed_height}"))),
         Some(end),

@@ -63,6 +63,30 @@ async fn players_call_a_program_that_finishes_with_a_credit() -> Result<()> {
     Ok(())
 }
 
+/// Each cluster runs the same calls with the same names and numbers.
+#[tokio::test]
+async fn random_numbers_follow_from_the_ledger_only_with_a_public_seed() -> Result<()> {
+    let mut seeds_by_cluster = Vec::new();
+    for _ in 0..2 {
+        let fixture = Fixture::start(|_| {})?;
+        let hash = fixture.client.deploy_program(&assemble_counter()).await?;
+        let mut seeds = Vec::new();
+        for (name, public_seed) in [("a", None), ("b", Some(7)), ("c", Some(7)), ("d", Some(8))] {
+            let builder = fixture.client.delegate(name).keys([name]);
+            let builder = public_seed.into_iter().fold(builder, |it, seed| it.random_seed(seed));
+            let game = builder.program(hash, None).await?;
+            game.call(b"x").await?;
+            seeds.push(game.read().await?.get_value(name).unwrap()[32..40].to_vec());
+        }
+        assert!(seeds[1] == seeds[2] && seeds[2] != seeds[3], "{seeds:?}");
+        assert_error_code(fixture.client.delegate("e").keys(["e"]).random_seed(1).await, "invalid");
+        seeds_by_cluster.push(seeds);
+    }
+    assert_ne!(seeds_by_cluster[0][0], seeds_by_cluster[1][0]);
+    assert_eq!(seeds_by_cluster[0][1..], seeds_by_cluster[1][1..]);
+    Ok(())
+}
+
 #[tokio::test]
 async fn deployment_is_validated_and_charged() -> Result<()> {
     let fixture = Fixture::start(|_| {})?;

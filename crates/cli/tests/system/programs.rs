@@ -20,6 +20,10 @@ fn deploys_and_calls_a_program_on_the_command_line() {
         assert_eq!(cli.run_json("program list")["programs"][0]["hash"], *hash);
         let delegation = cli.run_json(&format!("delegate ann bob --program {hash} --tick 1h"));
         assert_eq!(delegation["tick_period_ms"], 3_600_000);
+        let timed =
+            cli.run_json(&format!("delegate eve --program {hash} --tick 16.67ms --random-seed 7"));
+        assert_eq!((&timed["tick_period_ms"], &timed["random_seed"]), (&16.67.into(), &"7".into()));
+        cli.run_json(&format!("undelegate {}", timed["number"]));
         let number = &delegation["number"];
         assert!(cli.run_text(&format!("call {number} roll --slot 0")).contains("\"rolled "));
         cli.assert_fails(&format!("call {number} teleport --slot 0"), "program_rejected", "roll");

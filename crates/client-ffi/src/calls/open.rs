@@ -90,8 +90,17 @@ fn describe_delegation(
         "weight" => weight,
         "standby" => standby,
         "reassign" => reassign,
+        "random_seed" => random_seed,
     });
-    match (arguments.take("program")?, arguments.take("tick_ms")?) {
+    let precise_period =
+        arguments.take::<Option<u64>>("tick_ns")?.map(std::time::Duration::from_nanos);
+    let tick_period = match (arguments.take("tick_ms")?, precise_period) {
+        (Some(_), Some(_)) => {
+            return Err(crate::create_invalid_error("give only one of tick_ms and tick_ns"));
+        }
+        (period, precise_period) => period.or(precise_period),
+    };
+    match (arguments.take("program")?, tick_period) {
         (Some(hash), tick_period) => builder = builder.program(hash, tick_period),
         (None, Some(_)) => {
             return Err(crate::create_invalid_error("a tick period needs a program"));

@@ -40,9 +40,11 @@ impl ToValue for Terms {
     fn to_value(&self) -> Value {
         let Self { end_height, checkpoint_interval_ms, weight, closed_slots, .. } = self;
         let closed_slots = Value::Amount(*closed_slots);
-        let program = (self.program).map(
-            |program| map! { hash: program.hash.to_string(), tick_ms: program.tick_period_ms },
-        );
+        let program = self.program.map(|program| {
+            let tick_ms = program.tick_period_ns.map(|period| (period + 500_000) / 1_000_000);
+            let random_seed = program.random_seed.map(Value::Amount);
+            map! { hash: program.hash.to_string(), tick_ms, tick_ns: program.tick_period_ns, random_seed }
+        });
         map! { end_height, checkpoint_interval_ms, weight, closed_slots, program }
     }
 }

@@ -38,6 +38,7 @@ pub struct NewDelegation {
     has_standby: bool,
     reassigns: bool,
     program: Option<ProgramTerms>,
+    random_seed: Option<u64>,
 }
 
 /// The subject of [`Client::attach`], [`Client::attach_by_number`] and [`Client::join`].
@@ -64,6 +65,7 @@ impl Client {
             has_standby: false,
             reassigns: false,
             program: None,
+            random_seed: None,
         })
     }
 
@@ -284,10 +286,16 @@ impl HandleBuilder<NewDelegation> {
     }
 
     /// Has the executor run a program that this principal has deployed: for each
-    /// [`call`](Delegation::call), and once per `tick_period`, which is rounded down to milliseconds.
+    /// [`call`](Delegation::call), and once per `tick_period`.
     pub fn program(mut self, hash: ProgramHash, tick_period: Option<Duration>) -> Self {
-        let tick_period_ms = tick_period.map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
-        self.subject.program = Some(ProgramTerms { hash, tick_period_ms });
+        self.subject.program = Some(ProgramTerms::new(hash, tick_period));
+        self
+    }
+
+    /// Derives the program's random numbers from `seed` and each call's sequence, for tests and
+    /// replays. The seed is public, so anyone can then predict them.
+    pub fn random_seed(mut self, seed: u64) -> Self {
+        self.subject.random_seed = Some(seed);
         self
     }
 
@@ -315,6 +323,9 @@ impl NewDelegation {
                 "the checkpoint interval of {interval_ms} ms is above {limit} ms"
             ))
         })?;
+        if self.random_seed.is_some() && self.program.is_none() {
+            return Err(Error::invalid("random_seed needs a program"));
+        }
         Ok(Delegate {
             name: self.name.clone(),
             unlocked_keys,
@@ -328,7 +339,9 @@ impl NewDelegation {
             weight: self.weight,
             has_standby: self.has_standby,
             reassigns: self.reassigns,
-            program: self.program,
+            program: self
+                .program
+                .map(|terms| ProgramTerms { random_seed: self.random_seed, ..terms }),
             affinity: None,
         })
     }

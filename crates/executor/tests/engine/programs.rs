@@ -17,8 +17,7 @@ fn assemble_counter() -> Vec<u8> {
 }
 
 pub fn create_match(name: &str, module: &[u8], period: Option<Duration>) -> Delegate {
-    let tick_period_ms = period.map(|period| period.as_millis() as u32);
-    let program = Some(ProgramTerms { hash: ProgramHash::compute(module), tick_period_ms });
+    let program = Some(ProgramTerms::new(ProgramHash::compute(module), period));
     Delegate { program, ..create_delegate(name, 1) }
 }
 
@@ -111,6 +110,16 @@ fn keeps_the_timer_on_schedule_and_skips_the_ticks_of_a_pause() {
 }
 
 #[test]
+fn keeps_a_period_with_a_fraction_of_a_millisecond() {
+    let mut cluster = Cluster::new(1);
+    let assignment = start_counter(&mut cluster, "m", Some(Duration::from_secs(1) / 60));
+    let subscriber = subscribe(&mut cluster, 0, assignment).0;
+    receive_ticks(&mut cluster.executors[0], &subscriber);
+    cluster.run_blocks(25);
+    assert_eq!(receive_ticks(&mut cluster.executors[0], &subscriber).len(), 600);
+}
+
+#[test]
 fn runs_no_tick_beyond_the_self_fence() {
     let mut cluster = Cluster::new(1);
     let assignment = start_counter(&mut cluster, "m", Some(PERIOD));
@@ -144,12 +153,13 @@ fn continues_the_timer_on_the_standby_without_drift() {
 }
 
 #[test]
-fn continues_from_the_checkpoint_after_a_revert_with_the_same_random_numbers() {
+fn continues_from_the_checkpoint_after_a_revert_with_the_same_numbers_from_a_public_seed() {
     let (mut cluster, module) = (Cluster::new(2), assemble_counter());
-    let request = Delegate {
+    let mut request = Delegate {
         checkpoint_interval_ms: 60_000,
         ..create_match("m", &module, Some(Duration::from_secs(1)))
     };
+    request.program.as_mut().unwrap().random_seed = Some(7);
     let assignment = start_match(&mut cluster, &module, request);
     cluster.run_blocks(3);
     let fixture = &mut cluster.executors[0];

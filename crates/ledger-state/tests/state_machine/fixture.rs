@@ -87,7 +87,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
 }
 
 pub fn create_program_terms(hash: ProgramHash) -> ProgramTerms {
-    ProgramTerms { hash, tick_period_ms: None }
+    ProgramTerms::new(hash, None)
 }
 
 pub fn create_resume(numbers: &[DelegationNumber]) -> Body {

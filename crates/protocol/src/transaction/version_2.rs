@@ -207,7 +207,7 @@ impl From<Delegate> for super::Delegate {
 
 impl From<ProgramTerms> for crate::ProgramTerms {
     fn from(ProgramTerms { hash, tick_period_ms }: ProgramTerms) -> Self {
-        Self { hash, tick_period_ms }
+        Self::new(hash, tick_period_ms.map(|ms| std::time::Duration::from_millis(ms.into())))
     }
 }
 

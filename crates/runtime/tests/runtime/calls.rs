@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use leasehold_protocol::{Operation, decode_operations};
 use leasehold_runtime::{Cause, Program};
 use leasehold_skirmish::{MODULE, rules};
@@ -6,7 +8,8 @@ use rand::prelude::*;
 use crate::{Match, assert_error, compile_text};
 
 const RACE: &[u8] = include_bytes!("../../../program/examples/race.wasm");
-const TICK: Cause = Cause::Tick { number: 1, elapsed_periods: 1, period_ms: 100 };
+const TICK: Cause =
+    Cause::Tick { number: 1, elapsed_periods: 1, period: Duration::from_millis(100) };
 
 #[test]
 fn computes_the_same_game_as_the_native_rules() {
@@ -142,5 +145,20 @@ fn notices_a_store_at_every_offset_of_the_values() {
         let bytes = game.records.iter().flatten().flatten();
         let changed = bytes.enumerate().filter(|(_, byte)| **byte != 0).map(|(index, _)| index);
         assert_eq!(Vec::from_iter(changed), Vec::from_iter(offset..offset + 8));
+    }
+}
+
+#[test]
+fn reports_periods_that_add_up_to_the_elapsed_time() {
+    let body = "(i32.store (local.get $value) (i32.add (i32.load (local.get $value)) (i32.load offset=28 (local.get $frame))))";
+    let mut program = compile_text("", body);
+    for period in [16_666_667, 100_000_000, 10_000_001, 33_999_999].map(Duration::from_nanos) {
+        let mut game = Match::new([Some([0; 4])]);
+        for number in 1..=600 {
+            game.run_call(&mut program, Cause::Tick { number, elapsed_periods: 1, period })
+                .unwrap();
+            let expected = (period * number as u32).as_millis() as u32;
+            assert_eq!(game.records.get_value(0).unwrap(), expected.to_le_bytes());
+        }
     }
 }

@@ -3,8 +3,9 @@ mod isolation;
 mod random_modules;
 mod validation;
 
+use leasehold_protocol::limits::DEFAULT_FUEL;
 use leasehold_protocol::{Error, KeyList, KeyTable, RecordSet, Sequence, apply_write_set};
-use leasehold_runtime::{Call, Cause, MAX_FUEL, Output, Program, derive_call_seed};
+use leasehold_runtime::{Call, Cause, Output, Program, derive_call_seed};
 
 /// `$value` is the address of record 0, and `$input` the input's first byte.
 fn assemble_module(declarations: &str, body: &str) -> Vec<u8> {
@@ -48,7 +49,7 @@ impl Match {
             cause,
             sequence: *sequence + 1,
             random_seed: derive_call_seed(7, *sequence),
-            fuel_limit: MAX_FUEL,
+            fuel_limit: DEFAULT_FUEL.into(),
             keys,
             records,
         };

@@ -53,13 +53,14 @@ impl Workload {
     ) -> Option<(ProgramTerms, TimerRecord)> {
         let hash = *self.list_programs(context).choose(&mut context.rng)?;
         let rng = &mut context.rng;
-        let tick_period_ms = draw_element(rng, &[None, Some(50), Some(100), Some(100), Some(700)]);
+        let tick_period = draw_element(rng, &[None, Some(50), Some(100), Some(100), Some(700)])
+            .map(std::time::Duration::from_millis);
         let record = TimerRecord {
             first_trap: if rng.random_ratio(1, 8) { rng.random_range(1..60) } else { 0 },
             growth_bytes: draw_element(rng, &[0, 40, 400]),
             ..TimerRecord::default()
         };
         rng.random_bool(context.cluster.program_probability)
-            .then_some((ProgramTerms { hash, tick_period_ms }, record))
+            .then_some((ProgramTerms::new(hash, tick_period), record))
     }
 }

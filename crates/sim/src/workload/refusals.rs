@@ -42,7 +42,7 @@ fn draw_invalid_delegate(context: &mut Context) -> Delegate {
     let request = create_delegate(format!("refused/{}", context.event_count), keys);
     match context.rng.random_range(0..8) {
         0 => {
-            let program = ProgramTerms { hash: UNKNOWN_PROGRAM, tick_period_ms: None };
+            let program = ProgramTerms::new(UNKNOWN_PROGRAM, None);
             Delegate { program: Some(program), ..request }
         }
         1 => Delegate { duration_blocks: u64::MAX, ..request },

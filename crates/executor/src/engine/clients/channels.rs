@@ -21,7 +21,7 @@ use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
 
 /// A subscriber may get an input's update together with the next tick, if that is this near.
-const MAX_AWAITED_TICK_MS: u32 = 100;
+const MAX_AWAITED_TICK_NS: u64 = 100_000_000;
 
 pub(in crate::engine) struct Channels {
     pub connections: Connections,
@@ -201,9 +201,9 @@ impl Channels {
     ) -> usize {
         let &TransactionEntry { sequence, origin, writes, .. } = entry;
         // Otherwise each input would cost a write per player, as many as the ticks cost.
-        let tick_period_ms = delegation.terms.program.and_then(|program| program.tick_period_ms);
+        let tick_period_ns = delegation.terms.program.and_then(|program| program.tick_period_ns);
         let awaits_tick = matches!(origin, Origin::Slot { .. })
-            && tick_period_ms.is_some_and(|period_ms| period_ms <= MAX_AWAITED_TICK_MS);
+            && tick_period_ns.is_some_and(|period_ns| period_ns <= MAX_AWAITED_TICK_NS);
         for &address in &delegation.subscribers {
             let (channel, writes) =
                 (address.channel, &*self.filter_writes(delegation, address, writes));

@@ -15,7 +15,7 @@ use std::time::Duration;
 use leasehold_machine::Submission;
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::{DelegationNumber, Ending, Error, Time};
-use leasehold_runtime::{Call, Cause, MAX_FUEL, Output, derive_call_seed};
+use leasehold_runtime::{Call, Cause, Output, derive_call_seed};
 
 pub use self::compilation::{Compilation, CompilationJob};
 pub(super) use self::host::ProgramHost;
@@ -38,6 +38,7 @@ struct Match {
     module: ModuleIndex,
     share: usize,
     public_seed: Option<u64>,
+    fuel_limit: u32,
     /// Limits its calls.
     bucket: Bucket,
     /// Until then, its calls are expected to be slow.
@@ -82,13 +83,14 @@ impl Programs {
         let share = self.shares.find_or_insert(owner);
         self.shares.table[share].match_count += 1;
         self.matches.resize_with(self.matches.len().max(index + 1), || None);
-        let timer = program.tick_period_ms.map(|period_ms| Timer::new(period_ms, last_tick_time));
+        let timer = program.get_tick_period().map(|period| Timer::new(period, last_tick_time));
         self.matches[index] = Some(Match {
             incarnation,
             number: assignment.number,
             module: self.modules.add_match((owner, program.hash)),
             share,
-            public_seed: Some(program.hash.truncate() ^ assignment.origin.0.reverse_bits()),
+            public_seed: program.random_seed,
+            fuel_limit: program.fuel_limit,
             bucket: Bucket::default(),
             slow_until: Time::ZERO,
             timer,
@@ -151,7 +153,14 @@ impl Programs {
             Some(seed) => derive_call_seed(seed, sequence),
             None => self.host.draw_seed(),
         };
-        let call = Call { cause, sequence, random_seed, fuel_limit: MAX_FUEL, keys, records };
+        let call = Call {
+            cause,
+            sequence,
+            random_seed,
+            fuel_limit: state.fuel_limit.into(),
+            keys,
+            records,
+        };
         let result = program.run_call(&call, output);
         let share = &mut self.shares.table[state.share];
         counters.program_calls += 1;

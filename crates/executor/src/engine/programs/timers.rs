@@ -27,7 +27,7 @@ const COMPILATION_POLL_PERIOD: Duration = Duration::from_millis(20);
 const MAX_FAILED_TICKS: u8 = 10;
 
 pub(super) struct Timer {
-    period_ms: u32,
+    period: Duration,
     /// When the machine's last tick was due. `None` until the timer starts.
     last_due: Option<Time>,
     /// The last tick that was run or skipped. Earlier than the machine's until the first runs.
@@ -36,8 +36,8 @@ pub(super) struct Timer {
 }
 
 impl Timer {
-    pub fn new(period_ms: u32, last_due: Option<Time>) -> Self {
-        Self { period_ms, last_due, last_number: 0, failure_count: 0 }
+    pub fn new(period: Duration, last_due: Option<Time>) -> Self {
+        Self { period, last_due, last_number: 0, failure_count: 0 }
     }
 }
 
@@ -106,8 +106,7 @@ impl Programs {
             Some(Ok(_)) => {}
         }
         let timer = state.timer.as_mut()?;
-        let (period_ms, last_tick) = (timer.period_ms, machine.get_last_tick());
-        let period = Duration::from_millis(period_ms.into());
+        let (period, last_tick) = (timer.period, machine.get_last_tick());
         // Matches start in batches, so their phases are spread over the period.
         let last_due = *timer.last_due.get_or_insert_with(|| {
             let fraction = state.number.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48;
@@ -125,7 +124,7 @@ impl Programs {
         context.counters.missed_ticks += period_count - 1;
 
         let elapsed_periods = u32::try_from(number - last_tick).unwrap_or(u32::MAX);
-        let cause = Cause::Tick { number, elapsed_periods, period_ms };
+        let cause = Cause::Tick { number, elapsed_periods, period };
         let (share, start) = (state.share, self.host.start_call());
         let result = self
             .run_call((index, &context.delegations[index]), cause, context.counters, now)

@@ -182,7 +182,10 @@ pub struct ProgramTerms {
 
 impl From<ProgramTerms> for protocol::ProgramTerms {
     fn from(old: ProgramTerms) -> Self {
-        Self { hash: old.hash, tick_period_ms: old.tick_period_ms }
+        Self::new(
+            old.hash,
+            old.tick_period_ms.map(|ms| std::time::Duration::from_millis(ms.into())),
+        )
     }
 }
 
