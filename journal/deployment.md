@@ -88,6 +88,15 @@ why there is a restore.
 
 A withdrawal is logged before it is submitted, so it also counts while the ledger is down.
 
+That was half of the rule. A withdrawal that only the backup knew, made through an SDK or before the log existed, was undone, because the key was
+still in its file. A right that the deployment has and the backup lacks was either granted after the backup or withdrawn before it.
+
+| Option | Problem |
+|---|---|
+| Only the rights that both have | A key rotation after the backup locks the administrator out. |
+| The ledger remembers every withdrawn right | Unbounded state, and released backups have no such list. |
+| The log has the height of each confirmed grant | Chosen. Heights grow across restores, so one comparison decides. Older entries have none, and need `--trust`. |
+
 The drill had restored a healthy cluster, and so never noticed that `systemctl stop` waits forever for an executor without a ledger. A timeout on the
 drain would trade that for rollbacks in every long outage, so there is `manage kill` instead, and `manage install` kills an executor of another chain.
 

@@ -25,7 +25,8 @@ pub use host_list::{HostList, format_ledger_name};
 use leasehold_config::{
     CONFIG_VERSION, GenesisFile, HashedFile, PUBLIC_FILE_MODE, write_durable_file,
 };
-use leasehold_protocol::{ChainId, Parameters, Principal};
+use leasehold_protocol::{ChainId, Height, Parameters, Principal};
+use principal_log::remove_rights;
 pub use principal_log::{PrincipalEdit, PrincipalLog};
 pub use principals::diff_principals;
 
@@ -82,13 +83,43 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
     })
 }
 
-/// Returns the principals of the host list with the keys in their files, after every recorded edit.
-pub fn list_current_principals(hosts: &HostList, directory: &Path) -> Result<Vec<Principal>> {
+/// Returns the principals with which a backup of `height` and `backup_principals` continues, and
+/// the grants that would add the rest of the deployment's rights.
+///
+/// The deployment's rights are those of the host list with the keys in their files, after every
+/// recorded edit. If the backup's principal lacks one, it may have been withdrawn without a record.
+/// So it counts only if the ledger granted it after the backup, or if `trusted_names` has its holder.
+pub fn list_restored_principals(
+    hosts: &HostList,
+    directory: &Path,
+    (height, backup_principals): (Height, &[Principal]),
+    trusted_names: &[String],
+) -> Result<(Vec<Principal>, Vec<PrincipalEdit>)> {
     let genesis = open_deployment(hosts, directory)?;
     principals::update_principals(hosts, directory, &genesis.principals)?;
-    let mut principals = principals::open_keys(hosts, directory)?;
-    PrincipalLog::load(directory)?.apply_edits(&mut principals);
-    Ok(principals)
+    let mut current = principals::open_keys(hosts, directory)?;
+    let log = PrincipalLog::load(directory)?;
+    log.apply_edits(&mut current);
+    for name in trusted_names {
+        ensure!(
+            current.iter().any(|principal| principal.name == *name),
+            "{} has no principal {name:?}",
+            directory.display()
+        );
+    }
+    let mut restored = current.clone();
+    for principal in restored.iter_mut().filter(|it| !trusted_names.contains(&it.name)) {
+        let is_namesake = |other: &&Principal| other.name == principal.name;
+        // A chain never forgets a name, so it has withdrawn nothing from one that it lacks.
+        let Some(saved) = backup_principals.iter().find(is_namesake) else { continue };
+        let mut unconfirmed = principal.clone();
+        for rights in log.list_grants_after(height).filter(is_namesake).chain([saved]) {
+            remove_rights(&mut unconfirmed, rights);
+        }
+        remove_rights(principal, &unconfirmed);
+    }
+    let omitted_grants = diff_principals(&restored, &current);
+    Ok((restored, omitted_grants))
 }
 
 /// Returns that of the deployment's latest chain. A restored chain needs a greater one.

@@ -1,19 +1,21 @@
 //! The edits of principals that were made through a deployment, in order.
 //!
 //! A backup has the principals of its own time, and a chain that needs a restore cannot be asked
-//! for later ones. This log is how a restore learns of a withdrawal after the backup.
+//! for later ones. This log is how a restore learns of the grants and withdrawals after the backup.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use leasehold_config::{CONFIG_VERSION, load_versioned_toml, save_durable_toml};
-use leasehold_protocol::Principal;
+use leasehold_config::{InvalidKey, load_toml, save_durable_toml};
+use leasehold_protocol::{Height, Principal};
 use serde::{Deserialize, Serialize};
 
 use crate::principals::PRINCIPALS_FILE;
 
 const LOG_FILE: &str = "principal-log.toml";
+/// Version 1 has no heights.
+const LOG_VERSION: u32 = 2;
 
 /// The principal has only the keys and permissions that the edit adds or removes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,17 +25,34 @@ pub enum PrincipalEdit {
     Withdraw(Principal),
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct LoggedEdit {
+    /// The block that has the edit, if the ledger has confirmed it.
+    height: Option<Height>,
+    #[serde(flatten)]
+    edit: PrincipalEdit,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LogFile {
     version: u32,
-    edits: Vec<PrincipalEdit>,
+    edits: Vec<LoggedEdit>,
+}
+
+impl LogFile {
+    fn check_version(&mut self) -> Result<(), InvalidKey> {
+        let version = self.version;
+        let message =
+            format!("the file has version {version}, and this program reads up to {LOG_VERSION}");
+        (version <= LOG_VERSION).then_some(()).ok_or(InvalidKey::new("version", message))
+    }
 }
 
 /// The log as it was when it was loaded.
 pub struct PrincipalLog {
     path: PathBuf,
-    edits: Vec<PrincipalEdit>,
+    edits: Vec<LoggedEdit>,
     /// Makes concurrent commands take turns, so that none overwrites another's edit.
     _lock: File,
 }
@@ -44,7 +63,7 @@ impl PrincipalLog {
         lock.lock()?;
         let path = directory.join(LOG_FILE);
         let edits = match path.try_exists()? {
-            true => load_versioned_toml(&path, |_: &mut LogFile| Ok(()))?.edits,
+            true => load_toml(&path, LogFile::check_version)?.edits,
             false => Vec::new(),
         };
         Ok(Self { path, edits, _lock: lock })
@@ -58,13 +77,26 @@ impl PrincipalLog {
     }
 
     /// Stores the loaded edits followed by `new_edits`, so a later call replaces an earlier one's.
-    pub fn save_with_edits(&self, new_edits: &[PrincipalEdit]) -> Result<()> {
-        let file = LogFile { version: CONFIG_VERSION, edits: [&self.edits, new_edits].concat() };
-        Ok(save_durable_toml(&self.path, &file)?)
+    pub fn save_with_edits(
+        &self,
+        new_edits: &[PrincipalEdit],
+        height: Option<Height>,
+    ) -> Result<()> {
+        let new_edits = new_edits.iter().cloned().map(|edit| LoggedEdit { height, edit });
+        let edits = self.edits.iter().cloned().chain(new_edits).collect();
+        Ok(save_durable_toml(&self.path, &LogFile { version: LOG_VERSION, edits })?)
+    }
+
+    /// Returns what the ledger has confirmed as granted in the blocks above `height`.
+    pub(crate) fn list_grants_after(&self, height: Height) -> impl Iterator<Item = &Principal> {
+        self.edits.iter().filter_map(move |logged| match &logged.edit {
+            PrincipalEdit::Grant(rights) if logged.height > Some(height) => Some(rights),
+            _ => None,
+        })
     }
 
     pub(crate) fn apply_edits(&self, principals: &mut Vec<Principal>) {
-        for edit in &self.edits {
+        for LoggedEdit { edit, .. } in &self.edits {
             let (PrincipalEdit::Grant(rights) | PrincipalEdit::Withdraw(rights)) = edit;
             let existing = principals.iter_mut().find(|principal| principal.name == rights.name);
             match (edit, existing) {

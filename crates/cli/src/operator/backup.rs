@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use leasehold_config::Profile;
 use leasehold_deployment::{
-    HostList, diff_principals, generate_deployment, list_current_principals, read_generation,
+    HostList, diff_principals, generate_deployment, list_restored_principals, read_generation,
     restore_genesis,
 };
 use leasehold_ledger_state::State;
@@ -39,6 +39,10 @@ pub struct BackupArguments {
 pub struct RestoreArguments {
     /// The backup.
     file: PathBuf,
+    /// Gives this principal its keys and permissions of the deployment even if the backup lacks
+    /// them, which can undo a withdrawal. May be repeated.
+    #[arg(long = "trust", value_name = "PRINCIPAL")]
+    trusted_names: Vec<String>,
     #[command(flatten)]
     deployment: DeploymentArguments,
 }
@@ -96,7 +100,15 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     );
     let (height, hash) = (state.get_height(), state.get_recorded_hash());
     let (cursor, backup_principals) = (state.get_last_outcome_cursor(), state.copy_principals());
-    let principals = list_current_principals(&hosts, directory)?;
+    let (principals, omitted_grants) = list_restored_principals(
+        &hosts,
+        directory,
+        (height, &backup_principals),
+        &arguments.trusted_names,
+    )?;
+    let heading = "the backup lacks these keys and permissions of the deployment, and they may \
+                   have been withdrawn; `--trust PRINCIPAL` or these commands would add them:";
+    print_principal_commands(heading, &omitted_grants);
     // Every node will do the same, so it must not fail there.
     (state.replace_principals(&principals)).with_context(|| {
         format!("cannot restore with the principals of {}", directory.display())
@@ -107,8 +119,7 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     restore_genesis(directory, &arguments.file, principals, generation)?;
     let chain_id = generate_deployment(&hosts, directory)?.chain_id;
     print_line!("restored height {height} with state hash {hash} as chain {chain_id}");
-    let heading = "the chain has the deployment's keys and permissions; these commands would \
-                   give it the backup's:";
+    let heading = "these commands would give the chain the backup's keys and permissions:";
     print_principal_commands(heading, &edits);
     print_line!(
         "outcome cursors after {cursor} are of the lost history: move their readers back to it"

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, Subcommand};
 use leasehold_client::Client;
 use leasehold_deployment::{PrincipalEdit, PrincipalLog};
-use leasehold_protocol::{Permission, Principal, PrincipalChange, PrincipalInfo, PublicKey};
+use leasehold_protocol::{Body, Permission, Principal, PrincipalChange, PrincipalInfo, PublicKey};
 
 use super::ProfileArguments;
 
@@ -75,19 +75,21 @@ pub async fn submit_edit(
 ) -> Result<()> {
     use PrincipalChange::{AddKey, Grant, RemoveKey, Withdraw};
     let log = PrincipalLog::find_for_profile(&profile.profile_path)?;
-    let record_edits = |edits| log.as_ref().map_or(Ok(()), |log| log.save_with_edits(edits));
+    let record_edits =
+        |edits, height| log.as_ref().map_or(Ok(()), |log| log.save_with_edits(edits, height));
     match &edit {
         PrincipalEdit::Grant(principal) => {
-            client.administer(&principal.name, list_changes(principal, Grant, AddKey)).await?;
-            record_edits(slice::from_ref(&edit))
+            let changes = list_changes(principal, Grant, AddKey);
+            let body = Body::Administer { principal: principal.name.clone(), changes };
+            record_edits(slice::from_ref(&edit), Some(client.submit(body).await?.height))
         }
         PrincipalEdit::Withdraw(principal) => {
             // A full disk must not keep an administrator from withdrawing a stolen key.
-            let recording = record_edits(slice::from_ref(&edit));
+            let recording = record_edits(slice::from_ref(&edit), None);
             let changes = list_changes(principal, Withdraw, RemoveKey);
             let result = client.administer(&principal.name, changes).await;
             if result.as_ref().is_err_and(is_wrong_request) {
-                record_edits(&[])?;
+                record_edits(&[], None)?;
             }
             result?;
             recording.context("the withdrawal took effect, but a restore would not repeat it")

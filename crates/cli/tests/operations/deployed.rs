@@ -285,3 +285,40 @@ fn restores_with_the_current_keys_and_permissions() -> Result<()> {
     deployment.run_command(&format!("principal grant shop write:x {ADMIN}"));
     Ok(())
 }
+
+/// A copied profile, like an SDK or a release without the principal log, leaves no record.
+#[test]
+fn restores_nothing_that_the_backup_has_withdrawn() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let path = deployment.get_path().to_owned();
+    deployment.start_voters()?;
+    let profile = Profile::load(&path.join("deployment/profiles/admin/profile.toml"))?;
+    save_toml(&path.join("copied.toml"), &profile)?;
+    let executor_key = deployment.run_command("key show deployment/nodes/games/signing.key");
+    let executor_key = executor_key.trim();
+    for command in [
+        &format!("principal grant shop write:x/ write:y/ {ADMIN}"),
+        "principal withdraw shop write:item/ write:x/ write:y/ --profile copied.toml",
+        &format!("principal withdraw games --key {executor_key} --profile copied.toml"),
+        &format!("backup saved {ADMIN}"),
+        &format!("principal grant shop write:y/ {ADMIN}"),
+    ] {
+        deployment.run_command(command);
+    }
+    deployment.kill_nodes();
+
+    let output = deployment.run_command("restore saved");
+    assert!(output.contains(&format!("principal grant games --key {executor_key}")), "{output}");
+    deployment.start_voters()?;
+    for key in ["item/a", "x/a"] {
+        assert_failure(&path, &format!("put {key} 1 {SHOP}"), "unauthorized");
+    }
+    deployment.run_command(&format!("put y/a 1 {SHOP}"));
+    assert!(!deployment.run_command(&format!("principal list {ADMIN}")).contains(executor_key));
+    deployment.kill_nodes();
+
+    assert_failure(&path, "restore saved --trust shopp", "has no principal \"shopp\"");
+    let output = deployment.run_command("restore saved --trust games");
+    assert!(output.contains(&format!("principal withdraw games --key {executor_key}")), "{output}");
+    Ok(())
+}
