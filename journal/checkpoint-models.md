@@ -100,3 +100,9 @@ Not tried: a shorter checksum or header. They are 13 B of about 110.
 
 The fuzz target `model` corrupts a trained model, decodes arbitrary deltas, round-trips arbitrary records and trains on them. Three runs with
 overflow checks, 465,000 inputs in 13 minutes, found nothing. Only the last run had the tokens of MessagePack and Protocol Buffers.
+
+## Memory of training
+
+A training row has three features for every field of its layout, twice. Protocol Buffers messages with 3 of 150 optional fields therefore took 653 MB for
+3.1 MB of samples. Sparse rows would slow every column scan for a rare case, and a lower limit on fields would lose dense records. Training now skips
+samples evenly once the rows exceed 16 times the samples' bytes, which takes 62 MB there.

@@ -15,6 +15,10 @@ use crate::model::status;
 const FIELD_DISTANCE: usize = 12;
 /// One in this many updates also trains the creation coders, since real creations may be rare.
 const CREATION_PERIOD: usize = 128;
+/// A row has every field of its layout, also those that its record omits. Samples are skipped
+/// evenly, so that the rows take at most this multiple of their bytes, plus `FREE_ROW_BYTES`.
+const MAX_EXPANSION: usize = 16;
+const FREE_ROW_BYTES: usize = 8 << 20;
 
 /// The records whose status or fields one set of coders handles.
 #[derive(Default)]
@@ -31,6 +35,10 @@ pub(super) struct Rows<'a> {
 impl<'a> Rows<'a> {
     pub fn len(&self) -> usize {
         self.before.len() / count_features(self.field_count)
+    }
+
+    fn count_bytes(&self) -> usize {
+        size_of_val(&self.before[..]) + size_of_val(&self.after[..]) + size_of_val(&self.tokens[..])
     }
 
     pub fn get_token(&self, row: usize, field_index: usize) -> Option<&'a [u8]> {
@@ -112,7 +120,14 @@ pub(super) fn collect_rows<'a>(
         let record = record?;
         Some((layouts.iter().position(|layout| layout.split_record(record, tokens))?, record))
     };
+    let mut max_row_bytes = FREE_ROW_BYTES;
     for sample in samples {
+        max_row_bytes += MAX_EXPANSION * sample.count_bytes();
+        let rows =
+            templates.iter().flat_map(|rows| [&rows.statuses, &rows.updates, &rows.creations]);
+        if rows.map(Rows::count_bytes).sum::<usize>() > max_row_bytes {
+            continue;
+        }
         let mut features: Vec<_> =
             layouts.iter().map(|layout| vec![0; count_features(layout.fields.len())]).collect();
         let mut position = Position::new(sample.transaction_count);
