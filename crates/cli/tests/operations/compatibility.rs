@@ -15,7 +15,7 @@ use leasehold_net::{NodeIdentity, load_roots};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{BINARY, run_leasehold, wait_until};
+use crate::{BINARY, assert_failure, run_leasehold, wait_until};
 
 fn extract_fixture(release: &str) -> Result<TempDir> {
     let path = format!("{}/tests/operations/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
@@ -40,6 +40,12 @@ fn continues_a_chain_of_a4b9bbc() -> Result<()> {
     continue_chain("a4b9bbc", 11)
 }
 
+/// It also has programs, a model with its deltas, standbys, held credits, prefixes and added keys.
+#[test]
+fn continues_a_chain_of_a5ade5c() -> Result<()> {
+    continue_chain("a5ade5c", 17)
+}
+
 #[test]
 fn opens_a_deployment_and_a_backup_of_7770fcd() -> Result<()> {
     open_deployment("7770fcd", 2)
@@ -48,6 +54,11 @@ fn opens_a_deployment_and_a_backup_of_7770fcd() -> Result<()> {
 #[test]
 fn opens_a_deployment_and_a_backup_of_a4b9bbc() -> Result<()> {
     open_deployment("a4b9bbc", 10)
+}
+
+#[test]
+fn opens_a_deployment_and_a_backup_of_a5ade5c() -> Result<()> {
+    open_deployment("a5ade5c", 16)
 }
 
 fn continue_chain(release: &str, delegation_count: usize) -> Result<()> {
@@ -74,7 +85,11 @@ fn continue_chain(release: &str, delegation_count: usize) -> Result<()> {
         assert_eq!(states.len(), heights.len(), "the state hashes differ: {states:?}");
         states.len() == 1
     });
-    let listing = run_as_client(&chain, "list");
+    let list_records = || run_as_client(&chain, "list --limit 5000");
+    // As in the recording, the reservations for `reassign` lapse first.
+    let is_free = |record: &Value| record["delegation"].is_null();
+    wait_until(|| list_records()["records"].as_array().unwrap().iter().all(is_free));
+    let listing = list_records();
     let (loaded, others): (Vec<_>, Vec<_>) = (listing["records"].as_array().unwrap().iter())
         .partition(|record| record["key"].as_str().unwrap().starts_with("load/"));
     assert_fields_equal(others, &read_text("records.json"));
@@ -98,7 +113,17 @@ fn continue_chain(release: &str, delegation_count: usize) -> Result<()> {
     for delegation in delegations["delegations"].as_array().unwrap() {
         let (name, number) = (delegation["name"].as_str().unwrap(), &delegation["number"]);
         let successor = &run_as_client(&chain, &format!("resume {number}"))["number"];
+        let has_program = !delegation["program"].is_null();
+        if has_program {
+            run_as_client(&chain, &format!("call {successor} roll --slot 0"));
+            run_as_client(&chain, &format!("apply {successor} --delete {name}/prefix/new"));
+        }
         run_as_client(&chain, &format!("undelegate {successor} --expect {name}/b=active"));
+        if has_program {
+            // The fee of 10, and the credit of 5 that was held.
+            let pool = run_as_client(&chain, &format!("get --integer {name}/pool"));
+            assert_eq!(pool["records"][0]["integer"], "15");
+        }
     }
     Ok(())
 }
@@ -107,10 +132,12 @@ fn continue_chain(release: &str, delegation_count: usize) -> Result<()> {
 #[track_caller]
 fn assert_fields_equal<'a>(objects: impl IntoIterator<Item = &'a Value>, expected_json: &str) {
     let expected: Vec<BTreeMap<String, Value>> = serde_json::from_str(expected_json).unwrap();
-    let select_fields = |object: &Value| -> BTreeMap<_, _> {
-        expected[0].keys().map(|field| (field.clone(), object[field].clone())).collect()
-    };
-    assert_eq!(objects.into_iter().map(select_fields).collect::<Vec<_>>(), expected);
+    let objects: Vec<_> = objects.into_iter().collect();
+    assert_eq!(objects.len(), expected.len());
+    for (object, fields) in objects.into_iter().zip(expected) {
+        let selected = fields.keys().map(|field| (field.clone(), object[field].clone()));
+        assert_eq!(selected.collect::<BTreeMap<_, _>>(), fields);
+    }
 }
 
 fn open_deployment(release: &str, active_count: usize) -> Result<()> {
@@ -132,23 +159,28 @@ fn open_deployment(release: &str, active_count: usize) -> Result<()> {
 
     let expected = format!("updated the deployment of chain {} in deployment\n", genesis.chain_id);
     let (tls, old_ca) = (ledger.tls.unwrap(), path.join("old-ca.pem"));
-    tls.check_identity(NodeIdentity::Ledger(0)).unwrap_err();
+    let had_identities = release == "a5ade5c";
+    assert_eq!(tls.check_identity(NodeIdentity::Ledger(0)).is_ok(), had_identities);
     fs::copy(&tls.ca, &old_ca)?;
     let output = run_leasehold(path, "init").unwrap();
     assert!(output.starts_with(&expected) && !output.contains("principal"), "{output}");
     tls.check_identity(NodeIdentity::Ledger(0))?;
     // Clients may keep their `ca.pem`, because only its name constraints are new.
     let [old_root, new_root] = [&old_ca, &tls.ca].map(|ca| load_roots(ca).unwrap().roots.remove(0));
-    assert!(old_root.name_constraints.is_none() && new_root.name_constraints.is_some());
-    assert_eq!(old_root, TrustAnchor { name_constraints: None, ..new_root });
+    assert!(new_root.name_constraints.is_some());
+    let name_constraints = new_root.name_constraints.clone().filter(|_| had_identities);
+    assert_eq!(old_root, TrustAnchor { name_constraints, ..new_root });
 
     let state = State::read_snapshot(File::open(path.join("chain.backup"))?)?;
     assert_eq!(state.get_active_delegation_count(), active_count);
     let identity =
         format!("height {} with state hash {}", state.get_height(), state.get_recorded_hash());
     assert!(fs::read_to_string(path.join("backup.txt"))?.contains(&identity), "{identity}");
+    // The backup is of another chain than the deployment, and lacks its administrator's key.
+    assert_failure(path, "restore chain.backup", "no administrator has a key");
     for expected in [1, 2] {
-        assert!(run_leasehold(path, "restore chain.backup").unwrap().contains(&identity));
+        let output = run_leasehold(path, "restore chain.backup --trust admin").unwrap();
+        assert!(output.contains(&identity));
         assert_eq!(leasehold_deployment::read_generation(&path.join("deployment"))?, expected);
     }
     Ok(())
