@@ -1,5 +1,6 @@
 //! Compares `Transition` with a naive model of the operations, and a machine with its replica.
 
+use leasehold_guard_pages as _;
 use leasehold_machine::{Constraints, DelegationMachine, Submission, Transition};
 use leasehold_protocol::wire::{SlotClaim, decode_value, encode_value};
 use leasehold_protocol::*;

@@ -25,19 +25,29 @@ pub struct RecordSet {
 }
 
 /// The position of one value in the buffer of a [`RecordSet`].
+///
+/// The length is the high half, and the offset the low one. With two fields, Rust 1.95 and 1.96
+/// vectorize a loop over the lengths into a load beyond the slice: see `journal/guard-pages.md`.
 #[derive(Clone, Copy, Debug)]
-pub struct Span {
-    offset: u32,
-    length: u32,
-}
+pub struct Span(u64);
 
 impl Span {
     /// Its range is outside every buffer, so a bounds check also detects absence.
-    const ABSENT: Self = Self { offset: 0, length: u32::MAX };
+    const ABSENT: Self = Self::new(0, u32::MAX);
+
+    const fn new(offset: u32, length: u32) -> Self {
+        Self((length as u64) << 32 | offset as u64)
+    }
+
+    #[inline]
+    fn get_length(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
 
     #[inline]
     pub fn to_range(self) -> Range<usize> {
-        self.offset as usize..self.offset as usize + self.length as usize
+        let offset = self.0 as u32 as usize;
+        offset..offset + self.get_length() as usize
     }
 }
 
@@ -149,7 +159,7 @@ impl RecordSet {
             return self.to_compact().compute_checksum();
         }
         let lengths: SmallVec<[[u8; 4]; 64]> =
-            self.spans.iter().map(|span| span.length.to_le_bytes()).collect();
+            self.spans.iter().map(|span| span.get_length().to_le_bytes()).collect();
         xxh3_64_with_seed(&self.data, xxh3_64(lengths.as_flattened()))
     }
 
@@ -178,7 +188,7 @@ impl RecordSet {
 
     fn append_value(&mut self, value: Option<&[u8]>) -> Span {
         let Some(value) = value else { return Span::ABSENT };
-        let span = Span { offset: self.data.len() as u32, length: value.len() as u32 };
+        let span = Span::new(self.data.len() as u32, value.len() as u32);
         self.data.extend_from_slice(value);
         self.value_bytes += value.len();
         span

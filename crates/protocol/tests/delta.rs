@@ -1,5 +1,6 @@
 //! Round trips and sizes of checkpoint deltas.
 
+use leasehold_guard_pages as _;
 use leasehold_protocol::*;
 use proptest::collection::vec;
 use proptest::prelude::*;

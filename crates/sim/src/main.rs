@@ -3,8 +3,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
+use leasehold_guard_pages as _;
 use leasehold_sim::run_seeds;
 
+#[cfg(not(feature = "guard-pages"))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -3,3 +3,5 @@
 mod game;
 mod robustness;
 mod training;
+
+use leasehold_guard_pages as _;
