@@ -253,7 +253,8 @@ shifts its position instead. `no-idle-ping` is also detected only by scripted te
 A first 52,000 runs found three causes: a panic in the grant loader (2 runs), a chain that never started after corruption before its first entry (6), and
 a check that did not expect a key addition during a successor's open (3). After those fixes, 99,999 of 100,000 runs pass on `2cd484d`.
 
-**Seed 2231730 fails P5, and is open.** The executor's link drops to 8 kB/s while a commit that was sized for the fast link is being sent, and two renewals
+**Seed 2231730 failed P5.** The executor's link drops to 8 kB/s while a commit that was sized for the fast link is being sent, and two renewals
 queue behind it. The executor replaces the connection after 1.6 s, and is paused for 2.75 s right then. Each fault is harmless alone, but together
-they keep renewals from the ledger for 4.4 s, and the lease expires. A longer validity for empty renewals did not help. Not tried: sending renewals on a
-connection without bulk data, or to a second voter once they are overdue. The check is unchanged.
+they keep renewals from the ledger for 4.4 s, and the lease expires. A longer validity for empty renewals did not help. Now a renewal that has more than
+2 KiB ahead of it is also sent to a second voter, which forwards it, and one such link is kept open: in that run two of the four had closed unnoticed. A second
+connection to the leader would double its connections. The check is unchanged.

@@ -32,6 +32,26 @@ drop applied transactions silently.
 | How is a pause of the observer discounted? | Timeouts count ticks of 25 ms, and a late tick counts once. | Extending a deadline that fired late misses a pause that ends just after the deadline. |
 | A primary that has lost only the ledger | Heartbeats carry the height at which its lease is five blocks from expiry. The standby takes over when its own feed reaches it. | Waiting for the expiry pauses from the self-fence until then. If the primary decided, a ledger outage would cause a failover of every group. |
 
+## Who may ask
+
+With all packets *to* one executor dropped, its groups reverted in 8 of 8 runs. Both sides saw silence, the faulty one could still send its request,
+and it won whenever it was first. Its lease then expired. `standby/monitor.rs` has the rules that replaced "first request wins".
+
+| Question | Chosen | Other option |
+|---|---|---|
+| What proves that an executor receives? | A linearizable read of its own lease, sent after 150 ms of silence, so that it has returned at 250 ms | `Status` is cheaper, but a leader on the same host answers it while the host receives nothing, and its last block can still commit. Waiting for the next feed block adds up to 400 ms. |
+| How does a standby notice a primary that only sends? | Heartbeats carry the primary's own count of silent periods, and the standby takes the smaller of the two counts. | Echoing the last acknowledged position says the same, but TCP stops the heartbeats after one congestion window. The standby would then need two timers, or would start again from 0. Without the minimum, a standby that was paused believes a stale count. |
+| When does a standby stop acknowledging? | When it submits `Promote` | At the timeout, as before: a short silence during a ledger election then paused the group until the election ended. |
+| Who yields between two executors that both reach the ledger? | Having lost several failure domains and the majority: a block. Having lost the only one: 75 ms, or 150 ms if no client reaches it either. | A block for every executor without peers makes a silent failover in a cluster of two take 1.1 s. Counting hosts alone decides nothing on a single machine, so there the executors are counted. |
+
+## A primary that only its clients have lost
+
+That took 4.6 s: a report through the ledger, 4 s without a writer, and a move. Now a client that gets no confirmation for 150 ms tells the standby, which relays
+it. The primary asks the group's writers for a ping, 8 connections first. If none has answered when a client repeats its report 400 ms later, the standby takes over.
+
+The standby cannot decide this, because reports need no token, and it does not know the other writers. The primary cannot decide it from silence alone, because an idle
+writer pings only once a second, and input keeps arriving when only the output is lost. A writer that is cut off while another writer of its group is not still takes the old path.
+
 ## Cost
 
 Two executors with 20,000 matches of 50 updates per tick, on a machine with a load average of 60 to 80. One run each, so only the CPU time means anything.

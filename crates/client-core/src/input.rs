@@ -139,6 +139,10 @@ impl Core {
             }
             ExecutorResponse::Disconnect(error) => return Err(*error),
             ExecutorResponse::Replicated(_) => return Ok(()),
+            ExecutorResponse::PingRequest => {
+                link.send_ping(&mut environment.network);
+                return Ok(());
+            }
             ExecutorResponse::Promoted { group, term, lease } => {
                 executors.observe_promotion(group, term);
                 for handle in self.handles.values_mut().filter(|handle| handle.is_member(group)) {

@@ -44,7 +44,12 @@ impl State {
         let info = self.find_group(id)?;
         let primary = self.find_lease(info.primary).expect("a group ends with its primary");
         let candidates = self.list_candidates(&info, &primary.info);
-        Some(GroupReport { info, primary_key: primary.key, candidates })
+        Some(GroupReport {
+            info,
+            primary: primary.info.clone().into(),
+            primary_key: primary.key,
+            candidates,
+        })
     }
 
     /// Prefers another host, then a lease that is not yet a standby of this primary, then the one

@@ -168,10 +168,15 @@ pub struct LeaseInfo {
     pub is_cordoned: bool,
 }
 
+/// Returns the host of a `host:port`.
+pub fn parse_address_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
 impl LeaseInfo {
     /// Returns the host of `address`, which is the executor's failure domain.
     pub fn get_host(&self) -> &str {
-        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+        parse_address_host(&self.address)
     }
 }
 

@@ -55,6 +55,7 @@ pub struct PromotedMember {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupReport {
     pub info: GroupInfo,
+    pub primary: Box<LeaseInfo>,
     /// The key that registered the primary's lease, with which it proves a stream.
     pub primary_key: PublicKey,
     /// A few leases that could be the standby, the best first.

@@ -97,6 +97,32 @@ fn survives_an_isolated_standby() {
 }
 
 #[test]
+fn survives_a_primary_and_a_standby_that_send_but_do_not_receive() {
+    for role in [0, 1] {
+        run_system(add_executor_and_proxies, async |system| {
+            check_failover(system, role, |node| system.partition_inbound(node)).await
+        });
+    }
+}
+
+/// A move, which takes seconds, would end the delegation.
+#[test]
+fn fails_over_from_a_primary_that_is_cut_off_from_its_clients() {
+    run_system(add_executor_and_proxies, async |system| {
+        let matches = start_matches(system).await?;
+        let [primary, _] = wait_for_protection(system, &matches, &[]).await?;
+        let numbers: Vec<_> = matches.all.iter().map(|game| game.handle.get_number()).collect();
+        let _fault = system.isolate_from_clients(primary)?;
+        matches.wait_for_progress().await?;
+        matches.wait_for_progress().await?;
+        for number in numbers {
+            assert_eq!(system.client.get_delegation(number).await?.end, None);
+        }
+        matches.stop_without_reverts().await
+    });
+}
+
+#[test]
 fn reverts_when_both_executors_die() {
     run_system(keep_defaults, async |system| {
         let matches = start_matches(system).await?;

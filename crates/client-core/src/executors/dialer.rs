@@ -59,6 +59,10 @@ impl Dialer {
         self.last_failure.as_deref()
     }
 
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
+    }
+
     pub fn take_spare(&mut self) -> Option<ConnectionId> {
         self.spare.take()
     }

@@ -130,6 +130,13 @@ impl Health {
             || now - self.input_time >= HEARTBEAT_INTERVAL + LATENESS
     }
 
+    /// Unlike `is_late`, this is false while the executor confirms requests that it has not answered.
+    pub fn is_silent(&self, now: Time) -> bool {
+        let expects_answer = self.unanswered_ticks.is_some() || self.heartbeat.is_none();
+        (expects_answer && self.get_confirmation_delay() >= LATENESS)
+            || now - self.input_time >= HEARTBEAT_INTERVAL + LATENESS
+    }
+
     pub fn get_condition(&self, now: Time) -> Condition {
         match self.get_lease_state() {
             _ if self.get_delay(now) >= STALL_DELAY => Condition::Stalled,

@@ -203,11 +203,15 @@ impl Link {
         self.condition == Condition::Stalled && self.bound_count > 0
     }
 
+    pub(super) fn is_silent_in_use(&self, now: Time) -> bool {
+        self.bound_count > 0 && self.health.is_silent(now)
+    }
+
     pub(super) fn is_late_in_use(&self, now: Time) -> bool {
         self.bound_count > 0 && self.health.is_late(now)
     }
 
-    fn send_ping(&mut self, network: &mut Network) {
+    pub fn send_ping(&mut self, network: &mut Network) {
         self.has_pinged = true;
         self.send_request(network, &ExecutorRequest::Ping);
     }

@@ -99,6 +99,7 @@ impl Executors {
             return;
         };
         let (now, mut standbys) = (environment.now, std::mem::take(&mut executor.standbys));
+        standbys.is_awaited = true;
         for standby in standbys.iter_mut() {
             if let Some(link) = standby.connection.and_then(|id| self.links.get_mut(id)) {
                 link.use_time = now;
@@ -108,6 +109,7 @@ impl Executors {
             self.get_executor(now, lease).lease.set_endpoint(executor, address);
             standby.connection = self.connect_link(environment, lease, Some(0));
             if let Some(connection) = standby.connection {
+                standby.is_newly_asked = true;
                 let request = ExecutorRequest::AwaitPromotion { group };
                 self.links[connection].send_request(&mut environment.network, &request);
             }
@@ -246,7 +248,8 @@ impl Executors {
     /// Updates the links' conditions, and probes beside stalled ones. Returns the links to close.
     pub fn handle_tick(&mut self, environment: &mut Environment) -> Vec<ConnectionId> {
         let now = environment.now;
-        let (mut closing, mut late_leases) = (Vec::new(), BTreeSet::new());
+        // Each late lease, and whether one of its links is also silent.
+        let (mut closing, mut late_leases) = (Vec::new(), BTreeMap::<LeaseId, bool>::new());
         let mut stalled: FxHashMap<LeaseId, Vec<ConnectionId>> = FxHashMap::default();
         for (connection, link) in &mut self.links {
             if !link.handle_tick(environment) {
@@ -256,8 +259,9 @@ impl Executors {
             }
             if let Some(executor) = self.executors.get_mut(&link.lease) {
                 executor.lease.observe_link(now, link.health.get_service_time());
-                if !executor.standbys.is_empty() && link.is_late_in_use(now) {
-                    late_leases.insert(link.lease);
+                let is_silent = link.is_silent_in_use(now);
+                if !executor.standbys.is_empty() && (is_silent || link.is_late_in_use(now)) {
+                    *late_leases.entry(link.lease).or_default() |= is_silent;
                 }
             }
         }
@@ -274,7 +278,15 @@ impl Executors {
             }
             lease.handle_tick(now)
         });
-        late_leases.into_iter().for_each(|lease| self.await_promotions(environment, lease));
+        late_leases.keys().for_each(|&lease| self.await_promotions(environment, lease));
+        for (lease, Executor { dialer, standbys, .. }) in &mut self.executors {
+            let is_silent = dialer.is_failing() || late_leases.get(lease) == Some(&true);
+            for (connection, report) in standbys.count_tick(is_silent) {
+                if let Some(link) = self.links.get_mut(connection) {
+                    link.send_request(&mut environment.network, &report);
+                }
+            }
+        }
         closing
     }
 }

@@ -2,51 +2,85 @@
 //!
 //! The client decides nothing about a failover. Whenever the primary is late, it asks each standby
 //! once to announce a promotion, which costs one message however many handles the group has.
+//! While the primary is silent it also reports that, in case only the clients have lost it.
 
 use std::sync::Arc;
 
-use leasehold_protocol::wire::StandbyAddress;
+use leasehold_protocol::wire::{ExecutorRequest, StandbyAddress};
 use leasehold_protocol::{GroupEpoch, GroupId};
 
 use crate::network::ConnectionId;
 
 /// An executor has fewer groups at a time. Beyond this, the least recently announced is forgotten.
 const MAX_GROUPS: usize = 16;
+/// The ticks between two reports of one silence: 400 ms, in which the primary probes its writers.
+const REPORT_TICKS: u32 = 8;
 
 pub(super) struct Standby {
     pub address: Arc<StandbyAddress>,
     /// The connection on which the promotion is awaited. It may have closed.
     pub connection: Option<ConnectionId>,
+    /// `AwaitPromotion` was sent since the last tick.
+    pub is_newly_asked: bool,
 }
 
 #[derive(Default)]
-pub(super) struct Standbys(Vec<Standby>);
+pub(super) struct Standbys {
+    standbys: Vec<Standby>,
+    silent_ticks: u32,
+    /// A handle or a link has waited for the primary since the last tick.
+    pub is_awaited: bool,
+}
 
 impl Standbys {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.standbys.is_empty()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Standby> {
-        self.0.iter_mut()
+        self.standbys.iter_mut()
+    }
+
+    /// Runs on each tick. Returns the reports to send on the standbys' connections.
+    pub fn count_tick(&mut self, is_silent: bool) -> Vec<(ConnectionId, ExecutorRequest<'static>)> {
+        let is_silent = std::mem::take(&mut self.is_awaited) && is_silent;
+        let ticks = self.silent_ticks;
+        self.silent_ticks = if is_silent { ticks.wrapping_add(1) } else { 0 };
+        let create_report = |standby: &mut Standby| {
+            let (group, is_new) =
+                (standby.address.group, std::mem::take(&mut standby.is_newly_asked));
+            let request = match ticks {
+                _ if !is_silent || !ticks.is_multiple_of(REPORT_TICKS) => return None,
+                0 if is_new => return None,
+                0 => ExecutorRequest::AwaitPromotion { group },
+                _ => ExecutorRequest::ReportSilence { group },
+            };
+            Some((standby.connection?, request))
+        };
+        self.standbys.iter_mut().filter_map(create_report).collect()
     }
 
     /// Returns the address, which the group's handles share.
     pub fn insert_standby(&mut self, address: StandbyAddress) -> Arc<StandbyAddress> {
-        let index = self.0.iter().position(|standby| standby.address.group == address.group);
-        let standby = (index.map(|index| self.0.remove(index)))
+        let index = self.standbys.iter().position(|standby| standby.address.group == address.group);
+        let standby = (index.map(|index| self.standbys.remove(index)))
             .filter(|standby| *standby.address == address)
-            .unwrap_or_else(|| Standby { address: Arc::new(address), connection: None });
-        if self.0.len() == MAX_GROUPS {
-            self.0.remove(0);
+            .unwrap_or_else(|| Standby {
+                address: Arc::new(address),
+                connection: None,
+                is_newly_asked: false,
+            });
+        if self.standbys.len() == MAX_GROUPS {
+            self.standbys.remove(0);
         }
         let address = standby.address.clone();
-        self.0.push(standby);
+        self.standbys.push(standby);
         address
     }
 
     /// Forgets the standby of `group` if it has become the primary of `term`.
     pub fn remove_promoted(&mut self, group: GroupId, term: GroupEpoch) {
-        self.0.retain(|Standby { address, .. }| address.group != group || address.term >= term);
+        self.standbys
+            .retain(|Standby { address, .. }| address.group != group || address.term >= term);
     }
 }

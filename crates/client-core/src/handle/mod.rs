@@ -366,6 +366,7 @@ impl Handle {
             ExecutorResponse::Heartbeat { .. }
             | ExecutorResponse::Disconnect(_)
             | ExecutorResponse::Replicated(_)
+            | ExecutorResponse::PingRequest
             | ExecutorResponse::Promoted { .. } => {}
         }
     }

@@ -67,6 +67,22 @@ fn learns_of_a_promotion_with_one_request_and_without_the_ledger() {
 }
 
 #[test]
+fn reports_a_primary_that_stays_silent_and_answers_a_request_for_a_ping() {
+    let mut fixture = open_protected_handles(100);
+    let is_ping = |request: ExecutorRequest<'_>| (request == ExecutorRequest::Ping).then_some(());
+    fixture.send_from_executor(ExecutorResponse::PingRequest);
+    assert_eq!(fixture.take_executor_requests(is_ping).len(), 1);
+    fixture.silent_connections.extend(fixture.executor);
+    for (duration_ms, expected_count) in [(500, 0), (150, 1), (400, 1)] {
+        fixture.advance_time(Duration::from_millis(duration_ms));
+        let is_report = |request: ExecutorRequest<'_>| {
+            (request == ExecutorRequest::ReportSilence { group: GROUP }).then_some(())
+        };
+        assert_eq!(fixture.take_executor_requests(is_report).len(), expected_count);
+    }
+}
+
+#[test]
 fn follows_the_lease_that_was_promoted_and_not_the_one_that_it_asked() {
     let mut fixture = open_protected_handles(1);
     fixture.silent_connections.extend(fixture.executor);

@@ -70,6 +70,7 @@ impl Engine {
                 if self.voters.is_lease_query(id) && leases.is_empty() {
                     self.abandon_lease(now);
                 }
+                self.update_standby(now, |standby, _| standby.record_ping_answer(id));
             }
             LedgerResponse::Answer { id, height, answer: Answer::Group(report) } => {
                 self.handle_group_answer(id, height, report, now);

@@ -66,13 +66,16 @@ impl Engine {
     ) -> Option<T> {
         let (standby, mut context) = self.borrow_standby(now)?;
         let result = update(standby, &mut context);
-        standby.submit_changes(&mut context);
+        standby.request_changes(&mut context);
         self.checkpointer.commits.send_released(&mut self.voters, &self.channels.gates, now);
         Some(result)
     }
 
-    /// Handles the `OpenStream` requests of a turn.
+    /// Handles the requests of a turn that address this executor as a standby.
     pub(super) fn accept_streams(&mut self, now: Time) {
+        while let Some((group, is_repeated)) = self.channels.silence_reports.pop() {
+            self.standby.replicas.record_client_report(group, is_repeated, now);
+        }
         while let Some((connection, open)) = self.channels.stream_requests.pop() {
             match self.borrow_standby(now) {
                 Some((standby, mut context)) => {

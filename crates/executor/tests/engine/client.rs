@@ -56,10 +56,17 @@ impl Fixture {
         self.engine.handle_client_payload(connection, &payload, Duration::ZERO, self.now);
     }
 
-    /// Returns the pending messages other than heartbeats.
+    pub fn send_on_new_connection(&mut self, request: ExecutorRequest<'_>) {
+        let connection = self.engine.open_connection(self.now);
+        self.send_requests(connection, &[request]);
+    }
+
+    /// Returns the pending messages other than heartbeats and requests for a ping.
     pub fn receive_responses(&mut self, connection: ConnectionId) -> Vec<Response> {
         let mut responses = self.receive_messages(connection);
-        responses.retain(|response| !matches!(response, Response::Heartbeat { .. }));
+        responses.retain(|response| {
+            !matches!(response, Response::Heartbeat { .. } | Response::PingRequest)
+        });
         responses
     }
 

@@ -1,6 +1,6 @@
 //! Several fixtures on one chain, with the streams between their engines.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use leasehold_executor::engine::{ConnectionId, StreamAction, StreamId};
@@ -26,6 +26,8 @@ pub struct Cluster {
     pub holds_streams: bool,
     /// The standbys' answers do not arrive.
     pub holds_answers: bool,
+    /// Nothing arrives from the first executor at the second.
+    pub blocked_links: BTreeSet<(usize, usize)>,
     links: Vec<Link>,
 }
 
@@ -33,8 +35,13 @@ impl Cluster {
     pub fn new(executor_count: usize) -> Self {
         let executors =
             (1..=executor_count).map(|n| Fixture::create(Budget::default(), n)).collect();
-        let mut cluster =
-            Self { executors, holds_streams: false, holds_answers: false, links: Vec::new() };
+        let mut cluster = Self {
+            executors,
+            holds_streams: false,
+            holds_answers: false,
+            blocked_links: BTreeSet::new(),
+            links: Vec::new(),
+        };
         cluster.run_blocks(2);
         cluster
     }
@@ -129,7 +136,9 @@ impl Cluster {
                 }
                 link.payloads.push_back(payload);
             }
-            if !standby.is_paused && !self.holds_streams {
+            let is_blocked = |from, to| self.blocked_links.contains(&(from, to));
+            if !standby.is_paused && !self.holds_streams && !is_blocked(link.primary, link.standby)
+            {
                 for payload in link.payloads.drain(..) {
                     standby.engine.handle_client_payload(
                         link.connection,
@@ -139,7 +148,11 @@ impl Cluster {
                     );
                 }
             }
-            if !standby.is_paused && !primary.is_paused && !self.holds_answers {
+            if !standby.is_paused
+                && !primary.is_paused
+                && !self.holds_answers
+                && !is_blocked(link.standby, link.primary)
+            {
                 let mut payload = Vec::new();
                 standby.engine.take_output(link.connection, standby.now, &mut payload);
                 primary.engine.handle_stream_payload(link.id, &payload, primary.now);
@@ -163,7 +176,11 @@ impl Cluster {
             StreamAction::Connect { id, address } => {
                 let standby = address.rsplit_once(':').unwrap().1.parse::<usize>().unwrap() - 1;
                 let now = self.executors[primary].now;
-                if !self.executors[standby].is_paused {
+                let is_blocked = |link| self.blocked_links.contains(&link);
+                if !self.executors[standby].is_paused
+                    && !is_blocked((primary, standby))
+                    && !is_blocked((standby, primary))
+                {
                     let connection = self.executors[standby].engine.open_connection(now);
                     self.links.push(Link {
                         primary,

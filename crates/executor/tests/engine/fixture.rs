@@ -33,6 +33,10 @@ pub struct Fixture {
     pub large_credit: u32,
     /// The executor's messages are lost in both directions.
     pub is_partitioned: bool,
+    /// Only the messages to the executor are lost.
+    pub drops_responses: bool,
+    /// The link to this voter is too slow for what it holds, so further requests do not arrive.
+    pub stalled_voter: Option<NodeIndex>,
     /// Commits are kept in `held_commits` instead of entering a block.
     pub holds_commits: bool,
     pub holds_feed: bool,
@@ -93,6 +97,8 @@ impl Fixture {
             credit: 400,
             large_credit: 0,
             is_partitioned: false,
+            drops_responses: false,
+            stalled_voter: None,
             holds_commits: false,
             holds_feed: false,
             holds_grants: false,
@@ -193,7 +199,7 @@ impl Fixture {
     }
 
     fn respond(&mut self, node: NodeIndex, response: LedgerResponse) {
-        if !self.is_partitioned && !self.is_paused {
+        if !self.is_partitioned && !self.drops_responses && !self.is_paused {
             self.engine.handle_ledger_response(node, response, self.now);
         }
     }
@@ -203,15 +209,17 @@ impl Fixture {
             match action {
                 LedgerAction::Connect(node) => {
                     self.feed.take_if(|feed| feed.0 == node);
-                    if !self.is_partitioned {
+                    if !self.is_partitioned && !self.drops_responses {
                         self.engine.handle_ledger_connected(node, [node as u8; 16], self.now);
                     }
                 }
                 LedgerAction::Send(..) if self.is_partitioned => {}
+                LedgerAction::Send(node, _) if self.stalled_voter == Some(node) => {}
                 LedgerAction::Send(node, request) => self.handle_request(node, request),
             }
         }
         while !self.is_partitioned
+            && !self.drops_responses
             && !self.holds_feed
             && let Some((node, id, lease, height)) = self.feed
             && let Some(effects) = self.blocks.get(height.0 as usize)
@@ -268,7 +276,10 @@ impl Fixture {
                 };
                 LedgerResponse::GrantParts { id, parts }
             }
-            LedgerRequest::Commit { id, .. } if node != self.leader => {
+            // A follower forwards only in the tests of a stalled link.
+            LedgerRequest::Commit { id, .. }
+                if node != self.leader && self.stalled_voter.is_none() =>
+            {
                 LedgerResponse::Received { id }
             }
             LedgerRequest::Submit { .. } if node != self.leader => return,

@@ -5,6 +5,8 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, RENEWAL_BLOCKS};
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 
 use crate::client::*;
 use crate::fixture::*;
@@ -171,4 +173,26 @@ fn stops_applying_to_a_revoked_delegation_although_it_has_not_seen_the_revoke() 
     fixture.submit(Body::Revoke(vec![assignment.number])).unwrap();
     run_until_reverted(&mut fixture, assignment, &mut writer);
     assert_eq!(fixture.apply(&mut writer, &[]), Err(Error::Suspended));
+}
+
+#[test]
+fn renews_through_another_voter_while_bulk_data_blocks_the_link_to_the_leader() {
+    let (mut fixture, _, mut writer) = start_match();
+    // An idle link may have closed long before it is needed.
+    for node in (0..5).filter(|&node| node != fixture.leader) {
+        fixture.engine.handle_ledger_disconnected(node);
+    }
+    fixture.apply(&mut writer, &encode_put(0, b"renews")).unwrap();
+    fixture.run_blocks(1);
+    let get_expiry_height =
+        |fixture: &Fixture| fixture.state.iterate_leases().next().unwrap().info.expiry_height;
+    let expiry_height = get_expiry_height(&fixture);
+    fixture.stalled_voter = Some(fixture.leader);
+    let mut value = vec![0; 30_000];
+    SmallRng::seed_from_u64(1).fill_bytes(&mut value);
+    fixture.apply(&mut writer, &encode_put(0, &value)).unwrap();
+    // The executor replaces the connection only after these blocks.
+    fixture.run_blocks(RENEWAL_BLOCKS + 1);
+    assert_eq!(fixture.read_value("m/0").unwrap(), b"renews");
+    assert!(get_expiry_height(&fixture) > expiry_height);
 }

@@ -9,6 +9,7 @@ mod fixture;
 mod leases;
 mod life_cycle;
 mod models;
+mod partitions;
 mod programs;
 mod standby;
 mod subscriptions;

@@ -12,11 +12,11 @@ use crate::client::*;
 use crate::cluster::Cluster;
 use crate::fixture::*;
 
-const PRIMARY: usize = 0;
-const STANDBY: usize = 1;
+pub const PRIMARY: usize = 0;
+pub const STANDBY: usize = 1;
 
 /// Returns a delegation with an attached standby, and its writer on the primary.
-fn start_match(executor_count: usize) -> (Cluster, Assignment, Writer) {
+pub fn start_match(executor_count: usize) -> (Cluster, Assignment, Writer) {
     let mut cluster = Cluster::new(executor_count);
     let assignment = cluster.delegate("m");
     cluster.run_blocks(2);
@@ -26,7 +26,7 @@ fn start_match(executor_count: usize) -> (Cluster, Assignment, Writer) {
 }
 
 impl Cluster {
-    fn open_channel(&mut self, executor: usize, open: Open) -> Result<(Writer, Opened), Error> {
+    pub fn open_channel(&mut self, executor: usize, open: Open) -> Result<(Writer, Opened), Error> {
         let fixture = &mut self.executors[executor];
         let connection = fixture.engine.open_connection(fixture.now);
         fixture.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
@@ -43,7 +43,7 @@ impl Cluster {
         (executor, writer, opened)
     }
 
-    fn find_executor(&self, lease: LeaseId) -> usize {
+    pub fn find_executor(&self, lease: LeaseId) -> usize {
         self.executors.iter().position(|it| it.get_lease() == Some(lease)).unwrap()
     }
 
@@ -54,7 +54,7 @@ impl Cluster {
         self.executors[executor].send_requests(writer.connection, &[request]);
     }
 
-    fn apply_put(&mut self, executor: usize, writer: &mut Writer, value: &[u8]) {
+    pub fn apply_put(&mut self, executor: usize, writer: &mut Writer, value: &[u8]) {
         self.send_put(executor, writer, value);
         self.exchange_messages();
         let responses = self.executors[executor].receive_responses(writer.connection);
@@ -65,7 +65,7 @@ impl Cluster {
         self.executors[PRIMARY].receive_responses(writer.connection)
     }
 
-    fn read_value(&self) -> Option<Vec<u8>> {
+    pub fn read_value(&self) -> Option<Vec<u8>> {
         self.executors[0].read_value("m/0")
     }
 }
@@ -182,7 +182,9 @@ fn holds_its_outputs_until_the_ledger_has_detached_a_silent_standby() {
     let (mut cluster, assignment, mut writer) = start_match(2);
     cluster.executors[STANDBY].is_paused = true;
     cluster.send_put(PRIMARY, &mut writer, b"a");
-    cluster.advance_time(Duration::from_millis(350));
+    cluster.advance_time(Duration::from_millis(200));
+    cluster.executors[PRIMARY].send_requests(writer.connection, &[ExecutorRequest::Ping]);
+    cluster.advance_time(Duration::from_millis(150));
     assert_eq!(cluster.receive_responses(&writer), []);
     cluster.seal_block(None);
     let responses = cluster.receive_responses(&writer);
@@ -460,7 +462,9 @@ fn keeps_additions_releases_and_created_keys_through_failovers() {
 
 #[test]
 fn acknowledges_nothing_after_it_has_requested_its_promotion() {
-    let (mut cluster, _, mut writer) = start_match(2);
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    let group = cluster.get_group(assignment).id;
+    cluster.executors[STANDBY].send_on_new_connection(ExecutorRequest::AwaitPromotion { group });
     cluster.holds_streams = true;
     cluster.advance_time(Duration::from_millis(350));
     // No block has decided between the standby's `Promote` and the primary's `Detach`.

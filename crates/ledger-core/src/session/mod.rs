@@ -234,7 +234,7 @@ impl Session {
         };
         view.state.check_transaction(&transaction)?;
         self.streams.authenticate_feed(view)?;
-        if self.streams.get_lease() != Some(lease) {
+        if !is_renewal && self.streams.get_lease() != Some(lease) {
             let message = format!("this connection does not follow lease {lease}");
             return Err(Error::Unauthorized(message));
         }

@@ -67,8 +67,12 @@ pub enum ExecutorRequest<'a> {
     /// `Disconnect`. All later payloads are parts of the group's stream.
     OpenStream(Box<OpenStream>),
     /// Answered with `Promoted` as soon as the executor is the group's primary. It needs no token.
-    /// A connection waits for the last `MAX_AWAITED_GROUPS` groups that it named.
+    /// A connection waits for the last `MAX_AWAITED_GROUPS` groups that it named. A client sends it
+    /// again whenever the primary becomes silent, which makes the primary ask for pings.
     AwaitPromotion { group: GroupId },
+    /// To the group's standby: the primary has stayed silent since the last `AwaitPromotion`. The
+    /// primary hands the group over if no writer has pinged meanwhile. It has no answer.
+    ReportSilence { group: GroupId },
 }
 
 impl<'a> ExecutorRequest<'a> {
@@ -198,6 +202,8 @@ pub enum ExecutorResponse<'a> {
         #[serde(with = "serde_bytes")]
         value: &'a [u8],
     },
+    /// The client answers with `Ping` at once.
+    PingRequest,
 }
 
 /// The delegation's last committed checkpoint.

@@ -50,7 +50,7 @@ pub enum LedgerRequest {
     Demand(Demand),
     /// Only the feed resolves a commit. A `Refused` says that this copy of it was dropped.
     /// `is_renewal` marks the commit of one write that renews the lease without credit.
-    /// A `Body::Reconfigure` is sent as a renewal is.
+    /// A `Body::Reconfigure` is sent as a renewal is. Both may use a connection without the feed.
     /// `transaction` continues the `CommitPart`s with this `id`. Answered with `Received`.
     Commit {
         id: RequestId,

@@ -46,18 +46,32 @@ pub enum StreamRecord<'a> {
     Remove {
         member: MemberIndex,
     },
-    /// If the ledger reaches `handover_height` before a later heartbeat, the primary has failed
-    /// to renew its lease, and the standby takes over before that expires.
-    Heartbeat {
-        handover_height: Height,
-    },
+    Heartbeat(StreamHeartbeat),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamHeartbeat {
+    /// If the ledger reaches this height before a later heartbeat, the standby takes over. The
+    /// primary has then failed to renew its lease, or none of the group's writers reaches it.
+    pub handover_height: Height,
+    /// For how many periods of 25 ms the primary has received no acknowledgement.
+    pub silent_periods: u32,
+}
+
+impl Default for StreamHeartbeat {
+    fn default() -> Self {
+        Self { handover_height: Height::MAX, silent_periods: 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamStatus {
     /// The standby has applied the stream up to `position`. With `requests_detach`, it is
-    /// draining or full, and continues only until the ledger has detached it.
-    Acknowledged { position: u64, requests_detach: bool },
+    /// draining or full, and continues only until the ledger has detached it. A candidate is not
+    /// attached until it `is_ready` to serve every member.
+    Acknowledged { position: u64, requests_detach: bool, is_ready: bool },
     /// The ledger has made the standby the primary.
     Promoted,
+    /// Relays a client's `AwaitPromotion`, or with `is_repeated` its `ReportSilence`.
+    ClientReport { is_repeated: bool },
 }

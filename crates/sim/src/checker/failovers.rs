@@ -20,6 +20,9 @@ pub struct ExecutorFault {
     pub executors: Vec<ProcessIndex>,
     pub start_time: Time,
     pub end_time: Time,
+    /// It delays each message at random. An executor whose pings it spares looks healthy to itself,
+    /// and cannot know that later renewals will be delayed, so it amounts to several faults.
+    pub is_intermittent: bool,
 }
 
 /// The last state of a delegation's group in which it had a standby.
@@ -72,6 +75,7 @@ impl FailoverHistory {
         if let [fault] = faults[..] {
             assert!(
                 fault.start_time > request_time
+                    || fault.is_intermittent
                     || executors.iter().all(|it| fault.executors.contains(it)),
                 "P6: delegation {number} reverts after a single fault of executor {failed}, which \
                  removed its healthy partner from {group:?}"

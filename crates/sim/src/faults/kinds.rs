@@ -59,6 +59,8 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.executor_cut_from_executors", |faults, world| faults.cut(EXECUTORS, EXECUTORS, world)),
     ("fault.executor_isolated", Faults::isolate_executor),
     ("fault.executor_cut_from_all_but_clients", Faults::leave_executor_with_clients),
+    ("fault.executor_one_way_partition", Faults::cut_executor_one_way),
+    ("fault.executor_partial_partition", Faults::cut_executor_partially),
     ("fault.host_power_loss", Faults::cut_host_power),
     ("fault.host_pause", Faults::pause_host),
     ("fault.host_partition", Faults::partition_host),
@@ -185,6 +187,31 @@ impl Faults {
         for index in followers.chain([leader]) {
             if world.processes[index].is_running() {
                 self.pause(index, world);
+            }
+        }
+        Some(())
+    }
+
+    /// Drops everything to one executor, or everything from it, often until its lease has expired.
+    fn cut_executor_one_way(&mut self, world: &mut World) -> Option<()> {
+        let index = self.pick_executor(world)?;
+        self.end_time += world.context.draw_duration(0..12_000_000);
+        self.mark_executor(index);
+        let is_inbound = world.context.rng.random();
+        for other in 0..PROCESS_COUNT {
+            let (from, to) = if is_inbound { (other, index) } else { (index, other) };
+            self.block_link(from, to, world);
+        }
+        Some(())
+    }
+
+    /// Blocks each direction of each of an executor's links with a probability of one third.
+    fn cut_executor_partially(&mut self, world: &mut World) -> Option<()> {
+        let index = self.pick_executor(world)?;
+        self.mark_executor(index);
+        for (from, to) in (0..PROCESS_COUNT).flat_map(|other| [(index, other), (other, index)]) {
+            if world.context.rng.random_ratio(1, 3) {
+                self.block_link(from, to, world);
             }
         }
         Some(())

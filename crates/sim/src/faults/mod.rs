@@ -96,7 +96,9 @@ impl Faults {
         if start(self, world).is_some() {
             world.context.increment_counter(name);
             let (executors, start_time) = (self.targets.clone(), world.context.now);
-            let fault = ExecutorFault { executors, start_time, end_time: self.end_time };
+            let is_intermittent = name == "fault.connection_delay";
+            let fault =
+                ExecutorFault { executors, start_time, end_time: self.end_time, is_intermittent };
             world.context.checker.failovers.faults.push(fault);
         }
         self.targets.clear();

@@ -256,7 +256,7 @@ impl Checkpointer {
         // It may be too late for the next block, so it counts as pending for one more.
         let mut plan = Plan { is_renewal: true, ..Plan::new(context.height + 2, 1, context.now) };
         let max_bytes = context.delegations.get_budget().max_write_bytes as usize;
-        if context.voters.uplink.is_quick(max_bytes, context.now) {
+        if context.voters.uplink.is_within_delay(max_bytes, context.now) {
             self.run_slice(context, &mut plan);
         }
         if plan.packer.is_empty() && self.commits.upload.is_stalled() {

@@ -30,6 +30,8 @@ pub(in crate::engine) struct Channels {
     pub gates: Gates,
     /// The `OpenStream` requests of the last turn.
     pub stream_requests: Vec<(ConnectionId, Box<OpenStream>)>,
+    /// The groups whose primary the last turn reported as silent, and whether it did so repeatedly.
+    pub silence_reports: Vec<(GroupId, bool)>,
     /// Connections that may hold more output than their limits allow.
     overflowing: Vec<ConnectionId>,
     slow_consumer_count: u64,
@@ -42,6 +44,7 @@ impl Channels {
             tokens: Tokens::new(chain_id),
             gates: Gates::new(),
             stream_requests: Vec::new(),
+            silence_reports: Vec::new(),
             overflowing: Vec::new(),
             slow_consumer_count: 0,
         }
@@ -191,6 +194,7 @@ impl Channels {
         awaited.retain(|&other| other != group);
         awaited.drain(..awaited.len().saturating_sub(MAX_AWAITED_GROUPS - 1));
         awaited.push(group);
+        self.silence_reports.push((group, false));
     }
 
     /// Returns the work in bytes.

@@ -126,6 +126,7 @@ pub(in crate::engine) struct Connection {
     pub received_bytes: u64,
     /// The last input. `None` before the first `Ping`, which shows that the client hears us.
     pub contact_time: Option<Time>,
+    pub ping_time: Time,
     pub timing: OutputTiming,
 }
 

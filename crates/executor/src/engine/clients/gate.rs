@@ -5,9 +5,9 @@
 //! has every entry behind it, and had not begun to take over.
 
 use leasehold_protocol::wire::{
-    MemberIndex, StandbyAddress, StreamRecord, append_frame, append_value,
+    MemberIndex, StandbyAddress, StreamHeartbeat, StreamRecord, append_frame, append_value,
 };
-use leasehold_protocol::{GroupEpoch, GroupId, GroupInfo, Height, LeaseId, LogEntry};
+use leasehold_protocol::{GroupEpoch, GroupId, GroupInfo, LeaseId, LogEntry};
 use slab::Slab;
 
 use super::connection::{ChannelAddress, MessageKind};
@@ -60,7 +60,7 @@ pub(in crate::engine) struct Gate {
     pub standby: Option<StandbyAddress>,
     /// The standby has missed an acknowledgement, so a commit should not wait for it.
     pub is_stalled: bool,
-    pub handover_height: Height,
+    pub heartbeat: StreamHeartbeat,
     /// The end of the log, in bytes. It continues across streams.
     position: u64,
     acknowledged: u64,
@@ -81,7 +81,7 @@ impl Gate {
             primary,
             standby: None,
             is_stalled: false,
-            handover_height: Height::MAX,
+            heartbeat: StreamHeartbeat::default(),
             position: 0,
             acknowledged: 0,
             output: None,
@@ -147,7 +147,7 @@ impl Gate {
     }
 
     pub fn append_heartbeat(&mut self) {
-        self.append_record(&StreamRecord::Heartbeat { handover_height: self.handover_height });
+        self.append_record(&StreamRecord::Heartbeat(self.heartbeat));
     }
 
     pub fn acknowledge_position(&mut self, position: u64) {

@@ -78,6 +78,10 @@ impl FlowWindow {
         self.transfers.iter().any(|transfer| transfer.id == id)
     }
 
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
     pub fn get_window_bytes(&self) -> usize {
         self.window_bytes
     }

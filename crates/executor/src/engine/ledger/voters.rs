@@ -2,7 +2,8 @@
 //!
 //! In steady state the feed comes from the leader, and nothing else is sent. Otherwise all voters
 //! are asked for their status every `PROBE_PERIOD`, and the follower that supplies the feed
-//! forwards demand and commits. Grants and commits cross the link to the feed's source.
+//! forwards demand and commits. Grants and commits cross the link to the feed's source, and a
+//! link to one other voter stays open so that renewals can bypass them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -67,6 +68,7 @@ pub(in crate::engine) struct Voters {
     term: u64,
     feed: Option<LeaseFeed>,
     is_renewal_overdue: bool,
+    last_bypass: NodeIndex,
     probe_at: Time,
     last_request_id: RequestId,
     actions: VecDeque<LedgerAction>,
@@ -83,6 +85,7 @@ impl Voters {
             term: 0,
             feed: None,
             is_renewal_overdue: false,
+            last_bypass: 0,
             probe_at: Time::ZERO,
             last_request_id: 0,
             actions: VecDeque::new(),
@@ -130,10 +133,42 @@ impl Voters {
     /// Drops the commit if there is no route, as `send_to_leader` does.
     pub fn send_commit(&mut self, id: RequestId, encoding: Bytes, is_renewal: bool, now: Time) {
         let Some(node) = self.find_source() else { return };
+        if is_renewal {
+            let transaction = encoding.clone();
+            self.bypass_bulk_data(|id| LedgerRequest::Commit { id, transaction, is_renewal });
+        }
         match self.uplink.push_commit(id, encoding, is_renewal, now) {
             Some(request) => self.send_request(node, request),
             None => self.continue_transfers(now),
         }
+    }
+
+    /// As `send_to_leader`, for a small request that any voter can answer, and that may be repeated.
+    pub fn send_urgent(&mut self, create_request: impl Fn(RequestId) -> LedgerRequest) {
+        self.bypass_bulk_data(&create_request);
+        let request = create_request(self.allocate_request_id());
+        self.send_to_leader(request);
+    }
+
+    /// Sends a copy of a request through another voter if bulk data is ahead of the original. The
+    /// link may have become much slower since that data was sized, and TCP cannot overtake it.
+    fn bypass_bulk_data(&mut self, create_request: impl FnOnce(RequestId) -> LedgerRequest) {
+        // The voters take turns, because an idle link may have failed silently.
+        if (self.uplink.has_bulk_data() || self.loader.has_backlog())
+            && let Some(node) = self.find_bypass()
+        {
+            self.last_bypass = node;
+            let request = create_request(self.allocate_request_id());
+            self.send_request(node, request);
+        }
+    }
+
+    /// Returns the next voter with an established link, other than the feed's source.
+    fn find_bypass(&self) -> Option<NodeIndex> {
+        let voter_count = self.links.len() as NodeIndex;
+        (1..=voter_count).map(|offset| (self.last_bypass + offset) % voter_count).find(|&node| {
+            self.links[usize::from(node)].nonce.is_some() && Some(node) != self.find_source()
+        })
     }
 
     /// Sends and requests as much bulk data as the windows allow.
@@ -176,7 +211,9 @@ impl Voters {
 
     fn get_probe_deadline(&self) -> Time {
         match &self.feed {
-            Some(feed) if self.has_leader() => self.probe_at.max(feed.progress_time + FEED_TIMEOUT),
+            Some(feed) if self.has_leader() && self.find_bypass().is_some() => {
+                self.probe_at.max(feed.progress_time + FEED_TIMEOUT)
+            }
             _ => self.probe_at,
         }
     }

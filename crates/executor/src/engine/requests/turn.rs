@@ -130,8 +130,12 @@ impl Turn<'_> {
             ExecutorRequest::AwaitPromotion { group } => {
                 self.channels.await_promotion(self.connection, group)
             }
+            ExecutorRequest::ReportSilence { group } => {
+                self.channels.silence_reports.push((group, true));
+            }
             ExecutorRequest::Ping => {
-                self.channels.connections[self.connection].contact_time = Some(self.now);
+                let connection = &mut self.channels.connections[self.connection];
+                (connection.contact_time, connection.ping_time) = (Some(self.now), self.now);
             }
             ExecutorRequest::Apply { .. } | ExecutorRequest::Finish { .. } => {
                 unreachable!("`handle_request` handles transactions")

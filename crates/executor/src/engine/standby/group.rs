@@ -2,12 +2,14 @@
 
 use leasehold_protocol::wire::{
     ExecutorRequest, ExecutorResponse, MemberIndex, OpenStream, RequestId, StandbyAddress,
-    StreamRecord, encode_value,
+    StreamHeartbeat, StreamRecord, encode_value,
 };
-use leasehold_protocol::{GroupAction, GroupChange, GroupEpoch, GroupInfo, LeaseInfo};
+use leasehold_protocol::{GroupAction, GroupChange, GroupEpoch, GroupInfo, Height, LeaseInfo};
 use slab::Slab;
 
-use super::{SETUP_TIMEOUT_TICKS, StandbyContext, StreamId, TIMEOUT_TICKS};
+use super::monitor::{Isolation, LedgerPing, PeerMonitor, TIMEOUT_PERIODS};
+use super::writer_probe::WriterProbe;
+use super::{SETUP_TIMEOUT_PERIODS, StandbyContext, StreamId};
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::gate::{Gate, GateIndex, Membership};
 use crate::engine::state::delegation::{Delegation, MemberState};
@@ -21,18 +23,20 @@ const COPY_SLICE_BYTES: u64 = 96 * 1024;
 /// A stream with more unsent bytes is closed.
 const MAX_UNSENT_BYTES: usize = 64 * 1024 * 1024;
 /// A standby that lags this far holds no checkpoint up.
-const STALL_TICKS: u32 = 3;
+const STALL_PERIODS: u32 = 3;
+/// A standby that lags this far counts as failed, although it makes progress.
+const MAX_LAG_PERIODS: u32 = 80;
 /// A candidate that lags this far is not attached yet, or it would soon be detached again.
-const MAX_ATTACH_LAG_TICKS: u32 = TIMEOUT_TICKS / 2;
+const MAX_ATTACH_LAG_PERIODS: u32 = TIMEOUT_PERIODS / 2;
 /// Separates the queries of a group that has no usable candidate.
-const QUERY_PERIOD_TICKS: u32 = 20;
+const QUERY_INTERVAL_PERIODS: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// Without a stream. The ledger is asked for candidates once `wait_ticks` is 0.
-    Solo {
+    /// Without a stream. The ledger is asked for candidates once `wait_periods` is 0.
+    Unreplicated {
         query: Option<RequestId>,
-        wait_ticks: u32,
+        wait_periods: u32,
     },
     Connecting,
     /// `OpenStream` was sent, so this epoch's one attempt is used.
@@ -49,7 +53,7 @@ enum Phase {
     Detaching,
 }
 
-const NEW_SOLO: Phase = Phase::Solo { query: None, wait_ticks: 0 };
+const NEW_UNREPLICATED: Phase = Phase::Unreplicated { query: None, wait_periods: 0 };
 
 struct Stream {
     id: StreamId,
@@ -58,11 +62,14 @@ struct Stream {
     request: Vec<u8>,
     /// The gate's position at the stream's offset 0.
     start: u64,
-    /// The position that the receiver must reach next, and the ticks since it was the end.
-    probe_position: u64,
-    probe_ticks: u32,
-    ticks_since_progress: u32,
+    /// The position that the receiver must reach next, and the periods since it was the end.
+    lag_position: u64,
+    lag_periods: u32,
+    monitor: PeerMonitor,
     is_closed: bool,
+    requests_detach: bool,
+    /// For that request, because a primary that has lost the ledger must keep its standby.
+    min_ping_id: Option<RequestId>,
 }
 
 pub(super) struct Group {
@@ -72,11 +79,22 @@ pub(super) struct Group {
     phase: Phase,
     /// Stays until the epoch changes, also after its connection has closed.
     stream: Option<Stream>,
+    writer_probe: Option<WriterProbe>,
+    /// No writer reaches this executor, so the present standby is asked to take over.
+    is_handing_over: bool,
 }
 
 impl Group {
     pub fn new(info: GroupInfo, gate: GateIndex) -> Self {
-        Self { info, gate, members: Slab::new(), phase: NEW_SOLO, stream: None }
+        Self {
+            info,
+            gate,
+            members: Slab::new(),
+            phase: NEW_UNREPLICATED,
+            stream: None,
+            writer_probe: None,
+            is_handing_over: false,
+        }
     }
 
     fn get_gate<'a>(&self, channels: &'a mut Channels) -> &'a mut Gate {
@@ -85,6 +103,14 @@ impl Group {
 
     pub fn get_stream(&self) -> Option<(StreamId, &LeaseInfo)> {
         self.stream.as_ref().map(|stream| (stream.id, &stream.receiver))
+    }
+
+    /// Returns the standby's address, if the ledger may promote it.
+    pub fn get_peer(&self) -> Option<(&str, &PeerMonitor)> {
+        let stream = self.stream.as_ref()?;
+        matches!(self.phase, Phase::Attaching | Phase::Attached | Phase::Detaching)
+            .then_some((stream.receiver.address.as_str(), &stream.monitor))
+            .filter(|_| self.phase != Phase::Detaching || self.info.standby.is_some())
     }
 
     pub fn list_members(&self) -> Vec<DelegationIndex> {
@@ -152,11 +178,11 @@ impl Group {
     }
 
     pub fn is_awaiting_answer(&self, id: RequestId) -> bool {
-        matches!(self.phase, Phase::Solo { query, .. } if query == Some(id))
+        matches!(self.phase, Phase::Unreplicated { query, .. } if query == Some(id))
     }
 
     pub fn postpone_query(&mut self) {
-        self.phase = Phase::Solo { query: None, wait_ticks: QUERY_PERIOD_TICKS };
+        self.phase = Phase::Unreplicated { query: None, wait_periods: QUERY_INTERVAL_PERIODS };
     }
 
     pub fn start_stream(&mut self, id: StreamId, receiver: LeaseInfo) {
@@ -166,10 +192,12 @@ impl Group {
             receiver,
             request: Vec::new(),
             start: 0,
-            probe_position: 0,
-            probe_ticks: 0,
-            ticks_since_progress: 0,
+            lag_position: 0,
+            lag_periods: 0,
+            monitor: PeerMonitor::default(),
             is_closed: false,
+            requests_detach: false,
+            min_ping_id: None,
         });
     }
 
@@ -190,26 +218,33 @@ impl Group {
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, context: &mut StandbyContext<'_>, position: u64) {
+    pub fn handle_acknowledgement(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        position: u64,
+        requests_detach: bool,
+        is_ready: bool,
+    ) {
         let gate = self.get_gate(context.channels);
         let Some(stream) = self.stream.as_mut().filter(|stream| !stream.is_closed) else { return };
         if self.phase == Phase::Opening {
             gate.start_stream();
             (self.phase, stream.start) = (Phase::Copying, gate.get_position());
         }
-        let previous = gate.get_acknowledged();
+        stream.requests_detach |= requests_detach;
+        // A standby acknowledges only in reaction to input, so any acknowledgement is progress.
+        stream.monitor.record_input(0);
+        gate.heartbeat.silent_periods = 0;
         gate.acknowledge_position(stream.start.saturating_add(position));
         let acknowledged = gate.get_acknowledged();
-        if acknowledged > previous {
-            stream.ticks_since_progress = 0;
-        }
-        let has_caught_up = acknowledged >= stream.probe_position;
+        let has_caught_up = acknowledged >= stream.lag_position;
         gate.is_stalled &= !has_caught_up;
         match self.phase {
             Phase::Copying
                 if has_caught_up
+                    && is_ready
                     && gate.copied_count == MemberIndex::MAX
-                    && stream.probe_ticks < MAX_ATTACH_LAG_TICKS =>
+                    && stream.lag_periods < MAX_ATTACH_LAG_PERIODS =>
             {
                 gate.start_holding();
                 gate.append_heartbeat();
@@ -223,37 +258,89 @@ impl Group {
         context.channels.release_messages(context.delegations, self.gate);
     }
 
-    /// Returns whether the stream's receiver has timed out.
-    pub fn run_tick(&mut self, context: &mut StandbyContext<'_>) -> bool {
-        if let Phase::Solo { query, wait_ticks } = &mut self.phase {
-            *wait_ticks = wait_ticks.saturating_sub(1);
-            if *wait_ticks == 0 && !context.is_draining {
-                (*query, *wait_ticks) =
-                    (Some(context.query_group(self.info.id)), QUERY_PERIOD_TICKS);
+    /// Returns whether the group should be handed over, because no writer reaches this executor.
+    pub fn handle_client_report(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        is_repeated: bool,
+    ) -> bool {
+        self.probe_writers(context).has_timed_out() && is_repeated
+    }
+
+    pub fn start_handover(&mut self) {
+        tracing::warn!(group = %self.info.id, "no writer reaches the group; handing it over");
+        self.is_handing_over = true;
+    }
+
+    fn probe_writers(&mut self, context: &mut StandbyContext<'_>) -> &WriterProbe {
+        let members = self.members.iter().map(|(_, &index)| index);
+        self.writer_probe.get_or_insert_with(|| WriterProbe::start(context, members))
+    }
+
+    pub fn run_period(&mut self, context: &mut StandbyContext<'_>) {
+        let members = self.members.iter().map(|(_, &index)| index);
+        self.writer_probe.take_if(|probe| !probe.run_period(context, members));
+        if let Phase::Unreplicated { query, wait_periods } = &mut self.phase {
+            *wait_periods = wait_periods.saturating_sub(1);
+            if *wait_periods == 0 && !context.is_draining {
+                (*query, *wait_periods) =
+                    (Some(context.query_group(self.info.id)), QUERY_INTERVAL_PERIODS);
             }
         }
         let gate = self.get_gate(context.channels);
-        let Some(stream) = self.stream.as_mut().filter(|stream| !stream.is_closed) else {
-            return false;
-        };
-        gate.handover_height = context.handover_height;
-        gate.append_heartbeat();
-        if gate.get_acknowledged() >= stream.probe_position {
-            (stream.probe_position, stream.probe_ticks) = (gate.get_position(), 0);
-        } else {
-            stream.probe_ticks += 1;
+        let Some(stream) = &mut self.stream else { return };
+        stream.monitor.count_period();
+        if stream.is_closed {
+            return;
         }
-        stream.ticks_since_progress += 1;
-        gate.is_stalled = gate.is_holding() && stream.probe_ticks >= STALL_TICKS;
-        let is_overflowing = gate.count_unsent_bytes() > MAX_UNSENT_BYTES;
-        let is_late = match gate.is_holding() {
-            true => stream.probe_ticks >= TIMEOUT_TICKS,
-            false => stream.ticks_since_progress >= SETUP_TIMEOUT_TICKS,
+        gate.heartbeat = StreamHeartbeat {
+            handover_height: if self.is_handing_over {
+                Height::ZERO
+            } else {
+                context.handover_height
+            },
+            silent_periods: stream.monitor.get_silent_periods(),
         };
-        if is_overflowing {
+        gate.append_heartbeat();
+        if gate.get_acknowledged() >= stream.lag_position {
+            (stream.lag_position, stream.lag_periods) = (gate.get_position(), 0);
+        } else {
+            stream.lag_periods += 1;
+        }
+        gate.is_stalled = gate.is_holding() && stream.lag_periods >= STALL_PERIODS;
+        if gate.is_holding() && stream.lag_periods >= MAX_LAG_PERIODS {
+            stream.monitor.record_failure();
+        }
+        if gate.count_unsent_bytes() > MAX_UNSENT_BYTES {
             self.close_stream(context.channels);
         }
-        is_overflowing || (is_late && self.phase != Phase::Detaching)
+    }
+
+    /// Returns whether the stream's receiver must be given up now.
+    pub fn poll_timeout(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        ping: &mut LedgerPing,
+        isolation: Isolation,
+    ) -> bool {
+        let has_client_contact =
+            isolation == Isolation::Possible && self.probe_writers(context).is_answered();
+        let Some(Stream { monitor, is_closed, requests_detach, min_ping_id, .. }) =
+            &mut self.stream
+        else {
+            return false;
+        };
+        match self.phase {
+            Phase::Attaching | Phase::Attached => {
+                monitor.poll_timeout(context, ping, isolation, has_client_contact)
+                    || (*requests_detach && ping.poll_answer(context, min_ping_id))
+            }
+            Phase::Detaching => false,
+            // Giving up a candidate removes no protection.
+            _ if *requests_detach => true,
+            Phase::Synchronizing { .. } => monitor.get_silent_periods() >= TIMEOUT_PERIODS,
+            _ => *is_closed || monitor.get_silent_periods() >= SETUP_TIMEOUT_PERIODS,
+        }
     }
 
     /// The stream's connection is gone, so nothing more will be acknowledged.
@@ -261,14 +348,17 @@ impl Group {
         let gate = self.get_gate(channels);
         gate.end_stream();
         gate.is_stalled = gate.is_holding();
-        self.stream.iter_mut().for_each(|stream| stream.is_closed = true);
+        if let Some(stream) = &mut self.stream {
+            stream.is_closed = true;
+            stream.monitor.record_failure();
+        }
     }
 
     /// Gives up on the stream's receiver. A stream that is still open keeps releasing outputs.
     pub fn start_detach(&mut self, context: &mut StandbyContext<'_>) {
         match self.phase {
-            Phase::Solo { .. } | Phase::Detaching => {}
-            Phase::Connecting => self.become_solo(context),
+            Phase::Unreplicated { .. } | Phase::Detaching => {}
+            Phase::Connecting => self.drop_stream(context),
             Phase::Opening | Phase::Copying | Phase::Synchronizing { .. } => {
                 self.stop_streaming(context);
                 self.phase = Phase::Detaching;
@@ -288,10 +378,10 @@ impl Group {
         context.channels.release_messages(context.delegations, self.gate);
     }
 
-    /// Has the condition of `stop_streaming`.
-    pub fn become_solo(&mut self, context: &mut StandbyContext<'_>) {
+    /// Safe only if the ledger cannot promote the stream's receiver.
+    pub fn drop_stream(&mut self, context: &mut StandbyContext<'_>) {
         self.stop_streaming(context);
-        (self.phase, self.stream) = (NEW_SOLO, None);
+        (self.phase, self.stream, self.is_handing_over) = (NEW_UNREPLICATED, None, false);
     }
 
     /// Follows the ledger to an epoch in which this executor is still the primary.
@@ -303,7 +393,7 @@ impl Group {
             StandbyAddress { group: info.id, term: info.term, lease, executor, address }
         });
         match self.phase {
-            _ if standby.is_none() => self.become_solo(context),
+            _ if standby.is_none() => self.drop_stream(context),
             Phase::Attaching => self.phase = Phase::Attached,
             // The `Attach` won against a `Detach`, which is now submitted for the new epoch.
             _ => {}

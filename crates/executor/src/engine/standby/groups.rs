@@ -1,16 +1,21 @@
 //! The groups whose primary this executor is, and the connections of their streams.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamStatus, decode_messages};
-use leasehold_protocol::{GroupChange, GroupId, GroupInfo, GroupReport};
+use leasehold_protocol::{GroupChange, GroupId, GroupInfo, GroupReport, Time};
 
 use super::StandbyContext;
 use super::candidates::Candidates;
 use super::group::Group;
+use super::monitor::{Isolation, LedgerPing, PeerMonitor};
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::gate::Membership;
 use crate::engine::state::delegations::DelegationIndex;
+
+/// Limits how often a group moves between two executors that both seem unreachable to its writers.
+const HANDOVER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Never reused by one engine.
 pub type StreamId = u64;
@@ -28,6 +33,8 @@ pub enum StreamAction {
 pub(in crate::engine) struct Groups {
     groups: BTreeMap<GroupId, Group>,
     candidates: Candidates,
+    /// When each group was last handed over because no writer reached it.
+    handover_times: BTreeMap<GroupId, Time>,
     actions: VecDeque<StreamAction>,
     last_stream_id: StreamId,
 }
@@ -99,7 +106,7 @@ impl Groups {
             if self.groups.get(&id).is_some_and(|group| group.count_members().0 > 0) {
                 return;
             }
-            self.update_group(id, |group| group.become_solo(context));
+            self.update_group(id, |group| group.drop_stream(context));
         }
         if let Some(group) = self.groups.remove(&id) {
             self.actions.extend(group.get_stream().map(|(stream, _)| StreamAction::Close(stream)));
@@ -136,11 +143,40 @@ impl Groups {
         }
     }
 
-    pub(super) fn run_tick(&mut self, context: &mut StandbyContext<'_>) {
-        let groups = self.groups.iter_mut();
-        let late: Vec<_> =
-            groups.filter_map(|(&id, group)| group.run_tick(context).then_some(id)).collect();
-        late.into_iter().for_each(|id| self.start_detach(context, id));
+    pub(super) fn run_period(&mut self, context: &mut StandbyContext<'_>) {
+        self.groups.values_mut().for_each(|group| group.run_period(context));
+        self.handover_times.retain(|_, time| context.now < *time + HANDOVER_INTERVAL);
+    }
+
+    pub(super) fn iterate_peers(&self) -> impl Iterator<Item = (&str, &PeerMonitor)> + Clone {
+        self.groups.values().filter_map(Group::get_peer)
+    }
+
+    pub(super) fn check_standbys(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        ping: &mut LedgerPing,
+        isolation: Isolation,
+    ) {
+        let failed: Vec<_> = (self.groups.iter_mut())
+            .filter_map(|(&id, group)| group.poll_timeout(context, ping, isolation).then_some(id))
+            .collect();
+        failed.into_iter().for_each(|id| self.start_detach(context, id));
+    }
+
+    fn handle_client_report(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        id: GroupId,
+        is_repeated: bool,
+    ) {
+        if let Some(group) = self.groups.get_mut(&id)
+            && !self.handover_times.contains_key(&id)
+            && group.handle_client_report(context, is_repeated)
+        {
+            self.handover_times.insert(id, context.now);
+            group.start_handover();
+        }
     }
 
     fn start_detach(&mut self, context: &mut StandbyContext<'_>, id: GroupId) {
@@ -201,11 +237,15 @@ impl Groups {
                 Ok(ExecutorResponse::Replicated(StreamStatus::Acknowledged {
                     position,
                     requests_detach,
+                    is_ready,
                 })) => {
-                    self.update_group(id, |group| group.handle_acknowledgement(context, position));
-                    if requests_detach {
-                        self.start_detach(context, id);
-                    }
+                    self.update_group(id, |group| {
+                        group.handle_acknowledgement(context, position, requests_detach, is_ready)
+                    });
+                    continue;
+                }
+                Ok(ExecutorResponse::Replicated(StreamStatus::ClientReport { is_repeated })) => {
+                    self.handle_client_report(context, id, is_repeated);
                     continue;
                 }
                 Ok(ExecutorResponse::Disconnect(error)) => *error,
@@ -221,7 +261,6 @@ impl Groups {
     pub fn handle_closed(&mut self, context: &mut StandbyContext<'_>, stream: StreamId) {
         if let Some(id) = self.find_by_stream(stream) {
             self.update_group(id, |group| group.close_stream(context.channels));
-            self.start_detach(context, id);
         }
     }
 }

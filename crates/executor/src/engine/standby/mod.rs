@@ -7,8 +7,10 @@
 mod candidates;
 mod group;
 mod groups;
+mod monitor;
 mod replica;
 mod replicas;
+mod writer_probe;
 
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ use leasehold_protocol::{
 
 use self::groups::Groups;
 pub use self::groups::{StreamAction, StreamId};
+use self::monitor::{Isolation, LedgerPing};
 use self::replicas::Replicas;
 use super::clients::channels::Channels;
 use super::ledger::voters::Voters;
@@ -27,15 +30,13 @@ use super::programs::Programs;
 use super::state::delegations::Delegations;
 use super::{Counters, EngineConfig};
 
-/// Every timeout of a stream counts ticks. A tick that is late counts once, and the driver reads
-/// its sockets between two ticks, so a pause of this process never looks like a peer's silence.
-const TICK: Duration = Duration::from_millis(25);
-/// After this many ticks without its peer, either side asks the ledger to continue without it.
-const TIMEOUT_TICKS: u32 = 10;
+/// Every timeout of a stream counts periods. One that ends late counts once, and the driver reads
+/// its sockets in between, so a pause of this process never looks like a peer's silence.
+const PERIOD: Duration = Duration::from_millis(25);
 /// For a query, a connection attempt, and progress in the copying of a group.
-const SETUP_TIMEOUT_TICKS: u32 = 40;
+const SETUP_TIMEOUT_PERIODS: u32 = 40;
 /// A change that the feed has not shown is submitted again after each block, or this long.
-const RESUBMIT_PERIOD: Duration = Duration::from_millis(500);
+const RESUBMIT_INTERVAL: Duration = Duration::from_millis(500);
 const CHANGE_VALIDITY_BLOCKS: u64 = 10;
 
 /// What the standby logic borrows from the engine for one call.
@@ -68,7 +69,8 @@ impl StandbyContext<'_> {
 pub(super) struct Standby {
     pub groups: Groups,
     pub replicas: Replicas,
-    tick_at: Time,
+    ping: LedgerPing,
+    period_at: Time,
     /// The changes that were last submitted.
     submitted: Vec<GroupChange>,
     resubmit_at: Time,
@@ -77,21 +79,20 @@ pub(super) struct Standby {
 
 impl Standby {
     pub fn get_deadline(&self, channels: &Channels) -> Time {
-        let is_submitted = |change| self.submitted.contains(&change);
-        if self.groups.can_copy(channels) || !self.replicas.iterate_changes().all(is_submitted) {
+        if self.groups.can_copy(channels) || self.replicas.has_new_failure() {
             Time::ZERO
         } else if self.groups.is_empty() && self.replicas.is_empty() {
             Time::MAX
         } else {
-            self.tick_at
+            self.period_at
         }
     }
 
     pub fn run_tasks(&mut self, context: &mut StandbyContext<'_>) {
-        if context.now >= self.tick_at {
-            self.tick_at = context.now + TICK;
-            self.groups.run_tick(context);
-            self.replicas.run_tick(context);
+        if context.now >= self.period_at {
+            self.period_at = context.now + PERIOD;
+            self.groups.run_period(context);
+            self.replicas.run_period(context);
         }
         self.groups.copy_members(context);
     }
@@ -107,9 +108,23 @@ impl Standby {
         self.resubmit_at = Time::ZERO;
     }
 
-    /// Submits the changes that the groups and replicas now need. A repeated one fails on the
-    /// ledger, where it uses no budget.
-    pub fn submit_changes(&mut self, context: &mut StandbyContext<'_>) {
+    /// Takes the ID of any linearizable query for this executor's lease.
+    pub fn record_ping_answer(&mut self, id: RequestId) {
+        self.ping.record_answer(id);
+    }
+
+    /// Gives up on the peers that have timed out, and submits the changes that are now needed.
+    pub fn request_changes(&mut self, context: &mut StandbyContext<'_>) {
+        let peers = self.groups.iterate_peers().chain(self.replicas.iterate_peers());
+        let isolation = Isolation::from_peers(&context.config.address, peers);
+        self.groups.check_standbys(context, &mut self.ping, isolation);
+        self.replicas.check_primaries(context, &mut self.ping, isolation);
+        self.ping.send_due_ping(context);
+        self.submit_changes(context);
+    }
+
+    /// A repeated change fails on the ledger, where it uses no budget.
+    fn submit_changes(&mut self, context: &mut StandbyContext<'_>) {
         let iterate_changes =
             || self.replicas.iterate_changes().chain(self.groups.iterate_changes());
         let is_due = context.now >= self.resubmit_at;
@@ -117,7 +132,7 @@ impl Standby {
             return;
         }
         (self.submitted, self.resubmit_at) =
-            (iterate_changes().collect(), context.now + RESUBMIT_PERIOD);
+            (iterate_changes().collect(), context.now + RESUBMIT_INTERVAL);
         for changes in self.submitted.chunks(ITEMS_PER_WRITE as usize) {
             self.submission_count += 1;
             let transaction = Transaction {

@@ -3,9 +3,11 @@
 use crate::engine::programs::ModuleKey;
 use leasehold_machine::{DelegationMachine, Transition};
 use leasehold_protocol::prefetch::prefetch_memory;
-use leasehold_protocol::wire::{MemberIndex, StreamRecord, decode_value, take_frame};
+use leasehold_protocol::wire::{
+    MemberIndex, StreamHeartbeat, StreamRecord, decode_value, take_frame,
+};
 use leasehold_protocol::{
-    DelegationNumber, Error, Height, LogEntry, Origin, Time, TransactionEntry, check_limit,
+    DelegationNumber, Error, LogEntry, Origin, Time, TransactionEntry, check_limit,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -31,7 +33,7 @@ pub(super) struct Replica {
     pub value_bytes: u64,
     /// The length of the records that have been applied.
     pub position: u64,
-    pub handover_height: Height,
+    pub heartbeat: StreamHeartbeat,
     /// The start of a record whose rest has not arrived.
     partial_record: Vec<u8>,
     transition: Transition,
@@ -48,7 +50,7 @@ impl Replica {
             member_count: 0,
             value_bytes: 0,
             position: 0,
-            handover_height: Height::MAX,
+            heartbeat: StreamHeartbeat::default(),
             partial_record: Vec::new(),
             transition: Transition::default(),
             arrival_time: Time::ZERO,
@@ -128,7 +130,7 @@ impl Replica {
                 self.replace_member(member, Some(state))?;
             }
             StreamRecord::Remove { member } => self.replace_member(member, None)?,
-            StreamRecord::Heartbeat { handover_height } => self.handover_height = handover_height,
+            StreamRecord::Heartbeat(heartbeat) => self.heartbeat = heartbeat,
         }
         Ok(())
     }

@@ -1,29 +1,33 @@
 //! The standby's side of streams: accepting them, acknowledging them, and taking over.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, OpenStream, RequestId, StreamStatus};
 use leasehold_protocol::{
     DelegationNumber, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport,
-    Height,
+    Height, LeaseInfo, Time,
 };
 use rustc_hash::FxHashMap;
 
 use super::groups::Groups;
+use super::monitor::{Isolation, LedgerPing, PeerMonitor};
 use super::replica::Replica;
-use super::{SETUP_TIMEOUT_TICKS, StandbyContext, TIMEOUT_TICKS};
+use super::{SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
 use crate::engine::state::delegation::MemberState;
 
 /// Anyone can send `OpenStream`, and each one costs the ledger a query.
 const MAX_PENDING_STREAMS: usize = 256;
+/// A client repeats its report of a silent primary within this time.
+const CLIENT_REPORT_LIFETIME: Duration = Duration::from_millis(500);
 
 /// An `OpenStream` whose proof waits for the primary's key.
 struct PendingStream {
     /// `None` once it has closed. The entry still counts toward the limit.
     connection: Option<ConnectionId>,
     open: Box<OpenStream>,
-    tick_count: u32,
+    period_count: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,17 +42,42 @@ enum Phase {
 struct Receiver {
     replica: Replica,
     number: GroupEpoch,
+    primary: LeaseInfo,
     connection: Option<ConnectionId>,
     phase: Phase,
     /// The feed has shown this executor as the standby of epoch `number`.
     is_attached: bool,
-    ticks_since_input: u32,
+    monitor: PeerMonitor,
+    /// The bytes that the connection had received, and the replica's position, a period ago.
+    previous_progress: (u64, u64),
+    client_report_time: Time,
+    /// The report that is still to be relayed, and whether it is a repeated one.
+    client_report: Option<bool>,
     query: Option<RequestId>,
     /// At this height the ledger was past the epoch in which the primary could attach this stream.
     superseded_height: Height,
 }
 
 impl Receiver {
+    fn acknowledge_input(&mut self, context: &mut StandbyContext<'_>, requests_detach: bool) {
+        let Some(connection) = self.connection else { return };
+        self.monitor.record_input(self.replica.heartbeat.silent_periods);
+        let position = self.replica.position;
+        send_status(
+            context,
+            connection,
+            StreamStatus::Acknowledged { position, requests_detach, is_ready: true },
+        );
+    }
+
+    /// An executor that is not renewing its own lease either would gain nothing by taking over.
+    fn check_handover(&mut self, context: &StandbyContext<'_>, group: GroupId) {
+        let heights = self.replica.heartbeat.handover_height..context.handover_height;
+        if self.is_attached && heights.contains(&context.height) {
+            self.stop_acknowledging(group, "the primary has lost the ledger or its writers");
+        }
+    }
+
     fn stop_acknowledging(&mut self, group: GroupId, reason: &str) {
         if self.phase == Phase::Acknowledging {
             self.phase = Phase::Stopped;
@@ -63,6 +92,8 @@ impl Receiver {
 pub(in crate::engine) struct Replicas {
     receivers: BTreeMap<GroupId, Receiver>,
     pending: BTreeMap<RequestId, PendingStream>,
+    /// A stream has closed since the last `check_primaries`.
+    has_new_failure: bool,
 }
 
 impl Replicas {
@@ -110,7 +141,7 @@ impl Replicas {
         }
         let id = context.query_group(open.group);
         self.pending
-            .insert(id, PendingStream { connection: Some(connection), open, tick_count: 0 });
+            .insert(id, PendingStream { connection: Some(connection), open, period_count: 0 });
     }
 
     /// The ledger answered query `id` at `height`.
@@ -131,37 +162,41 @@ impl Replicas {
         else {
             return;
         };
-        if let Err(error) = self.check_stream(context, groups, &open, report) {
-            return context.channels.disconnect_client(context.delegations, connection, error);
-        }
+        let primary = match self.check_stream(context, groups, &open, report) {
+            Ok(primary) => primary,
+            Err(error) => {
+                return context.channels.disconnect_client(context.delegations, connection, error);
+            }
+        };
         self.discard_replica(context, open.group);
-        let receiver = Receiver {
+        let mut receiver = Receiver {
             replica: Replica::new(),
             number: open.number,
+            primary,
             connection: Some(connection),
             phase: Phase::Acknowledging,
             is_attached: false,
-            ticks_since_input: 0,
+            monitor: PeerMonitor::default(),
+            previous_progress: (0, 0),
+            client_report_time: Time::ZERO,
+            client_report: None,
             query: None,
             superseded_height: Height::MAX,
         };
+        receiver.acknowledge_input(context, false);
         self.receivers.insert(open.group, receiver);
-        send_status(
-            context,
-            connection,
-            StreamStatus::Acknowledged { position: 0, requests_detach: false },
-        );
     }
 
+    /// Returns the stream's sender.
     fn check_stream(
         &self,
         context: &StandbyContext<'_>,
         groups: &Groups,
         open: &OpenStream,
         report: Option<&GroupReport>,
-    ) -> Result<(), Error> {
+    ) -> Result<LeaseInfo, Error> {
         let &OpenStream { group, number, .. } = open;
-        let GroupReport { info, primary_key, .. } =
+        let GroupReport { info, primary, primary_key, .. } =
             report.ok_or_else(|| Error::NotFound(format!("group {group}")))?;
         let digest = open.compute_digest(context.config.chain_id, context.lease);
         primary_key.verify_digest(&digest, &open.proof)?;
@@ -172,11 +207,12 @@ impl Replicas {
         } else if info.primary == context.lease || groups.contains(group) {
             Err(Error::Unavailable(format!("the executor is the primary of group {group}")))
         } else if self.is_unavailable(context) {
-            Err(Error::Unavailable(
-                "the executor is draining or has no room for replicas".to_owned(),
-            ))
+            let (byte_count, limit) = (self.count_value_bytes(), context.config.capacity_bytes);
+            Err(Error::Unavailable(format!(
+                "the executor is draining, or its replicas' {byte_count} bytes exceed capacity_bytes {limit}"
+            )))
         } else {
-            Ok(())
+            Ok(LeaseInfo::clone(primary))
         }
     }
 
@@ -192,27 +228,19 @@ impl Replicas {
             None => Err(Error::Invalid("the stream has not been accepted".to_owned())),
             Some((_, receiver)) if receiver.phase != Phase::Acknowledging => return,
             Some((group, receiver)) => {
-                receiver.ticks_since_input = 0;
                 let result = receiver.replica.apply_bytes(payload, context.now);
                 let programs = receiver.replica.new_programs.drain(..);
                 programs.for_each(|key| context.programs.modules.preload_module(key));
-                result.map(|()| receiver.replica.position).inspect_err(|error| {
-                    tracing::error!(%group, %error, "cannot apply a primary's stream");
-                    receiver.phase = Phase::Corrupt;
-                })
+                result
+                    .inspect(|()| receiver.acknowledge_input(context, requests_detach))
+                    .inspect_err(|error| {
+                        tracing::error!(%group, %error, "cannot apply a primary's stream");
+                        receiver.phase = Phase::Corrupt;
+                    })
             }
         };
-        match result {
-            Ok(position) => {
-                send_status(
-                    context,
-                    connection,
-                    StreamStatus::Acknowledged { position, requests_detach },
-                );
-            }
-            Err(error) => {
-                context.channels.disconnect_client(context.delegations, connection, error)
-            }
+        if let Err(error) = result {
+            context.channels.disconnect_client(context.delegations, connection, error);
         }
     }
 
@@ -220,31 +248,83 @@ impl Replicas {
         for pending in self.pending.values_mut() {
             pending.connection.take_if(|id| *id == connection);
         }
-        for (&group, receiver) in &mut self.receivers {
+        for receiver in self.receivers.values_mut() {
             if receiver.connection.take_if(|id| *id == connection).is_some() {
-                receiver.stop_acknowledging(group, "the stream closed");
+                receiver.monitor.record_failure();
+                self.has_new_failure = true;
             }
         }
     }
 
-    pub(super) fn run_tick(&mut self, context: &mut StandbyContext<'_>) {
+    pub(super) fn has_new_failure(&self) -> bool {
+        self.has_new_failure
+    }
+
+    /// The next period relays the report, so that thousands of clients cost the primary one message.
+    pub fn record_client_report(&mut self, group: GroupId, is_repeated: bool, now: Time) {
+        if let Some(receiver) = self.receivers.get_mut(&group) {
+            receiver.client_report_time = now;
+            receiver.client_report = receiver.client_report.max(Some(is_repeated));
+        }
+    }
+
+    pub(super) fn iterate_peers(&self) -> impl Iterator<Item = (&str, &PeerMonitor)> + Clone {
+        let attached = self.receivers.values().filter(|receiver| receiver.is_attached);
+        attached.map(|receiver| (receiver.primary.address.as_str(), &receiver.monitor))
+    }
+
+    pub(super) fn check_primaries(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        ping: &mut LedgerPing,
+        isolation: Isolation,
+    ) {
+        self.has_new_failure = false;
+        for (&group, receiver) in self.receivers.iter_mut().filter(|it| it.1.is_attached) {
+            let has_client_contact =
+                context.now - receiver.client_report_time < CLIENT_REPORT_LIFETIME;
+            if receiver.monitor.poll_timeout(context, ping, isolation, has_client_contact) {
+                receiver
+                    .stop_acknowledging(group, "the primary is silent, or its stream has closed");
+            }
+        }
+    }
+
+    pub(super) fn run_period(&mut self, context: &mut StandbyContext<'_>) {
         self.pending.retain(|_, pending| {
-            pending.tick_count += 1;
-            let is_late = pending.tick_count > SETUP_TIMEOUT_TICKS;
+            pending.period_count += 1;
+            let is_late = pending.period_count > SETUP_TIMEOUT_PERIODS;
             if let Some(connection) = pending.connection.filter(|_| is_late) {
                 let error = Error::Unavailable("the ledger did not confirm the stream".to_owned());
                 context.channels.disconnect_client(context.delegations, connection, error);
             }
             !is_late
         });
+        let requests_detach = self.is_unavailable(context);
         for (&group, receiver) in &mut self.receivers {
-            receiver.ticks_since_input += 1;
-            if receiver.ticks_since_input > TIMEOUT_TICKS {
-                receiver.stop_acknowledging(group, "the primary is silent");
-                // The feed tells a candidate nothing unless it is attached.
-                if !receiver.is_attached && receiver.ticks_since_input % SETUP_TIMEOUT_TICKS == 0 {
-                    receiver.query = Some(context.query_group(group));
+            if let Some(connection) = receiver.connection
+                && receiver.phase == Phase::Acknowledging
+            {
+                // On a slow link, one payload can take longer than the timeout.
+                let progress = (
+                    context.channels.connections[connection].received_bytes,
+                    receiver.replica.position,
+                );
+                let previous = std::mem::replace(&mut receiver.previous_progress, progress);
+                if progress.0 > previous.0 && progress.1 == previous.1 {
+                    receiver.acknowledge_input(context, requests_detach);
                 }
+                if let Some(is_repeated) = receiver.client_report.take() {
+                    send_status(context, connection, StreamStatus::ClientReport { is_repeated });
+                }
+            }
+            receiver.monitor.count_period();
+            receiver.check_handover(context, group);
+            // The feed tells a candidate nothing unless it is attached.
+            if !receiver.is_attached
+                && receiver.monitor.get_silent_periods().is_multiple_of(SETUP_TIMEOUT_PERIODS)
+            {
+                receiver.query = Some(context.query_group(group));
             }
         }
     }
@@ -255,11 +335,8 @@ impl Replicas {
         for (&group, receiver) in &mut self.receivers {
             if !receiver.is_attached {
                 superseded.extend((receiver.superseded_height <= context.height).then_some(group));
-            } else if (receiver.replica.handover_height..context.handover_height)
-                .contains(&context.height)
-            {
-                receiver.stop_acknowledging(group, "the primary does not renew its lease");
             }
+            receiver.check_handover(context, group);
         }
         superseded.into_iter().for_each(|group| self.discard_replica(context, group));
     }

@@ -1,0 +1,193 @@
+//! Decides when an executor may ask the ledger to continue a group without its peer.
+//!
+//! An executor that receives nothing cannot tell whose fault that is. If the faulty one won the
+//! compare-and-swap, the group would lose its healthy executor and then revert. So an executor asks
+//! only after a quorum of the ledger has answered a ping that it sent after the silence began, and
+//! the more peers it has lost, the longer it lets them ask first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use leasehold_protocol::wire::{LedgerRequest, RequestId};
+use leasehold_protocol::{Consistency, Query, Time, parse_address_host};
+
+use super::StandbyContext;
+
+/// After this many periods without its peer, an executor may ask.
+pub(super) const TIMEOUT_PERIODS: u32 = 10;
+/// The ping leaves this early, so that its round trip does not lengthen the pause.
+const SUSPICION_PERIODS: u32 = 6;
+/// The timeouts of two executors that lose each other differ by up to two periods.
+const TIE_PERIODS: u32 = 3;
+const BLOCK_PERIODS: u32 = 16;
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Whether this executor still reaches the ledger in both directions.
+#[derive(Default)]
+pub(super) struct LedgerPing {
+    /// Request IDs increase, so they order pings and suspicions.
+    required_id: RequestId,
+    answered_id: RequestId,
+    send_at: Time,
+}
+
+impl LedgerPing {
+    /// Returns whether a ping was answered that left after the call that set `min_id`.
+    pub fn poll_answer(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        min_id: &mut Option<RequestId>,
+    ) -> bool {
+        let min_id = *min_id.get_or_insert_with(|| {
+            (self.required_id, self.send_at) = (context.voters.allocate_request_id(), Time::ZERO);
+            self.required_id
+        });
+        self.answered_id >= min_id
+    }
+
+    /// The ping is a linearizable read, because a voter on the same host could answer any other.
+    pub fn send_due_ping(&mut self, context: &mut StandbyContext<'_>) {
+        if self.answered_id < self.required_id && context.now >= self.send_at {
+            self.send_at = context.now + PING_INTERVAL;
+            let query = Query::Leases(Some(vec![context.lease]));
+            context.voters.send_urgent(|id| LedgerRequest::Query {
+                id,
+                consistency: Consistency::Linearizable,
+                query: query.clone(),
+            });
+        }
+    }
+
+    pub fn record_answer(&mut self, id: RequestId) {
+        self.answered_id = self.answered_id.max(id);
+    }
+}
+
+/// How many of its peers this executor has lost at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Isolation {
+    /// It still receives from as many failure domains as it has lost.
+    Unlikely,
+    /// It has lost its only one.
+    Possible,
+    /// It has lost several, and the majority.
+    Likely,
+}
+
+impl Isolation {
+    /// Takes each peer's address. The failure domains are the other hosts, or the executors if all
+    /// share the host of `own_address`.
+    pub fn from_peers<'a>(
+        own_address: &str,
+        peers: impl Iterator<Item = (&'a str, &'a PeerMonitor)> + Clone,
+    ) -> Self {
+        if !peers.clone().any(|(_, monitor)| monitor.is_suspecting()) {
+            return Self::Unlikely;
+        }
+        let is_remote = |address| parse_address_host(address) != parse_address_host(own_address);
+        let has_remote = peers.clone().any(|(peer, _)| is_remote(peer));
+        let mut domains = BTreeMap::<&str, bool>::new();
+        for (peer, monitor) in peers.filter(|(peer, _)| is_remote(peer) == has_remote) {
+            let domain = if has_remote { parse_address_host(peer) } else { peer };
+            *domains.entry(domain).or_insert(true) &= monitor.is_suspecting();
+        }
+        match domains.values().filter(|&&is_lost| is_lost).count() {
+            1 if domains.len() == 1 => Self::Possible,
+            lost_count if lost_count * 2 > domains.len() => Self::Likely,
+            _ => Self::Unlikely,
+        }
+    }
+}
+
+/// The silence of the other end of one stream.
+#[derive(Default)]
+pub(super) struct PeerMonitor {
+    silent_periods: u32,
+    /// The stream has ended, so no later input counts.
+    has_failed: bool,
+    /// Set once the silence is suspicious.
+    min_ping_id: Option<RequestId>,
+}
+
+impl PeerMonitor {
+    pub fn get_silent_periods(&self) -> u32 {
+        self.silent_periods
+    }
+
+    pub fn is_suspecting(&self) -> bool {
+        self.silent_periods >= SUSPICION_PERIODS
+    }
+
+    pub fn count_period(&mut self) {
+        self.silent_periods = self.silent_periods.saturating_add(1);
+    }
+
+    /// `peer_silent_periods` is how long the peer itself had received nothing. A peer that sends
+    /// but does not receive is as silent as one that does neither.
+    pub fn record_input(&mut self, peer_silent_periods: u32) {
+        if !self.has_failed {
+            self.silent_periods = self.silent_periods.min(peer_silent_periods);
+            self.min_ping_id = self.min_ping_id.filter(|_| self.is_suspecting());
+        }
+    }
+
+    pub fn record_failure(&mut self) {
+        (self.has_failed, self.silent_periods) = (true, self.silent_periods.max(TIMEOUT_PERIODS));
+    }
+
+    /// Returns whether this executor may now ask to continue without the peer.
+    /// `has_client_contact` says that a client of the group has just shown that it reaches it.
+    pub fn poll_timeout(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        ping: &mut LedgerPing,
+        isolation: Isolation,
+        has_client_contact: bool,
+    ) -> bool {
+        if !self.is_suspecting() {
+            return false;
+        }
+        let has_answer = ping.poll_answer(context, &mut self.min_ping_id);
+        let delay_periods = match isolation {
+            Isolation::Likely => BLOCK_PERIODS,
+            // A reset arrived over the network, so it is no sign of isolation.
+            Isolation::Possible if self.has_failed => 0,
+            Isolation::Possible if has_client_contact => TIE_PERIODS,
+            Isolation::Possible => 2 * TIE_PERIODS,
+            Isolation::Unlikely => 0,
+        };
+        self.silent_periods >= TIMEOUT_PERIODS + delay_periods && has_answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each peer is its address and whether it is silent. This executor is on host `a`.
+    fn classify_peers(peers: &[(&str, bool)]) -> Isolation {
+        let create_monitor = |is_silent| PeerMonitor {
+            silent_periods: u32::from(is_silent) * SUSPICION_PERIODS,
+            ..PeerMonitor::default()
+        };
+        let monitors: Vec<_> = peers.iter().map(|peer| create_monitor(peer.1)).collect();
+        Isolation::from_peers("a:0", peers.iter().map(|peer| peer.0).zip(&monitors))
+    }
+
+    #[test]
+    fn counts_another_host_once_and_executors_only_on_a_single_host() {
+        use Isolation::*;
+        let cases: [(&[_], _); 7] = [
+            (&[("b:1", true), ("b:2", true), ("c:1", false)], Unlikely),
+            (&[("b:1", true), ("b:2", false)], Unlikely),
+            (&[("b:1", true), ("b:2", true)], Possible),
+            (&[("b:1", true), ("c:1", true), ("a:1", false), ("a:2", false)], Likely),
+            (&[("a:1", true), ("a:1", true)], Possible),
+            (&[("a:1", true), ("a:2", true)], Likely),
+            (&[("a:1", true), ("a:2", true), ("a:3", false), ("a:4", false)], Unlikely),
+        ];
+        for (peers, expected) in cases {
+            assert_eq!(classify_peers(peers), expected, "{peers:?}");
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Finds out whether any writer of a group still reaches its primary in both directions.
+//!
+//! A client that its primary does not answer tells the standby, which relays that. Anyone can send
+//! such a report, so it only starts a probe, and the primary decides from the writers' answers.
+
+use std::collections::BTreeSet;
+
+use leasehold_protocol::wire::ExecutorResponse;
+use leasehold_protocol::{Time, WRITER_SILENCE_TIMEOUT};
+
+use super::StandbyContext;
+use crate::engine::ConnectionId;
+use crate::engine::state::delegations::DelegationIndex;
+
+/// One answer suffices, so a probe starts with this many connections.
+const SAMPLE_SIZE: usize = 8;
+/// After this many periods without an answer, all the others are asked.
+const SAMPLE_PERIODS: u32 = 6;
+/// Leaves them a round trip of 200 ms, and ends before a client repeats its report.
+const TIMEOUT_PERIODS: u32 = 14;
+/// A report that arrives later starts a new probe.
+const LIFETIME_PERIODS: u32 = 40;
+
+pub(super) struct WriterProbe {
+    start_time: Time,
+    period_count: u32,
+    /// The connections that were asked, each with its serial.
+    connections: BTreeSet<(ConnectionId, u32)>,
+    /// Also counts writers whose connections have just closed.
+    has_writers: bool,
+    is_answered: bool,
+}
+
+impl WriterProbe {
+    pub fn start(
+        context: &mut StandbyContext<'_>,
+        members: impl Iterator<Item = DelegationIndex>,
+    ) -> Self {
+        let mut probe = Self {
+            start_time: context.now,
+            period_count: 0,
+            connections: BTreeSet::new(),
+            has_writers: false,
+            is_answered: false,
+        };
+        probe.request_pings(context, members, SAMPLE_SIZE);
+        probe
+    }
+
+    fn request_pings(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        members: impl Iterator<Item = DelegationIndex>,
+        max_count: usize,
+    ) {
+        let connections = &mut context.channels.connections;
+        for delegation in members.map(|index| &context.delegations[index]) {
+            let contact_time = delegation.former_writer_contact;
+            self.has_writers |=
+                contact_time > Time::ZERO && context.now - contact_time < WRITER_SILENCE_TIMEOUT;
+            for &address in &delegation.channels {
+                let id = address.connection;
+                if connections.get_channel(address).slot.is_some()
+                    && self.connections.insert((id, connections[id].serial))
+                {
+                    self.has_writers = true;
+                    // The heartbeat ends the reports of a client whose upload is only slow.
+                    connections[id].timing.heartbeat_time = None;
+                    connections.send_response(id, &ExecutorResponse::PingRequest);
+                }
+            }
+            if self.connections.len() >= max_count {
+                return;
+            }
+        }
+    }
+
+    /// Returns false once the result is too old to use.
+    pub fn run_period(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        members: impl Iterator<Item = DelegationIndex>,
+    ) -> bool {
+        self.period_count += 1;
+        self.is_answered = self.is_answered
+            || self.connections.iter().any(|&(id, serial)| {
+                // The answer of a connection with a backlog is not being read.
+                (context.channels.connections.find_serial(id, serial))
+                    .is_some_and(|it| it.ping_time >= self.start_time || !it.backlog.is_empty())
+            });
+        if !self.is_answered && self.period_count == SAMPLE_PERIODS {
+            self.request_pings(context, members, usize::MAX);
+        }
+        self.period_count < if self.is_answered { TIMEOUT_PERIODS } else { LIFETIME_PERIODS }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.is_answered
+    }
+
+    /// Whether the group has writers, and none has answered in time.
+    pub fn has_timed_out(&self) -> bool {
+        self.has_writers && !self.is_answered && self.period_count >= TIMEOUT_PERIODS
+    }
+}
