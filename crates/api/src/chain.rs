@@ -2,7 +2,7 @@
 
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
-    self as protocol, ChainId, NodeRole, NodeStatus, Permission, PrincipalInfo,
+    self as protocol, Agreement, ChainId, NodeRole, NodeStatus, Permission, PrincipalInfo,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -21,6 +21,9 @@ pub struct Status {
     pub height: u64,
     /// The hash of the ledger's state at `height`, in hexadecimal.
     pub state_hash: String,
+    pub agreement: Agreement,
+    /// How often the node has diverged since its process started.
+    pub divergence_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -107,6 +110,8 @@ impl From<&NodeStatus> for Status {
             term: status.term,
             height: status.height.0,
             state_hash: status.state_hash.to_string(),
+            agreement: status.agreement,
+            divergence_count: status.divergence_count,
         }
     }
 }

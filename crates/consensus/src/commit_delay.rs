@@ -9,19 +9,15 @@ use std::time::Duration;
 
 use leasehold_protocol::{NodeIndex, Time};
 
+use crate::RaftMessage;
 use crate::local::LocalNode;
 use crate::peers::Peers;
-use crate::{LogIndex, RaftMessage};
 
 /// What a slow or failed node can add to a commit. It then lags, and is no longer waited for.
 /// It exceeds the time that a block of 20,000 modeled checkpoints takes to execute.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(160);
 
 impl Peers {
-    pub(crate) fn handle_executed(&mut self, from: NodeIndex, index: LogIndex) {
-        self.peers.entry(from).and_modify(|peer| peer.executed_index = index);
-    }
-
     /// Returns the response to pass to raft-rs now, if any. A held one belongs to the peer's
     /// process, and is dropped with it.
     pub(crate) fn hold_append_response(
@@ -48,7 +44,10 @@ impl Peers {
         let held_index = held.map(|response| response.index).min().unwrap_or(0);
         let executing = local.raft.raft_log.committed..held_index;
         if local.now < self.commit_deadline
-            && self.peers.values().any(|peer| executing.contains(&peer.executed_index))
+            && self
+                .peers
+                .values()
+                .any(|peer| executing.contains(&peer.execution.map_or(0, |it| it.position.index)))
         {
             return;
         }

@@ -20,7 +20,8 @@ const MAX_SNAPSHOT_INTERVAL_FACTOR: u64 = 2;
 pub(crate) struct Delivery {
     last_index: LogIndex,
     pub(crate) commit_index: LogIndex,
-    unhandled_sizes: VecDeque<u64>,
+    /// The position and the charged size of each delivered entry that is not yet handled.
+    unhandled_entries: VecDeque<(LogPosition, u64)>,
     unhandled_bytes: u64,
     announced_role: Event,
     pub(crate) has_announced_recovery: bool,
@@ -33,7 +34,7 @@ impl Delivery {
         Self {
             last_index: restart_index,
             commit_index: restart_index,
-            unhandled_sizes: VecDeque::new(),
+            unhandled_entries: VecDeque::new(),
             unhandled_bytes: 0,
             announced_role: Event::Following { leader: None },
             has_announced_recovery: false,
@@ -41,15 +42,16 @@ impl Delivery {
         }
     }
 
-    /// Returns the last delivered index if the application has now handled every entry.
-    pub(crate) fn mark_handled(&mut self) -> Option<LogIndex> {
-        self.unhandled_bytes -= self.unhandled_sizes.pop_front().unwrap_or(0);
-        self.unhandled_sizes.is_empty().then_some(self.last_index)
+    /// Returns the handled entry's position, if the application has no other one left.
+    pub(crate) fn mark_handled(&mut self) -> Option<LogPosition> {
+        let (position, charged_bytes) = self.unhandled_entries.pop_front()?;
+        self.unhandled_bytes -= charged_bytes;
+        self.unhandled_entries.is_empty().then_some(position)
     }
 
     /// Returns the number of committed entries that the application has not handled.
     pub(crate) fn count_application_lag(&self, local: &LocalNode) -> u64 {
-        let unhandled_count = self.unhandled_sizes.len() as u64;
+        let unhandled_count = self.unhandled_entries.len() as u64;
         let handled_index = self.last_index.saturating_sub(unhandled_count);
         local.raft.raft_log.committed.saturating_sub(handled_index)
     }
@@ -70,6 +72,7 @@ impl Delivery {
         self.deliver_role(local);
         self.last_index = position.index;
         self.commit_index = position.index;
+        self.snapshot_due_after = None;
         local.actions.push_back(Action::Restore(position));
     }
 
@@ -98,7 +101,7 @@ impl Delivery {
             && let Some(entry) = local.get_log().request_entry(self.last_index + 1)
         {
             let charged_bytes = get_charged_bytes(entry.data.len());
-            self.unhandled_sizes.push_back(charged_bytes);
+            self.unhandled_entries.push_back((entry.position, charged_bytes));
             self.unhandled_bytes += charged_bytes;
             self.last_index += 1;
             local.deliver(Event::Appended(entry));

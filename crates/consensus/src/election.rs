@@ -24,8 +24,8 @@ pub(crate) struct Election {
 }
 
 impl Election {
-    pub(crate) fn tick_raft(&mut self, local: &mut LocalNode, can_campaign: bool) {
-        if can_campaign {
+    pub(crate) fn tick_raft(&mut self, local: &mut LocalNode, runs_timers: bool) {
+        if runs_timers {
             let rank = (u64::from(local.config.node) + local.raft.term) as usize % VOTER_COUNT;
             let timeout_ticks = MIN_ELECTION_TICKS + rank * ELECTION_STEP_TICKS;
             local.raft.set_randomized_election_timeout(timeout_ticks);

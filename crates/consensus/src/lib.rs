@@ -2,8 +2,9 @@
 //!
 //! [`Consensus`] adds what the library lacks: a safe restart from an old or empty disk,
 //! asynchronous log writes and reads, batched linearizable reads, delivery of entries before
-//! they commit, and read replicas that need no membership change.
+//! they commit, a comparison of their results, and read replicas that need no membership change.
 
+mod agreement;
 mod commit_delay;
 mod delivery;
 mod election;
@@ -15,6 +16,7 @@ mod node;
 mod peers;
 mod reads;
 mod recovery;
+mod routes;
 mod types;
 mod writes;
 
@@ -22,4 +24,5 @@ pub use memory_disk::MemoryDisk;
 pub use message::{Body, Message, RaftKind, RaftMessage};
 pub use node::Consensus;
 pub use reads::READ_BATCH_INTERVAL;
+pub use routes::Routes;
 pub use types::*;

@@ -6,7 +6,7 @@ use leasehold_protocol::NodeIndex;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, LogIndex, LogPosition, ProcessId, ReadId, Term};
+use crate::{AgreedDigest, Entry, Execution, LogIndex, LogPosition, ProcessId, ReadId, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
@@ -64,9 +64,10 @@ pub enum Body {
         term: Term,
         round: u64,
     },
-    /// To the leader: the application has handled the entry at `index`. Only timing depends on it.
+    /// To the leader: the application's last entry, and the position of the last `Agreed` received.
     Executed {
-        index: LogIndex,
+        execution: Execution,
+        agreed: LogPosition,
     },
     /// Replaces `PollAnswer` while the sender knows that it has lost data.
     CorruptPollAnswer {
@@ -77,6 +78,8 @@ pub enum Body {
     },
     /// Between the applications of two nodes.
     Forwarded(Bytes),
+    /// From the leader.
+    Agreed(AgreedDigest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

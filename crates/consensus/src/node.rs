@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::{NodeIndex, Time};
+use leasehold_protocol::{NodeIndex, StateHash, Time};
 use raft::eraftpb;
 use raft::{Raft, StateRole};
 
+use crate::agreement::Agreement;
 use crate::delivery::Delivery;
 use crate::election::{Election, LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS};
 use crate::local::{LocalNode, is_voter};
@@ -18,8 +19,8 @@ use crate::reads::Reads;
 use crate::recovery::{Answer, Recovery};
 use crate::writes::Writes;
 use crate::{
-    Action, Body, Config, Entry, LogIndex, LogPosition, Message, RaftKind, RaftMessage, ReadId,
-    Role, SnapshotMetadata, Status, StoredState, Term, WriteId,
+    Action, Body, Config, Entry, Execution, LogIndex, LogPosition, Message, RaftKind, RaftMessage,
+    ReadId, Role, SnapshotKind, SnapshotMetadata, Status, StoredState, Term, WriteId,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -37,6 +38,7 @@ pub struct Consensus {
     writes: Writes,
     delivery: Delivery,
     reads: Reads,
+    agreement: Agreement,
     /// The first indexes of the unanswered `Action::Load`s.
     pending_loads: BTreeSet<LogIndex>,
     is_fetching_snapshot: bool,
@@ -83,6 +85,7 @@ impl Consensus {
             writes: Writes::new(stored.hard_state),
             delivery: Delivery::new(first.index),
             reads: Reads::default(),
+            agreement: Agreement::default(),
             pending_loads: BTreeSet::new(),
             is_fetching_snapshot: false,
         };
@@ -105,10 +108,18 @@ impl Consensus {
         if now >= self.next_tick {
             // A pause counts as one tick, so that a resumed follower first reads its heartbeats.
             self.next_tick = now + TICK;
-            let can_campaign = self.can_campaign();
-            self.election.tick_raft(&mut self.local, can_campaign);
+            // A divergent leader sends heartbeats until its successor takes over.
+            let runs_timers =
+                self.can_campaign() || (self.agreement.is_diverged() && self.local.is_leader());
+            self.election.tick_raft(&mut self.local, runs_timers);
             self.recovery.tick_recovery(&mut self.local);
             self.peers.tick_leader(&mut self.local, self.writes.is_backlogged());
+            self.agreement.tick_agreement(&mut self.local, &self.peers);
+            if !self.is_fetching_snapshot
+                && let Some(from) = self.agreement.poll_repair_source(&self.local)
+            {
+                self.fetch_snapshot(from, SnapshotKind::AgreedState);
+            }
         }
         self.emit_actions();
     }
@@ -163,7 +174,11 @@ impl Consensus {
             Body::ConfirmResponse { term, round } => {
                 self.reads.handle_confirmation(&mut self.local, from, term, round)
             }
-            Body::Executed { index } => self.peers.handle_executed(from, index),
+            Body::Executed { execution, agreed } => {
+                let Self { local, peers, agreement, .. } = self;
+                agreement.handle_report(local, peers, from, execution, agreed);
+            }
+            Body::Agreed(agreed) => self.agreement.handle_agreed(&mut self.local, agreed),
             Body::Forwarded(data) => self.delivery.deliver_forwarded(&mut self.local, from, data),
             _ => {}
         }
@@ -209,8 +224,8 @@ impl Consensus {
             RaftKind::TimeoutNow => self.can_campaign(),
             RaftKind::SnapshotOffer => {
                 let is_needed = self.needs_snapshot(position);
-                if is_needed && !std::mem::replace(&mut self.is_fetching_snapshot, true) {
-                    self.local.actions.push_back(Action::FetchSnapshot { from });
+                if is_needed && !self.is_fetching_snapshot {
+                    self.fetch_snapshot(from, SnapshotKind::RestartPoint);
                 }
                 !is_needed
             }
@@ -243,6 +258,11 @@ impl Consensus {
         self.emit_actions();
     }
 
+    fn fetch_snapshot(&mut self, from: NodeIndex, kind: SnapshotKind) {
+        self.is_fetching_snapshot = true;
+        self.local.actions.push_back(Action::FetchSnapshot { from, kind });
+    }
+
     fn needs_snapshot(&self, position: LogPosition) -> bool {
         position.index > self.local.raft.raft_log.committed
             && self.local.get_log().get_term(position.index) != Some(position.term)
@@ -252,10 +272,30 @@ impl Consensus {
     /// used. It holds committed state, so it is valid whoever leads by now.
     pub fn handle_snapshot_fetched(&mut self, snapshot: Option<SnapshotMetadata>) -> bool {
         self.is_fetching_snapshot = false;
-        let Some(snapshot) = snapshot.filter(|snapshot| self.needs_snapshot(snapshot.position))
-        else {
-            return false;
+        let restart_index = self.local.get_log().restart_point.position.index;
+        let position = match snapshot {
+            Some(snapshot) if self.needs_snapshot(snapshot.position) => self.replace_log(snapshot),
+            // The log has the snapshot's entry, and the later ones are delivered again.
+            Some(snapshot @ SnapshotMetadata { position, .. })
+                if self.agreement.is_diverged() && position.index >= restart_index =>
+            {
+                self.local.raft.raft_log.maybe_commit(position.index, position.term);
+                self.local.raft.mut_store().restart_point = snapshot;
+                self.writes.stage_restart_point(position, false);
+                position
+            }
+            _ => {
+                self.agreement.record_failed_fetch(&self.local);
+                return false;
+            }
         };
+        self.agreement.record_restore(&self.local);
+        self.delivery.deliver_restore(&mut self.local, position);
+        self.emit_actions();
+        true
+    }
+
+    fn replace_log(&mut self, snapshot: SnapshotMetadata) -> LogPosition {
         let position = snapshot.position;
         if self.local.raft.state != StateRole::Follower || self.local.raft.term < position.term {
             self.local
@@ -266,9 +306,19 @@ impl Consensus {
         self.local.raft.raft_log.stable_snap(position.index);
         self.local.raft.mut_store().reset(snapshot);
         self.writes.stage_restart_point(position, true);
-        self.delivery.deliver_restore(&mut self.local, position);
+        position
+    }
+
+    /// Reports that the application's state is wrong. This node hands its leadership over, and does
+    /// not campaign until an `Action::Restore`. It still stores entries and votes.
+    pub fn handle_divergence(&mut self, now: Time) {
+        let local = &mut self.local;
+        local.now = now;
+        self.agreement.record_divergence(local);
+        if local.raft.state != StateRole::Follower && !self.peers.start_transfer(local, None) {
+            local.raft.become_follower(local.raft.term, raft::INVALID_ID);
+        }
         self.emit_actions();
-        true
     }
 
     /// Makes a synced snapshot of a committed state the restart point. Returns false, and has no
@@ -279,7 +329,7 @@ impl Consensus {
             return false;
         }
         assert!(
-            index <= self.delivery.commit_index
+            index <= self.local.raft.raft_log.committed
                 && self.local.get_log().get_term(index) == Some(term),
             "the snapshot's position (term {term}, index {index}) is not a committed entry"
         );
@@ -316,12 +366,12 @@ impl Consensus {
         self.emit_actions();
     }
 
-    /// Reports that the application has handled one more `Event::Appended`.
-    pub fn handle_delivered(&mut self) {
-        if let Some(index) = self.delivery.mark_handled()
-            && let Some(leader) = self.local.get_leader().filter(|_| !self.local.is_leader())
-        {
-            self.local.send(leader, Body::Executed { index });
+    /// Reports that the application has handled one more `Event::Appended`. `digest` covers the
+    /// results of that entry and of all earlier ones. It is `None` after a divergence.
+    pub fn handle_delivered(&mut self, digest: Option<StateHash>) {
+        if let Some(position) = self.delivery.mark_handled() {
+            let execution = Execution { position, digest };
+            self.agreement.record_execution(&mut self.local, &self.peers, execution);
         }
         self.emit_actions();
     }
@@ -330,6 +380,7 @@ impl Consensus {
     fn can_campaign(&self) -> bool {
         is_voter(self.local.config.node)
             && self.recovery.is_complete()
+            && !self.agreement.is_diverged()
             && self.delivery.count_application_lag(&self.local) <= MAX_CAMPAIGN_LAG_ENTRIES
     }
 

@@ -10,7 +10,7 @@ use raft::{Progress, StateRole};
 
 use crate::local::{LocalNode, QUORUM, is_voter};
 use crate::message::to_raft_id;
-use crate::{Body, LogIndex, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term};
+use crate::{Body, Execution, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term};
 
 pub(crate) const MAX_INFLIGHT_APPENDS: usize = 8;
 /// raft-rs repeats an unanswered append after every heartbeat, which is too often for megabytes.
@@ -27,7 +27,8 @@ pub(crate) struct Peer {
     /// Appended after the first poll of this process arrived, and so after it started.
     barrier: Option<LogPosition>,
     awaits_barrier: bool,
-    pub(crate) executed_index: LogIndex,
+    /// The report with the greatest position.
+    pub(crate) execution: Option<Execution>,
     pub(crate) held_response: Option<RaftMessage>,
 }
 
@@ -60,11 +61,19 @@ impl Peers {
             append_retry_time: Time::ZERO,
             barrier: None,
             awaits_barrier: false,
-            executed_index: 0,
+            execution: None,
             held_response: None,
         };
         if self.peers.insert(node, peer).is_some() {
             reset_progress(local, node);
+        }
+    }
+
+    pub(crate) fn record_execution(&mut self, from: NodeIndex, execution: Execution) {
+        if let Some(peer) = self.peers.get_mut(&from)
+            && peer.execution.is_none_or(|previous| previous.position <= execution.position)
+        {
+            peer.execution = Some(execution);
         }
     }
 
@@ -199,7 +208,9 @@ impl Peers {
         let describe_peer = |node| {
             let matched_index = get_progress(local, node)?.matched;
             let barrier = self.peers.get(&node).and_then(|peer| peer.barrier);
+            let execution = self.peers.get(&node).and_then(|peer| peer.execution);
             let is_current = self.is_responsive(local, node)
+                && execution.is_none_or(|execution| execution.digest.is_some())
                 && matched_index >= min_index
                 && barrier.is_none_or(|at| at.term != local.raft.term || matched_index >= at.index);
             Some(PeerStatus { node, matched_index, is_current })

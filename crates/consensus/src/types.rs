@@ -1,7 +1,7 @@
 //! The values that cross this crate's boundary.
 
 use bytes::Bytes;
-use leasehold_protocol::{NodeIndex, limits::VOTER_COUNT};
+use leasehold_protocol::{NodeIndex, StateHash, limits::VOTER_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -28,6 +28,29 @@ pub struct Entry {
     pub position: LogPosition,
     /// Empty in the entries that consensus appends itself: barriers, and a leader's first entry.
     pub data: Bytes,
+}
+
+/// One application's result of the entries up to `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Execution {
+    pub position: LogPosition,
+    /// `None` if the application has diverged.
+    pub digest: Option<StateHash>,
+}
+
+/// The result of the entries up to `position` on three voters. They may not have committed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgreedDigest {
+    pub position: LogPosition,
+    pub digest: StateHash,
+}
+
+/// Which of its states a voter sends as a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SnapshotKind {
+    RestartPoint,
+    /// A recent state of its application, which three voters have confirmed.
+    AgreedState,
 }
 
 #[derive(Clone, Debug)]
@@ -124,8 +147,8 @@ pub enum Action {
     Write(LogWrite),
     /// Read the synced entries `first..=last`, and call `handle_loaded` with those that exist.
     Load { first: LogIndex, last: LogIndex },
-    /// Copy and sync the restart point of `from`, and call `handle_snapshot_fetched`.
-    FetchSnapshot { from: NodeIndex },
+    /// Copy and sync a snapshot of `from`, and call `handle_snapshot_fetched`.
+    FetchSnapshot { from: NodeIndex, kind: SnapshotKind },
     /// Every read up to `id` is linearizable at any committed index from `index` on.
     ReadReady { id: ReadId, index: LogIndex },
     /// Replace the application's state with the fetched snapshot. It is ordered with `Deliver`,
@@ -142,6 +165,11 @@ pub enum Event {
     Appended(Entry),
     /// The delivered entries up to `index` are committed.
     Committed { index: LogIndex },
+    /// Its position increases, and may be that of an entry that has not been delivered. An
+    /// application that has another digest there calls `Consensus::handle_divergence`.
+    Agreed(AgreedDigest),
+    /// Whether this node leads, and three voters have executed an entry without three equal digests.
+    Disputed(bool),
     /// The delivered entries from `first_index` on, none of them committed, left this node's log.
     /// They may still commit through other nodes, and are then delivered again.
     Truncated { first_index: LogIndex },
@@ -189,6 +217,6 @@ pub struct Status {
 pub struct PeerStatus {
     pub node: NodeIndex,
     pub matched_index: LogIndex,
-    /// The peer responds, has recovered, and is at most a few entries behind.
+    /// The peer responds, has recovered, has not diverged, and is at most a few entries behind.
     pub is_current: bool,
 }

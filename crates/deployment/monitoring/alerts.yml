@@ -76,6 +76,20 @@ groups:
         annotations:
           summary: "Only {{ $value }} of 5 voters are current. Do not restart another."
 
+      # A repair can take less than a scrape interval, so the counter keeps the alert for an hour.
+      - alert: LeaseholdNodeDiverged
+        expr: leasehold_ledger_diverged == 1 or increase(leasehold_ledger_divergences_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} computed another state than three voters. No client saw it."
+
+      - alert: LeaseholdStateDisputed
+        expr: max by (job) (leasehold_ledger_disputed) == 1
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: No three voters have computed the same state, so the chain waits.
+
       - alert: LeaseholdLedgerStalled
         expr: max by (job) (changes(leasehold_ledger_height[20s])) == 0
         for: 10s

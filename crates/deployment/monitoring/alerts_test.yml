@@ -41,6 +41,14 @@ tests:
       - { series: 'leasehold_ledger_state_limit_bytes{job="faulty", instance="a"}', values: 100x120 }
       - { series: 'leasehold_ledger_principal_state_bytes{job="faulty", instance="a", principal="shop"}', values: 45x120 }
       - { series: 'leasehold_ledger_principal_quota_bytes{job="faulty", instance="a", principal="shop"}', values: 50x120 }
+      - { series: 'leasehold_ledger_diverged{job="healthy", node="ledger-1"}', values: 0x120 }
+      - { series: 'leasehold_ledger_diverged{job="faulty", node="repaired"}', values: 0x120 }
+      - { series: 'leasehold_ledger_diverged{job="faulty", node="since-its-start"}', values: 1x120 }
+      - { series: 'leasehold_ledger_divergences_total{job="healthy", node="ledger-1"}', values: 0x120 }
+      - { series: 'leasehold_ledger_divergences_total{job="faulty", node="repaired"}', values: 0x20 1x100 }
+      - { series: 'leasehold_ledger_divergences_total{job="faulty", node="since-its-start"}', values: 1x120 }
+      - { series: 'leasehold_ledger_disputed{job="healthy", instance="a"}', values: 0x119 1 }
+      - { series: 'leasehold_ledger_disputed{job="faulty", instance="a"}', values: 0x100 1x20 }
     promql_expr_test:
       - expr: count by (alertname, job, node) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -52,5 +60,8 @@ tests:
           - { labels: '{alertname="LeaseholdQuotaNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdDelegationsReverted", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdVoterMissing", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdNodeDiverged", job="faulty", node="repaired"}', value: 1 }
+          - { labels: '{alertname="LeaseholdNodeDiverged", job="faulty", node="since-its-start"}', value: 1 }
+          - { labels: '{alertname="LeaseholdStateDisputed", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdLedgerStalled", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdNodeDown", job="leasehold", node="ledger-2"}', value: 1 }

@@ -70,6 +70,8 @@ impl Harness {
                 let (name, role, state_hash) =
                     (String::new(), NodeRole::Leader, StateHash([0; 16]));
                 let status = NodeStatus {
+                    agreement: leasehold_protocol::Agreement::Agreed,
+                    divergence_count: 0,
                     name,
                     index: 0,
                     role,

@@ -84,6 +84,10 @@ impl Leader {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        matches!(self.phase, Phase::Idle(_))
+    }
+
     pub fn handle_command(
         &mut self,
         now: Time,
@@ -115,7 +119,7 @@ impl Leader {
         }
     }
 
-    /// Takes one step, if the deadline has passed. `state` is the committed state.
+    /// Takes one step, if the deadline has passed. `state` is the published state.
     pub fn handle_timeout(
         &mut self,
         now: Time,
@@ -146,7 +150,8 @@ impl Leader {
             }
             Phase::Open(block) => {
                 self.seal_time = now + BLOCK_TIME;
-                let (data, block, outcomes) = self.builder.seal_block(now, unix_ms, block);
+                let (data, block, outcomes) =
+                    self.builder.seal_block(now, unix_ms, state.get_hash(), block);
                 outputs.push_back(Output::Propose { term: self.term, data: data.clone() });
                 Phase::Proposed { data, block: Arc::new(block), outcomes }
             }

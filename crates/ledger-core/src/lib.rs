@@ -12,6 +12,7 @@ mod message;
 mod relay;
 mod sequencer;
 mod session;
+mod unpublished;
 mod view;
 
 pub use class::{Class, PerClass};

@@ -71,4 +71,6 @@ pub enum Output {
         state: Box<State>,
     },
     SetRestartPoint(LogPosition),
+    /// Call `Consensus::handle_divergence`.
+    Diverged,
 }

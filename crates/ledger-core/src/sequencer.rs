@@ -1,22 +1,18 @@
-//! Executes blocks on receipt, publishes them on commit, and decides when to write a snapshot.
+//! Executes blocks on receipt, publishes them once they have committed and three voters have the
+//! same result, and decides when to write a snapshot.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use leasehold_consensus::{Entry, Event, LogIndex, LogPosition};
+use leasehold_consensus::{AgreedDigest, Entry, Event, LogIndex, LogPosition, Term};
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
-use leasehold_protocol::{Block, Error, Height, NodeIndex, Time};
+use leasehold_protocol::{Agreement, Block, Error, Height, NodeIndex, StateHash, Time};
 
 use crate::forwarding::{Forwarder, Received};
 use crate::leader::{Leader, refuse_request};
+use crate::unpublished::{Divergence, Unpublished};
 use crate::{BlockRecord, Command, Output, PerClass, View};
-
-/// A log entry that has been executed and has not committed.
-struct ExecutedEntry {
-    position: LogPosition,
-    block: Option<Arc<BlockRecord>>,
-}
 
 /// A snapshot that is not yet the restart point. It becomes one only after
 /// `FEED_RETENTION_BLOCKS` more blocks, so that a restarted node can serve every live lease's feed.
@@ -30,37 +26,55 @@ struct PendingSnapshot {
 /// `handle_timeout` at `get_deadline`, with a time that it read after the last command.
 pub struct Sequencer {
     view: Arc<View>,
-    uncommitted: VecDeque<ExecutedEntry>,
+    /// `None` while the state is released.
+    unpublished: Option<Unpublished>,
+    /// The latest one, which may be of an entry that this node has yet to execute.
+    agreed: Option<AgreedDigest>,
+    is_disputed: bool,
+    /// The height at which this node diverged, until it has published that height.
+    diverged_height: Option<Height>,
+    /// The term of an `Event::Leading`, until the blocks of earlier terms are published.
+    won_term: Option<Term>,
     leader: Option<Leader>,
     forwarder: Forwarder,
+    /// The commit index at an `Event::SnapshotDue`, until it is published.
+    snapshot_due_index: Option<LogIndex>,
     snapshot: Option<PendingSnapshot>,
-    /// `Event::Recovered` has occurred. The view denies it while its state is released.
-    is_recovered: bool,
+    /// `Event::Recovered` has occurred.
+    is_log_recovered: bool,
+    /// The key and the value of `inject_divergence`.
+    corruption: Option<(String, Vec<u8>)>,
     outputs: VecDeque<Output>,
 }
 
 impl Sequencer {
     /// `state` is that of the restart point at `position`, or of genesis at the default position.
     pub fn new(name: &str, node: NodeIndex, position: LogPosition, state: State) -> Self {
-        let view = View {
-            name: name.into(),
-            node,
-            is_recovered: false,
-            leader: None,
-            leading_term: None,
-            position,
-            state,
-            blocks: VecDeque::new(),
-        };
         Self {
-            view: Arc::new(view),
-            uncommitted: VecDeque::new(),
+            view: Arc::new(View::new(name, node, position, state)),
+            unpublished: Some(Unpublished::default()),
+            agreed: None,
+            is_disputed: false,
+            diverged_height: None,
+            won_term: None,
             leader: None,
             forwarder: Forwarder::default(),
+            snapshot_due_index: None,
             snapshot: None,
-            is_recovered: false,
+            is_log_recovered: false,
+            corruption: None,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Returns the argument of `Consensus::handle_delivered`.
+    pub fn get_digest(&self) -> Option<StateHash> {
+        Some(self.unpublished.as_ref()?.get_last_state(&self.view).get_hash())
+    }
+
+    /// For tests: the next block that this node builds or executes finds `value` at `key`.
+    pub fn inject_divergence(&mut self, key: &str, value: &[u8]) {
+        self.corruption = Some((key.to_owned(), value.to_vec()));
     }
 
     pub fn get_view(&self) -> &Arc<View> {
@@ -79,70 +93,65 @@ impl Sequencer {
         self.outputs.pop_front().map(|output| self.forwarder.route_output(output))
     }
 
-    /// An error means that this node cannot execute its leader's block, and must stop.
+    /// An error means that an entry is not a block that this program reads, and that it must stop.
     pub fn handle_event(&mut self, now: Time, event: Event) -> Result<(), Error> {
-        match event {
-            Event::Appended(entry) => self.execute_entry(&entry)?,
-            Event::Committed { index } => self.commit_entries(now, index),
-            Event::Truncated { first_index } => {
-                self.uncommitted.retain(|entry| entry.position.index < first_index);
-                if self.leader.is_some() {
-                    self.follow_leader(None);
+        match (event, &mut self.unpublished) {
+            (Event::Following { leader }, _) => self.follow_leader(leader),
+            (Event::Recovered, _) => self.is_log_recovered = true,
+            (Event::Agreed(agreed), _) => self.agreed = Some(agreed),
+            (Event::Disputed(is_disputed), _) => {
+                if is_disputed {
+                    let height = self.view.get_height();
+                    tracing::error!(%height, "the chain waits: no three voters have the same next state");
                 }
+                self.is_disputed = is_disputed;
             }
-            Event::Leading { term } => {
-                assert!(
-                    self.uncommitted.iter().all(|entry| entry.block.is_none()),
-                    "the blocks of earlier terms commit before term {term} builds on them"
-                );
-                self.step_down(None);
-                self.leader = Some(Leader::new(now, term, &self.view.state));
-                self.publish(|view| {
-                    (view.leader, view.leading_term) = (Some(view.node), Some(term))
-                });
-            }
-            Event::Following { leader } => self.follow_leader(leader),
-            Event::Recovered => {
-                self.is_recovered = true;
-                self.publish(|view| view.is_recovered = true);
-            }
-            Event::Forwarded { from, data } => {
+            (Event::Forwarded { from, data }, _) => {
                 // The sender repeats what is lost, so a message that does not decode is dropped.
                 match self.forwarder.receive_message(&self.view, from, &data) {
                     Ok(Some(Received::Command(command))) => self.execute_command(now, command),
                     Ok(Some(Received::Response(output))) => self.outputs.push_back(output),
                     Ok(None) | Err(_) => {}
                 }
+                return Ok(());
             }
-            Event::SnapshotDue => {
-                let (position, height) = (self.view.position, self.view.get_height());
-                self.snapshot = Some(PendingSnapshot { position, height, is_written: false });
-                let state = Box::new(self.view.state.clone());
-                self.outputs.push_back(Output::WriteSnapshot { position, state });
+            // Consensus steps down after a divergence, and delivers the entries again.
+            (_, None) => {}
+            (Event::Appended(entry), _) => self.execute_entry(&entry)?,
+            (Event::Committed { index }, Some(unpublished)) => unpublished.commit_index = index,
+            (Event::Truncated { first_index }, Some(unpublished)) => {
+                unpublished.truncate_entries(first_index);
+                if self.leader.is_some() {
+                    self.follow_leader(None);
+                }
+            }
+            (Event::Leading { term }, _) => {
+                self.follow_leader(None);
+                self.won_term = Some(term);
+            }
+            (Event::SnapshotDue, Some(unpublished)) => {
+                self.snapshot_due_index = Some(unpublished.commit_index);
             }
         }
+        self.publish_entries(now);
+        self.publish_agreement();
+        self.start_leading(now);
+        self.start_snapshot();
         Ok(())
     }
 
     /// Drops every version of the state, so that a restore does not hold two states in memory.
-    /// The node answers no client until `handle_restore`, and takes no event before it.
+    /// The node answers no client and executes no entry until `handle_restore`.
     pub fn release_state(&mut self) {
-        self.step_down(None);
-        self.uncommitted.clear();
-        self.snapshot = None;
-        self.publish(|view| {
-            (view.position, view.state) = (LogPosition::default(), view.state.to_empty());
-            (view.is_recovered, view.leading_term) = (false, None);
-            view.blocks.clear();
-        });
+        (self.unpublished, self.snapshot, self.snapshot_due_index) = (None, None, None);
+        self.publish(|view| view.replace_state(LogPosition::default(), view.state.to_empty()));
+        self.follow_leader(self.view.leader.filter(|leader| *leader != self.view.node));
     }
 
     /// Follows `release_state`, with the state of a peer's snapshot.
     pub fn handle_restore(&mut self, position: LogPosition, state: State) {
-        let is_recovered = self.is_recovered;
-        self.publish(|view| {
-            (view.position, view.state, view.is_recovered) = (position, state, is_recovered);
-        });
+        self.unpublished = Some(Unpublished::default());
+        self.publish(|view| view.replace_state(position, state));
     }
 
     /// Returns false if a restore has made the snapshot obsolete.
@@ -177,44 +186,119 @@ impl Sequencer {
 
     /// `unix_ms` is the wall clock at `now`. It is only recorded in the block.
     pub fn handle_timeout(&mut self, now: Time, unix_ms: u64) {
-        if let Some(leader) = &mut self.leader {
-            leader.handle_timeout(now, unix_ms, &self.view.state, &mut self.outputs);
-        }
+        let Some(leader) = &mut self.leader else { return };
+        let opens_block = leader.is_idle() && leader.get_deadline().is_some_and(|time| time <= now);
+        let corruption = self.corruption.take_if(|_| opens_block);
+        let corrupted = corruption.map(|(key, value)| self.view.state.to_corrupted(&key, &value));
+        let state = corrupted.as_ref().unwrap_or(&self.view.state);
+        leader.handle_timeout(now, unix_ms, state, &mut self.outputs);
     }
 
     fn execute_entry(&mut self, entry: &Entry) -> Result<(), Error> {
+        let unpublished = self.unpublished.as_mut().expect("the caller checked it");
         let block = if entry.data.is_empty() {
             None
         } else if let Some(block) = self.leader.as_ref().and_then(|it| it.find_proposal(entry)) {
             Some(block)
         } else {
-            let parent = self.uncommitted.iter().rev().find_map(|entry| entry.block.as_ref());
-            let state = parent.map_or(&self.view.state, |block| block.effects.get_state());
             let block = Block::decode(&entry.data)?;
-            let (_, effects) = state.apply_block(&block)?;
+            if let Some(hash) = block.parent_hash
+                && let Err(divergence) = unpublished.check_parent(&self.view, hash)
+            {
+                self.handle_divergence(&divergence);
+                return Ok(());
+            }
+            let state = unpublished.get_last_state(&self.view);
+            let corrupted =
+                self.corruption.take().map(|(key, value)| state.to_corrupted(&key, &value));
+            let (_, effects) = corrupted.as_ref().unwrap_or(state).apply_block(&block)?;
             Some(Arc::new(BlockRecord::new(block, effects)))
         };
-        self.uncommitted.push_back(ExecutedEntry { position: entry.position, block });
+        unpublished.push_entry(entry.position, block);
         Ok(())
     }
 
-    fn commit_entries(&mut self, now: Time, index: LogIndex) {
-        let count = self.uncommitted.partition_point(|entry| entry.position.index <= index);
-        if count == 0 {
+    fn handle_divergence(&mut self, &Divergence { height, own_hash, agreed_hash }: &Divergence) {
+        tracing::error!(
+            %height, %own_hash, %agreed_hash,
+            "this node's state differs from that of three voters, so it loads theirs"
+        );
+        self.diverged_height = Some(height);
+        Arc::make_mut(&mut self.view).divergence_count += 1;
+        self.outputs.push_back(Output::Diverged);
+        self.release_state();
+    }
+
+    fn publish_entries(&mut self, now: Time) {
+        let Some(unpublished) = &mut self.unpublished else { return };
+        if let Some(agreed) = self.agreed
+            && let Err(divergence) = unpublished.check_agreed(&self.view, agreed)
+        {
+            return self.handle_divergence(&divergence);
+        }
+        let entries: Vec<_> = std::iter::from_fn(|| unpublished.pop_entry()).collect();
+        if entries.is_empty() {
             return;
         }
-        let entries: Vec<_> = self.uncommitted.drain(..count).collect();
         self.publish(|view| {
-            for entry in entries {
-                view.position = entry.position;
-                entry.block.into_iter().for_each(|block| view.push_block(block));
-            }
+            entries.into_iter().for_each(|(position, block)| view.push_entry(position, block));
         });
         if let Some(leader) = &mut self.leader {
             leader.handle_published(now, &self.view.state, &mut self.outputs);
         }
         self.forwarder.handle_commit(&self.view, &mut self.outputs);
         self.advance_restart_point();
+    }
+
+    fn is_view_confirmed(&self) -> bool {
+        self.unpublished.as_ref().is_some_and(|unpublished| unpublished.is_view_confirmed)
+    }
+
+    /// Returns the view's `is_recovered` and `agreement`.
+    fn compute_agreement(&self) -> (bool, Agreement) {
+        let is_agreed = self.is_view_confirmed() && self.diverged_height.is_none();
+        let agreement = if self.diverged_height.is_some() {
+            Agreement::Diverged
+        } else if self.is_disputed {
+            Agreement::Disputed
+        } else if is_agreed {
+            Agreement::Agreed
+        } else {
+            Agreement::Unconfirmed
+        };
+        (is_agreed && self.is_log_recovered, agreement)
+    }
+
+    fn publish_agreement(&mut self) {
+        if self.is_view_confirmed()
+            && let Some(height) = self.diverged_height.take_if(|it| *it <= self.view.get_height())
+        {
+            tracing::info!(%height, "this node has the state of three voters again");
+        }
+        if self.compute_agreement() != (self.view.is_recovered, self.view.agreement) {
+            self.publish(|_| {});
+        }
+    }
+
+    /// A leader builds only on a state that three voters have.
+    fn start_leading(&mut self, now: Time) {
+        let is_ready =
+            self.unpublished.as_ref().is_some_and(|it| it.is_view_confirmed && !it.has_block());
+        if let Some(term) = self.won_term.take_if(|_| is_ready) {
+            self.leader = Some(Leader::new(now, term, &self.view.state));
+            self.publish(|view| (view.leader, view.leading_term) = (Some(view.node), Some(term)));
+        }
+    }
+
+    fn start_snapshot(&mut self) {
+        let (position, height) = (self.view.position, self.view.get_height());
+        if self.is_view_confirmed()
+            && self.snapshot_due_index.take_if(|index| *index <= position.index).is_some()
+        {
+            self.snapshot = Some(PendingSnapshot { position, height, is_written: false });
+            let state = Box::new(self.view.state.clone());
+            self.outputs.push_back(Output::WriteSnapshot { position, state });
+        }
     }
 
     fn advance_restart_point(&mut self) {
@@ -225,12 +309,9 @@ impl Sequencer {
         self.outputs.extend(snapshot.map(|snapshot| Output::SetRestartPoint(snapshot.position)));
     }
 
-    fn follow_leader(&mut self, leader: Option<NodeIndex>) {
-        self.publish(|view| (view.leader, view.leading_term) = (leader, None));
-        self.step_down(leader);
-    }
-
-    fn step_down(&mut self, successor: Option<NodeIndex>) {
+    fn follow_leader(&mut self, successor: Option<NodeIndex>) {
+        self.won_term = None;
+        self.publish(|view| (view.leader, view.leading_term) = (successor, None));
         self.forwarder.handle_leader_change(&self.view, &mut self.outputs);
         if let Some(leader) = self.leader.take() {
             leader.step_down(successor, &mut self.outputs);
@@ -238,7 +319,10 @@ impl Sequencer {
     }
 
     fn publish(&mut self, change: impl FnOnce(&mut View)) {
-        change(Arc::make_mut(&mut self.view));
+        let agreement = self.compute_agreement();
+        let view = Arc::make_mut(&mut self.view);
+        change(view);
+        (view.is_recovered, view.agreement) = agreement;
         self.outputs.push_back(Output::Publish(self.view.clone()));
     }
 }

@@ -1,4 +1,4 @@
-//! What a node has published: the committed state, and the blocks that led to it.
+//! What a node has published: the committed state that three voters have computed, and the blocks that led to it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use leasehold_consensus::{LogPosition, Term};
 use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::{
-    Block, Error, Footprint, Height, NodeIndex, NodeRole, NodeStatus, TransactionId,
+    Agreement, Block, Error, Footprint, Height, NodeIndex, NodeRole, NodeStatus, TransactionId,
     TransactionKind,
 };
 
@@ -61,8 +61,10 @@ impl BlockRecord {
 pub struct View {
     pub name: Arc<str>,
     pub node: NodeIndex,
-    /// Until this is true, the node answers only status requests.
+    /// While this is false, the node answers only status requests.
     pub is_recovered: bool,
+    pub agreement: Agreement,
+    pub divergence_count: u32,
     pub leader: Option<NodeIndex>,
     /// The term in which this node builds blocks.
     pub leading_term: Option<Term>,
@@ -71,9 +73,35 @@ pub struct View {
     pub state: State,
     /// Consecutive, and ending at the height of `state`.
     pub blocks: VecDeque<Arc<BlockRecord>>,
+    /// For each of `blocks`, the position of the entry before it and the state there.
+    parents: VecDeque<Arc<(LogPosition, State)>>,
 }
 
 impl View {
+    pub(crate) fn new(name: &str, node: NodeIndex, position: LogPosition, state: State) -> Self {
+        Self {
+            name: name.into(),
+            node,
+            is_recovered: false,
+            agreement: Agreement::Unconfirmed,
+            divergence_count: 0,
+            leader: None,
+            leading_term: None,
+            position,
+            state,
+            blocks: VecDeque::new(),
+            parents: VecDeque::new(),
+        }
+    }
+
+    /// Returns the state from which a divergent peer starts again. It precedes the retained blocks,
+    /// so that the peer can serve every live lease's feed.
+    pub fn find_agreed_state(&self) -> Option<(LogPosition, State)> {
+        let oldest = self.parents.front().map(|parent| (parent.0, &parent.1));
+        let (position, state) = oldest.unwrap_or((self.position, &self.state));
+        self.is_recovered.then(|| (position, state.clone()))
+    }
+
     pub fn get_height(&self) -> Height {
         self.state.get_height()
     }
@@ -103,6 +131,8 @@ impl View {
             term: self.position.term,
             height: self.get_height(),
             state_hash: self.state.get_hash(),
+            agreement: self.agreement,
+            divergence_count: self.divergence_count,
         }
     }
 
@@ -110,18 +140,29 @@ impl View {
         if self.is_recovered {
             return Ok(());
         }
-        Err(Error::Unavailable(format!("node {} is recovering", self.name)))
+        let cause = if self.agreement == Agreement::Diverged { " from a divergence" } else { "" };
+        Err(Error::Unavailable(format!("node {} is recovering{cause}", self.name)))
     }
 
     pub fn check_leading(&self) -> Result<(), Error> {
         self.leading_term.map(drop).ok_or(Error::NotLeader { leader: self.leader })
     }
 
-    pub(crate) fn push_block(&mut self, block: Arc<BlockRecord>) {
-        self.state = block.effects.get_state().clone();
+    pub(crate) fn replace_state(&mut self, position: LogPosition, state: State) {
+        (self.position, self.state) = (position, state);
+        self.blocks.clear();
+        self.parents.clear();
+    }
+
+    pub(crate) fn push_entry(&mut self, position: LogPosition, block: Option<Arc<BlockRecord>>) {
+        let parent_position = std::mem::replace(&mut self.position, position);
+        let Some(block) = block else { return };
+        let parent_state = std::mem::replace(&mut self.state, block.effects.get_state().clone());
+        self.parents.push_back(Arc::new((parent_position, parent_state)));
         self.blocks.push_back(block);
         if self.blocks.len() as u64 > FEED_RETENTION_BLOCKS {
             self.blocks.pop_front();
+            self.parents.pop_front();
         }
     }
 }

@@ -82,6 +82,7 @@ impl Bench {
         let signed: Vec<_> = requests.into_iter().map(create).collect();
         let transactions = signed.into_iter().map(|signed| signed.encoding).collect();
         let block = Block {
+            parent_hash: None,
             version: BlockVersion::CURRENT,
             height: ledger.get_height() + 1,
             sealed_unix_ms: 0,

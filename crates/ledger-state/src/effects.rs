@@ -14,6 +14,7 @@ use crate::delegation::Delegation;
 use crate::intake::Intake;
 use crate::lineage::Lineage;
 use crate::records::collect_records;
+use crate::store::{Digest, compute_digest};
 
 pub struct BlockEffects {
     state: State,
@@ -80,6 +81,14 @@ struct WatchIndex {
 }
 
 impl EffectLog {
+    /// Returns a digest of `digest`, the receipts and the feed events. The rest of a feed block
+    /// follows from the state.
+    pub fn extend_digest(&self, digest: Digest) -> Digest {
+        let receipts: Vec<_> = self.transactions.iter().map(|it| &it.receipt).collect();
+        let digest = compute_digest(&(digest, receipts));
+        self.lease_events.iter().fold(digest, |digest, feed| compute_digest(&(digest, feed)))
+    }
+
     pub fn push_revert(&mut self, info: &LeaseInfo, reason: EndReason, delegation_count: usize) {
         let (lease, executor) = (info.id, info.executor.clone());
         let delegation_count = delegation_count as u64;

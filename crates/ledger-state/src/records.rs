@@ -194,6 +194,18 @@ impl<'a> RecordReader<'a> {
 }
 
 impl State {
+    /// Returns a state that no block produces, for tests of the repair of a divergence. It has
+    /// `value` at `key`, unless that key is locked.
+    pub fn to_corrupted(&self, key: &str, value: &[u8]) -> Self {
+        let mut state = self.clone();
+        state.header.history_digest ^= 1;
+        if self.maps.records.get_value(key.as_bytes()).and_then(decode_lock).is_none() {
+            let version = pack_version(self.get_height(), 0);
+            state.store_records(&[RecordWrite { key, value: Some(value), version, payer: None }]);
+        }
+        state
+    }
+
     /// Replaces the value or the lock of each key. The keys are distinct.
     pub(crate) fn store_records(&mut self, writes: &[RecordWrite<'_>]) {
         self.remove_record_charges(writes.iter().map(|write| write.key));

@@ -57,6 +57,9 @@ pub(crate) struct Header {
     pub last_dropped_cursor: u64,
     /// Blocks of version 2 dropped the outcomes up to here without recording their owners.
     pub last_unattributed_cursor: u64,
+    /// Covers the previous state's hash, and the last block's receipts and feed events. Equal state
+    /// hashes thus imply equal results of every block of version 4 so far. It is 0 before the first.
+    pub history_digest: Digest,
 }
 
 impl Header {
@@ -74,6 +77,7 @@ impl Header {
             default_quota_bytes: parameters.default_quota_bytes,
             last_dropped_cursor: 0,
             last_unattributed_cursor: 0,
+            history_digest: 0,
         }
     }
 }

@@ -26,7 +26,7 @@ use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
 use crate::runtimes::Runtimes;
-use crate::sequencer_thread::{InputSender, SequencerThread};
+use crate::sequencer_thread::{SequencerHandle, SequencerThread};
 use crate::start_marker::create_marker;
 
 /// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
@@ -76,13 +76,14 @@ pub fn run_ledger(
         tracing::warn!(answer_count, "recovering without all voters, which can lose blocks");
         replication_config.consensus.required_poll_answers = answer_count;
     }
-    let replication =
-        Replication::start(replication_config, storage, InputSender(input_sender.clone()))?;
+    let (view, views) = watch::channel(sequencer.get_view().clone());
+    let application = SequencerHandle { inputs: input_sender.clone(), views };
+    let replication = Replication::start(replication_config, storage, application)?;
     let mut registry = Registry::default();
     let node = NodeHandle(Arc::new(Shared {
         config,
         replication,
-        view: watch::Sender::new(sequencer.get_view().clone()),
+        view,
         commands: command_sender,
         responders: Mutex::default(),
         connection_count: 0.into(),

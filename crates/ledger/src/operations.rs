@@ -43,7 +43,10 @@ pub(crate) async fn run_operation(
     check_administrator(node, nonce, key, &proof).await.map_err(refuse)?;
     tracing::info!(%key, ?operation, "an administrator started an operation");
     // At least as new as the linearizable read of that check.
-    let state = node.get_view().state.clone();
+    let view = node.get_view();
+    view.check_recovered().map_err(refuse)?;
+    let state = view.state.clone();
+    drop(view);
     let done = LedgerResponse::Operated { id, state_hash: state.get_hash() };
     match operation {
         NodeOperation::TransferLeadership(target) => {

@@ -11,8 +11,11 @@ use leasehold_consensus::{Event, LogPosition};
 use leasehold_ledger_core::{Class, Command, Output, Sequencer, View};
 use leasehold_ledger_state::State;
 use leasehold_os::read_clock;
-use leasehold_protocol::Time;
-use leasehold_replication::{Application, SnapshotReader, WrittenSnapshot};
+use leasehold_protocol::{StateHash, Time};
+use leasehold_replication::{
+    AgreedState, Application, SnapshotReader, StateSource, WrittenSnapshot,
+};
+use tokio::sync::watch;
 
 use crate::NodeHandle;
 
@@ -21,8 +24,8 @@ use crate::NodeHandle;
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 
 pub(crate) enum Input {
-    /// The sender is dropped when the event has been handled.
-    Event(Event, Sender<()>),
+    /// For an entry, the sender gets `Sequencer::get_digest` when the event has been handled.
+    Event(Event, Option<Sender<Option<StateHash>>>),
     /// The sender is dropped when the state has been freed.
     ReleaseState(Sender<()>),
     Restore(LogPosition, Box<State>),
@@ -30,24 +33,36 @@ pub(crate) enum Input {
     Failure(anyhow::Error),
 }
 
-pub(crate) struct InputSender(pub Sender<Input>);
+/// The sequencer thread, as replication sees it.
+pub(crate) struct SequencerHandle {
+    pub inputs: Sender<Input>,
+    pub views: watch::Receiver<Arc<View>>,
+}
 
-impl InputSender {
+impl SequencerHandle {
     fn send_input(&self, input: Input) {
         // The receiver is gone only if the node is stopping.
-        drop(self.0.send(input));
+        drop(self.inputs.send(input));
     }
 }
 
-impl Application for InputSender {
-    fn handle_event(&mut self, event: Event) {
-        // Replication reports an entry as executed when this call returns.
-        let (sender, handled) = crossbeam_channel::bounded(0);
-        let is_entry = matches!(event, Event::Appended(_));
+impl Application for SequencerHandle {
+    fn handle_event(&mut self, event: Event) -> Option<StateHash> {
+        let channel = matches!(event, Event::Appended(_)).then(|| crossbeam_channel::bounded(1));
+        let (sender, digest) = channel.unzip();
         self.send_input(Input::Event(event, sender));
-        if is_entry {
-            _ = handled.recv();
-        }
+        digest?.recv().ok()?
+    }
+
+    fn create_state_source(&self) -> StateSource {
+        let views = self.views.clone();
+        Box::new(move || {
+            let (position, state) = views.borrow().find_agreed_state()?;
+            Some(AgreedState {
+                position,
+                write_state: Box::new(move |output| state.write_snapshot(output)),
+            })
+        })
     }
 
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()> {
@@ -123,14 +138,21 @@ impl SequencerThread {
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
         match input {
-            Input::Event(event, _handled) => {
+            Input::Event(event, digest_sender) => {
                 if let Event::Leading { .. } | Event::Following { .. } | Event::Recovered = event {
                     let height = self.sequencer.get_view().get_height();
                     tracing::info!(?event, %height, "the node's role changed");
                 }
                 let is_block = matches!(&event, Event::Appended(entry) if !entry.data.is_empty());
+                #[cfg(feature = "fault-injection")]
+                if is_block {
+                    self.inject_requested_divergence();
+                }
                 let now = read_clock();
                 self.sequencer.handle_event(now, event).context("cannot execute a block")?;
+                if let Some(sender) = digest_sender {
+                    _ = sender.send(self.sequencer.get_digest());
+                }
                 if is_block && self.sequencer.get_view().leading_term.is_none() {
                     self.execution_time = Some(self.record_step("execute", now));
                 }
@@ -145,6 +167,18 @@ impl SequencerThread {
             Input::Failure(error) => return Err(error),
         }
         Ok(())
+    }
+
+    /// A test writes `KEY=VALUE` to this file. Only the builds of tests have the feature.
+    #[cfg(feature = "fault-injection")]
+    fn inject_requested_divergence(&mut self) {
+        let path = self.node.get_config().data_dir.join("inject-divergence");
+        if let Ok(request) = std::fs::read_to_string(&path)
+            && let Some((key, value)) = request.split_once('=')
+            && std::fs::remove_file(&path).is_ok()
+        {
+            self.sequencer.inject_divergence(key, value.as_bytes());
+        }
     }
 
     fn release_state(&mut self) {
@@ -182,6 +216,7 @@ impl SequencerThread {
                 Output::Forward { to, data } => self.node.0.replication.forward(to, data),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),
                 Output::WriteSnapshot { position, state } => self.spawn_snapshot(position, state),
+                Output::Diverged => self.node.0.replication.report_divergence(),
                 Output::SetRestartPoint(_) => {
                     let snapshot =
                         self.written_snapshot.take().expect("the sequencer saw it written");
@@ -208,14 +243,14 @@ impl SequencerThread {
 
     fn spawn_snapshot(&mut self, position: LogPosition, state: Box<State>) {
         let replication = self.node.0.replication.clone();
-        let sender = InputSender(self.input_sender.clone());
+        let sender = self.input_sender.clone();
         self.snapshot_thread = Some(thread::spawn(move || {
             leasehold_os::mark_background();
             let start_time = read_clock();
             let result =
                 replication.write_snapshot(position, |output| state.write_snapshot(output));
             let duration = read_clock() - start_time;
-            sender.send_input(match result.context("cannot write a snapshot") {
+            _ = sender.send(match result.context("cannot write a snapshot") {
                 Ok(snapshot) => {
                     tracing::info!(height = %state.get_height(), ?duration, "wrote a snapshot");
                     Input::SnapshotWritten(position, snapshot)

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::varint::{Reader, write_bytes, write_varint};
-use crate::{Error, Height};
+use crate::varint::{DecodeError, Reader, write_bytes, write_varint};
+use crate::{Error, Height, StateHash};
 
 /// The format of a block, which also selects the rules by which it executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub struct Block {
     pub height: Height,
     /// The leader's wall clock at the seal, for audits and display. No rule depends on it.
     pub sealed_unix_ms: u64,
+    /// The hash of the previous state, which three voters had computed before this block was built.
+    /// Blocks before version 4 have none.
+    pub parent_hash: Option<StateHash>,
     /// The encodings of the transactions.
     pub transactions: Vec<Bytes>,
 }
@@ -34,10 +37,13 @@ impl Block {
     pub fn encode(&self) -> Bytes {
         let capacity =
             self.transactions.iter().map(|transaction| transaction.len() + 3).sum::<usize>();
-        let mut output = Vec::with_capacity(capacity + 21);
+        let mut output = Vec::with_capacity(capacity + 38);
         output.push(self.version as u8);
         write_varint(&mut output, self.height.0);
         write_varint(&mut output, self.sealed_unix_ms);
+        if self.version >= BlockVersion::Four {
+            write_bytes(&mut output, self.parent_hash.as_ref().map_or(&[], |hash| &hash.0));
+        }
         self.transactions.iter().for_each(|transaction| write_bytes(&mut output, transaction));
         output.into()
     }
@@ -58,8 +64,14 @@ impl Block {
             version,
             height: Height(reader.read_varint()?),
             sealed_unix_ms: reader.read_varint()?,
+            parent_hash: None,
             transactions: Vec::new(),
         };
+        if version >= BlockVersion::Four
+            && let hash @ [_, ..] = reader.read_bytes()?
+        {
+            block.parent_hash = Some(StateHash(hash.try_into().map_err(|_| DecodeError)?));
+        }
         while !reader.0.is_empty() {
             block.transactions.push(encoding.slice_ref(reader.read_bytes()?));
         }

@@ -148,6 +148,21 @@ pub enum NodeRole {
     Recovering,
 }
 
+/// How a ledger node's state compares with those of the voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Agreement {
+    /// Three voters have computed its state.
+    Agreed,
+    /// It has loaded a state, and has yet to compare it.
+    Unconfirmed,
+    /// Three voters have computed another state. It serves nothing until it has loaded theirs.
+    Diverged,
+    /// It leads, and no three voters have computed the same state. The chain waits.
+    Disputed,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
@@ -157,4 +172,7 @@ pub struct NodeStatus {
     pub term: u64,
     pub height: Height,
     pub state_hash: StateHash,
+    pub agreement: Agreement,
+    /// How often the node has diverged since its process started.
+    pub divergence_count: u32,
 }

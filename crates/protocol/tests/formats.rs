@@ -107,6 +107,7 @@ fn block_format_is_pinned() {
         version: BlockVersion::CURRENT,
         height: Height(300),
         sealed_unix_ms: 1 << 40,
+        parent_hash: Some(leasehold_protocol::StateHash([3; 16])),
         transactions,
     };
     Format::new("block", block.encode()[0]).add_sample("block", block.encode()).assert_pinned();

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use leasehold_consensus::{Event, LogPosition, Role};
 use leasehold_protocol::ChainId;
+use leasehold_protocol::StateHash;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_replication::{Application, Replication, ReplicationConfig, SnapshotReader, Storage};
 
@@ -21,7 +22,9 @@ const POLL_INTERVAL: Duration = Duration::from_micros(200);
 struct Discard;
 
 impl Application for Discard {
-    fn handle_event(&mut self, _: Event) {}
+    fn handle_event(&mut self, _: Event) -> Option<StateHash> {
+        None
+    }
 
     fn restore_snapshot(&mut self, mut snapshot: SnapshotReader) -> io::Result<()> {
         io::copy(&mut snapshot, &mut io::sink()).map(drop)

@@ -14,7 +14,9 @@ mod snapshot_transfer;
 mod storage;
 mod transport;
 
-pub use replication::{Application, Replication, ReplicationConfig, Unavailable};
+pub use replication::{
+    AgreedState, Application, Replication, ReplicationConfig, StateSource, Unavailable,
+};
 pub use snapshot::{SnapshotReader, WrittenSnapshot};
 pub use storage::Storage;
 

@@ -16,7 +16,7 @@ use leasehold_consensus::{
     Status, Term, WriteId,
 };
 use leasehold_os::read_clock;
-use leasehold_protocol::{NodeIndex, Time};
+use leasehold_protocol::{NodeIndex, StateHash, Time};
 use tokio::sync::oneshot;
 
 use crate::files::lock;
@@ -36,7 +36,8 @@ pub(crate) enum Input {
     Reads,
     Persisted(WriteId),
     Loaded(LogIndex, Vec<Entry>),
-    Delivered,
+    Delivered(Option<StateHash>),
+    Diverged,
     SnapshotFetched(Option<Box<(WrittenSnapshot, SnapshotReader)>>),
     SetRestartPoint(WrittenSnapshot),
     TransferLeadership(Option<NodeIndex>),
@@ -160,7 +161,8 @@ impl RaftThread {
             Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),
             Input::Loaded(first, entries) => consensus.handle_loaded(now, first, entries),
-            Input::Delivered => consensus.handle_delivered(),
+            Input::Delivered(digest) => consensus.handle_delivered(digest),
+            Input::Diverged => consensus.handle_divergence(now),
             Input::SnapshotFetched(fetched) => {
                 let metadata = fetched.as_ref().map(|fetched| fetched.0.metadata);
                 if consensus.handle_snapshot_fetched(metadata)
@@ -202,7 +204,7 @@ impl RaftThread {
                 drop(self.writes.send((write, snapshot)));
             }
             Action::Load { first, last } => _ = self.loads.send((first, last)),
-            Action::FetchSnapshot { from } => self.transport.spawn_snapshot_fetch(from),
+            Action::FetchSnapshot { from, kind } => self.transport.spawn_snapshot_fetch(from, kind),
             Action::ReadReady { id, index } => {
                 while let Some((_, read)) = self.waiting_reads.pop_front_if(|read| read.0 <= id) {
                     _ = read.send(index);
@@ -257,9 +259,9 @@ pub(crate) fn run_delivery(
         match delivery {
             Delivery::Event(event) => {
                 let is_entry = matches!(event, Event::Appended(_));
-                application.handle_event(event);
+                let digest = application.handle_event(event);
                 if is_entry {
-                    inputs.send(Input::Delivered);
+                    inputs.send(Input::Delivered(digest));
                 }
             }
             Delivery::Restore(snapshot) => {

@@ -49,9 +49,25 @@ impl ReplicationConfig {
     }
 }
 
+/// Writes the state as of the committed entry at `position`.
+pub struct AgreedState {
+    pub position: LogPosition,
+    pub write_state: Box<WriteState>,
+}
+
+type WriteState = dyn FnOnce(&mut dyn Write) -> io::Result<()>;
+
+/// Returns a state for a divergent peer, unless this node has none that three voters have confirmed.
+pub type StateSource = Box<dyn Fn() -> Option<AgreedState> + Send + Sync>;
+
 /// Called in order on one thread. A call may block, which delays only later deliveries.
 pub trait Application: Send + 'static {
-    fn handle_event(&mut self, event: Event);
+    /// After `Event::Appended`, returns the argument of `Consensus::handle_delivered`.
+    fn handle_event(&mut self, event: Event) -> Option<StateHash>;
+    /// Is called once. The result is used on other threads.
+    fn create_state_source(&self) -> StateSource {
+        Box::new(|| None)
+    }
     /// Replaces the whole state, uncommitted entries included.
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()>;
     /// Replication has stopped, as it does on a full disk or corrupt file. This is the last call.
@@ -80,7 +96,8 @@ impl Replication {
         let (sender, input_receiver) = mpsc::channel();
         let inputs =
             InputSender { sender, queued_message_count: Arc::default(), reads: Arc::default() };
-        let (transport, runtimes) = start_transport(&config, &storage, &inputs)?;
+        let (transport, runtimes) =
+            start_transport(&config, &storage, &inputs, application.create_state_source())?;
         let (writes, write_receiver) = mpsc::channel();
         let (loads, load_receiver) = mpsc::channel();
         let (deliveries, delivery_receiver) = mpsc::channel();
@@ -146,6 +163,11 @@ impl Replication {
     /// See `Consensus::forward`.
     pub fn forward(&self, to: NodeIndex, data: Bytes) {
         self.inputs.send(Input::Forward(to, data));
+    }
+
+    /// See `Consensus::handle_divergence`.
+    pub fn report_divergence(&self) {
+        self.inputs.send(Input::Diverged);
     }
 
     /// Returns an index at or after every entry that committed before this call. Concurrent calls
@@ -217,6 +239,7 @@ fn start_transport(
     config: &ReplicationConfig,
     storage: &Storage,
     inputs: &InputSender,
+    state_source: StateSource,
 ) -> io::Result<(Arc<Transport>, [OwnedRuntime; 2])> {
     let (control_handle, control_runtime) = start_runtime("peer-control", 1)?;
     control_handle.spawn(async { leasehold_os::mark_interactive() });
@@ -242,7 +265,8 @@ fn start_transport(
         inputs: inputs.clone(),
         snapshots: storage.snapshots.clone(),
         bulk_runtime: bulk_handle,
-        queues: Mutex::default(),
+        state_source,
+        routes: Mutex::default(),
     });
     transport.spawn_tasks(&control_handle, listener);
     Ok((transport, [control_runtime, bulk_runtime]))

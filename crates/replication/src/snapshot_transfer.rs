@@ -1,27 +1,73 @@
-//! Copies a peer's restart point over a connection of its own: a frame with the position, a frame
+//! Copies a peer's snapshot over a connection of its own: a frame with the position, a frame
 //! per chunk, and an empty frame. Both sides run on blocking threads of the bulk runtime.
 
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
-use leasehold_consensus::LogPosition;
+use leasehold_consensus::{LogPosition, SnapshotKind};
 use leasehold_net::write_frame;
 use leasehold_protocol::NodeIndex;
 use leasehold_protocol::wire::{decode_value, encode_value};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+use crate::AgreedState;
 use crate::files::is_corruption;
 use crate::raft_thread::Input;
-use crate::snapshot::{SnapshotReader, WrittenSnapshot};
+use crate::snapshot::{CHUNK_BYTES, SnapshotReader, WrittenSnapshot};
 use crate::transport::{Connection, Lane, Transport, read_frame};
 
+/// Sends the bytes of each write as one frame.
+struct FrameWriter<'a> {
+    runtime: &'a Handle,
+    connection: Connection,
+    timeout: Duration,
+}
+
+impl FrameWriter<'_> {
+    fn send_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        let write = write_frame(&mut self.connection.writer, frame);
+        self.runtime.block_on(async { timeout(self.timeout, write).await? })
+    }
+}
+
+impl Write for FrameWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
+        // An empty frame would end the snapshot.
+        if !chunk.is_empty() {
+            self.send_frame(chunk)?;
+        }
+        Ok(chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Transport {
-    pub(crate) fn send_snapshot(&self, mut connection: Connection) -> io::Result<()> {
-        let mut send_frame = |frame: &[u8]| {
-            let write = write_frame(&mut connection.writer, frame);
-            self.bulk_runtime
-                .block_on(async { timeout(Lane::Snapshot.get_timeout(), write).await? })
-        };
+    pub(crate) fn send_snapshot(
+        &self,
+        connection: Connection,
+        kind: SnapshotKind,
+    ) -> io::Result<()> {
+        let timeout = Lane::Snapshot(kind).get_timeout();
+        let mut output = FrameWriter { runtime: &self.bulk_runtime, connection, timeout };
+        match kind {
+            SnapshotKind::RestartPoint => self.send_restart_point(&mut output)?,
+            SnapshotKind::AgreedState => {
+                let AgreedState { position, write_state } = (self.state_source)()
+                    .ok_or_else(|| io::Error::other("this node has no agreed state"))?;
+                output.send_frame(&encode_value(&position))?;
+                write_state(&mut output)?;
+            }
+        }
+        output.send_frame(&[])
+    }
+
+    fn send_restart_point(&self, output: &mut FrameWriter) -> io::Result<()> {
         // A node whose own restart point is corrupt stops, so that another one leads.
         let report_failure = |error: io::Error| {
             if is_corruption(&error) {
@@ -31,23 +77,19 @@ impl Transport {
         };
         let mut snapshot = (self.snapshots.open_restart_point().map_err(report_failure)?)
             .ok_or_else(|| io::Error::other("this node has no snapshot"))?;
-        send_frame(&encode_value(&snapshot.get_position()))?;
-        loop {
-            let chunk = snapshot.fill_buf().map_err(report_failure)?;
-            let byte_count = chunk.len();
-            send_frame(chunk)?;
-            if byte_count == 0 {
-                return Ok(());
-            }
+        output.send_frame(&encode_value(&snapshot.get_position()))?;
+        while let chunk @ [_, ..] = snapshot.fill_buf().map_err(report_failure)? {
+            let byte_count = output.write(chunk)?;
             snapshot.consume(byte_count);
         }
+        Ok(())
     }
 
-    pub(crate) fn spawn_snapshot_fetch(self: &Arc<Self>, from: NodeIndex) {
+    pub(crate) fn spawn_snapshot_fetch(self: &Arc<Self>, from: NodeIndex, kind: SnapshotKind) {
         let transport = self.clone();
         self.bulk_runtime.spawn_blocking(move || {
-            tracing::info!(peer = from, "fetching a snapshot");
-            transport.inputs.send(match transport.fetch_snapshot(from) {
+            tracing::info!(peer = from, ?kind, "fetching a snapshot");
+            transport.inputs.send(match transport.fetch_snapshot(from, Lane::Snapshot(kind)) {
                 Ok(snapshot) => Input::SnapshotFetched(Some(Box::new(snapshot))),
                 Err(error) if is_disk_failure(&error) => Input::Failure(error),
                 Err(error) => {
@@ -58,11 +100,14 @@ impl Transport {
         });
     }
 
-    fn fetch_snapshot(&self, from: NodeIndex) -> io::Result<(WrittenSnapshot, SnapshotReader)> {
+    fn fetch_snapshot(
+        &self,
+        from: NodeIndex,
+        lane: Lane,
+    ) -> io::Result<(WrittenSnapshot, SnapshotReader)> {
         let runtime = &self.bulk_runtime;
-        let mut connection = runtime.block_on(self.connect(from, Lane::Snapshot))?;
-        let mut receive_frame =
-            || runtime.block_on(read_frame(&mut connection.reader, Lane::Snapshot));
+        let mut connection = runtime.block_on(self.connect(from, lane))?;
+        let mut receive_frame = || runtime.block_on(read_frame(&mut connection.reader, lane));
         let position: LogPosition = decode_value(&receive_frame()?).map_err(io::Error::other)?;
         let snapshot = self.snapshots.write(position, |output| {
             loop {

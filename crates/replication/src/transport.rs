@@ -4,13 +4,13 @@
 //! voters, which answer on them, so voters need no list of replicas. A message without a
 //! connection, or beyond a full queue, is dropped.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_consensus::Message;
+use leasehold_consensus::{Message, Routes, SnapshotKind};
 use leasehold_net::{Connector, FrameReader, Listener, NodeIdentity, Stream, write_frame};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::{append_value, decode_messages};
@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::StateSource;
 use crate::files::lock;
 use crate::handshake::{GenesisMismatch, Hello};
 use crate::raft_thread::{Input, InputSender};
@@ -36,11 +37,11 @@ const APPEND_QUEUE_LENGTH: usize = 64;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Lane {
     Control,
     Bulk,
-    Snapshot,
+    Snapshot(SnapshotKind),
 }
 
 impl Lane {
@@ -49,7 +50,7 @@ impl Lane {
         Duration::from_secs(match self {
             Self::Control => 2,
             Self::Bulk => 5,
-            Self::Snapshot => 10,
+            Self::Snapshot(_) => 10,
         })
     }
 }
@@ -74,6 +75,16 @@ pub(crate) async fn read_frame(
     frame.ok_or_else(|| io::Error::other("the peer closed the connection"))
 }
 
+/// The messages to send on one connection.
+#[derive(Clone)]
+pub(crate) struct Queue(mpsc::Sender<Message>);
+
+impl PartialEq for Queue {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.same_channel(&other.0)
+    }
+}
+
 pub(crate) struct Transport {
     pub(crate) node: NodeIndex,
     pub(crate) chain_id: ChainId,
@@ -85,13 +96,14 @@ pub(crate) struct Transport {
     pub(crate) inputs: InputSender,
     pub(crate) snapshots: SnapshotStore,
     pub(crate) bulk_runtime: Handle,
-    pub(crate) queues: Mutex<HashMap<(NodeIndex, Lane), mpsc::Sender<Message>>>,
+    pub(crate) state_source: StateSource,
+    pub(crate) routes: Mutex<Routes<(NodeIndex, Lane), Queue>>,
 }
 
 impl Transport {
     pub(crate) fn send(&self, to: NodeIndex, message: Message) {
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
-        if let Some(queue) = lock(&self.queues).get(&(to, lane))
+        if let Some(Queue(queue)) = lock(&self.routes).find_connection(&(to, lane))
             && (!message.is_append() || QUEUE_LENGTH - queue.capacity() < APPEND_QUEUE_LENGTH)
         {
             drop(queue.try_send(message));
@@ -189,9 +201,9 @@ impl Transport {
         }
         hello.check_peer(&peer)?;
         connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
-        if lane == Lane::Snapshot {
+        if let Lane::Snapshot(kind) = lane {
             let runtime = self.bulk_runtime.clone();
-            return runtime.spawn_blocking(move || self.send_snapshot(connection)).await?;
+            return runtime.spawn_blocking(move || self.send_snapshot(connection, kind)).await?;
         }
         let is_replica = usize::from(node) >= VOTER_COUNT;
         let runtime =
@@ -215,14 +227,15 @@ impl Transport {
         is_outgoing: bool,
     ) -> io::Error {
         let (sender, mut queue) = mpsc::channel(QUEUE_LENGTH);
+        let sender = Queue(sender);
         if is_outgoing {
-            lock(&self.queues).insert((peer, lane), sender.clone());
+            lock(&self.routes).add_connection((peer, lane), sender.clone());
         }
         let Err(error) = tokio::select! {
-            result = self.receive_messages(&mut reader, peer, lane) => result,
+            result = self.receive_messages(&mut reader, peer, lane, &sender) => result,
             result = send_messages(&mut writer, &mut queue) => result,
         };
-        lock(&self.queues).retain(|_, registered| !registered.same_channel(&sender));
+        lock(&self.routes).remove_connection(&(peer, lane), &sender);
         error
     }
 
@@ -231,9 +244,11 @@ impl Transport {
         reader: &mut FrameReader<ReadHalf<Stream>>,
         peer: NodeIndex,
         lane: Lane,
+        queue: &Queue,
     ) -> io::Result<std::convert::Infallible> {
         loop {
             let frame = read_frame(reader, lane).await?;
+            lock(&self.routes).record_frame(&(peer, lane), queue);
             for message in decode_messages(&frame) {
                 self.inputs.send_message(peer, message.map_err(io::Error::other)?);
             }

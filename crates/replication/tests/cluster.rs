@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use leasehold_consensus::{Event, LogPosition, Role, Term};
-use leasehold_protocol::ChainId;
+use leasehold_protocol::{ChainId, StateHash};
 use leasehold_replication::{Application, Replication, ReplicationConfig, SnapshotReader, Storage};
 
 /// The state is the first byte of every entry that has one.
@@ -24,7 +24,7 @@ struct State {
 struct SharedState(Arc<Mutex<State>>);
 
 impl Application for SharedState {
-    fn handle_event(&mut self, event: Event) {
+    fn handle_event(&mut self, event: Event) -> Option<StateHash> {
         let state = &mut *self.0.lock().unwrap();
         match event {
             Event::Appended(entry) => {
@@ -42,8 +42,9 @@ impl Application for SharedState {
             }
             Event::Leading { term } => state.leading_term = Some(term),
             Event::Following { .. } => state.leading_term = None,
-            Event::Recovered | Event::SnapshotDue | Event::Forwarded { .. } => {}
+            _ => {}
         }
+        Some(StateHash([0; 16]))
     }
 
     fn restore_snapshot(&mut self, mut snapshot: SnapshotReader) -> io::Result<()> {

@@ -15,7 +15,9 @@ const NO_STATE_HASH: u8 = 0;
 struct IdleApplication;
 
 impl Application for IdleApplication {
-    fn handle_event(&mut self, _: Event) {}
+    fn handle_event(&mut self, _: Event) -> Option<StateHash> {
+        None
+    }
 
     fn restore_snapshot(&mut self, _: SnapshotReader) -> io::Result<()> {
         Err(io::Error::other("no peer has a snapshot"))

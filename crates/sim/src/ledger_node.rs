@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use leasehold_consensus::{
     Action, Config, Consensus, Event, LogIndex, LogPosition, LogWrite, MemoryDisk, Message, ReadId,
-    SnapshotMetadata,
+    SnapshotKind, SnapshotMetadata,
 };
 use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::LedgerResponse;
-use leasehold_protocol::{Error, Height, NodeIndex, Time};
+use leasehold_protocol::{Agreement, Error, Height, NodeIndex, Time};
 use rand::Rng;
 
 use crate::cluster::ProcessIndex;
 use crate::context::{Context, Input};
 use crate::network::{ConnectionId, Payload, Side};
+use crate::replica_connections::ReplicaConnections;
 
 /// The drivers give up on a read index after this long.
 const READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
@@ -27,6 +28,12 @@ pub struct SnapshotFile {
 }
 
 impl SnapshotFile {
+    fn write_state(position: LogPosition, state: &State) -> Self {
+        let mut contents = Vec::new();
+        state.write_snapshot(&mut contents).expect("a vector accepts every write");
+        Self { position, contents: contents.into() }
+    }
+
     fn get_metadata(&self) -> SnapshotMetadata {
         SnapshotMetadata { position: self.position, byte_count: self.contents.len() as u64 }
     }
@@ -49,7 +56,7 @@ pub enum NodeTask {
     Load(LogIndex, LogIndex),
     Deliver,
     WriteSnapshot(SnapshotFile),
-    FetchSnapshot(ProcessIndex),
+    FetchSnapshot(ProcessIndex, SnapshotKind),
 }
 
 enum Delivery {
@@ -79,6 +86,9 @@ pub struct LedgerNode {
     waiting_reads: VecDeque<WaitingRead>,
     /// The sessions that may have a response.
     runnable_sessions: Vec<ConnectionId>,
+    /// The injected divergences that this node has not reported. Any other one is a violation.
+    injected_count: u32,
+    replica_connections: ReplicaConnections,
 }
 
 impl LedgerNode {
@@ -110,6 +120,28 @@ impl LedgerNode {
             deliveries: VecDeque::new(),
             waiting_reads: VecDeque::new(),
             runnable_sessions: Vec::new(),
+            injected_count: 0,
+            replica_connections: ReplicaConnections::default(),
+        }
+    }
+
+    /// The next block that this node builds or executes finds `value` at `key`.
+    pub fn inject_divergence(&mut self, key: &str, value: &[u8]) {
+        self.injected_count += 1;
+        self.sequencer.inject_divergence(key, value);
+    }
+
+    pub fn may_be_diverged(&self) -> bool {
+        self.injected_count > 0 || self.sequencer.get_view().agreement == Agreement::Diverged
+    }
+
+    pub fn find_snapshot(&self, kind: SnapshotKind) -> Option<SnapshotFile> {
+        match kind {
+            SnapshotKind::RestartPoint => self.disk.snapshot.clone(),
+            SnapshotKind::AgreedState => {
+                let (position, state) = self.sequencer.get_view().find_agreed_state()?;
+                Some(SnapshotFile::write_state(position, &state))
+            }
         }
     }
 
@@ -162,6 +194,7 @@ impl LedgerNode {
     }
 
     pub fn handle_datagram(&mut self, now: Time, from: ProcessIndex, message: Message) {
+        self.replica_connections.record_message(from as NodeIndex);
         self.consensus.handle_message(now, from as NodeIndex, message);
     }
 
@@ -202,13 +235,13 @@ impl LedgerNode {
         }
     }
 
-    /// `get_peer_snapshot` returns the restart point of a peer that is running.
+    /// `get_peer_snapshot` calls `find_snapshot` of a peer that is running.
     pub fn handle_task(
         &mut self,
         context: &mut Context,
         now: Time,
         (incarnation, task): (u64, NodeTask),
-        get_peer_snapshot: impl FnOnce(ProcessIndex) -> Option<SnapshotFile>,
+        get_peer_snapshot: impl FnOnce(ProcessIndex, SnapshotKind) -> Option<SnapshotFile>,
     ) {
         if incarnation != self.incarnation {
             return;
@@ -233,9 +266,9 @@ impl LedgerNode {
                 self.snapshots.insert(position, snapshot);
                 self.sequencer.handle_snapshot_written(position);
             }
-            NodeTask::FetchSnapshot(peer) => {
+            NodeTask::FetchSnapshot(peer, kind) => {
                 let is_connected = context.network.are_connected(self.process, peer);
-                let snapshot = get_peer_snapshot(peer).filter(|_| is_connected);
+                let snapshot = get_peer_snapshot(peer, kind).filter(|_| is_connected);
                 let metadata = snapshot.as_ref().map(SnapshotFile::get_metadata);
                 self.snapshots.extend(snapshot.map(|snapshot| (snapshot.position, snapshot)));
                 if !self.consensus.handle_snapshot_fetched(metadata) {
@@ -255,8 +288,9 @@ impl LedgerNode {
                 self.sequencer.handle_restore(snapshot.position, snapshot.read_state());
             }
             Delivery::Event(event) => {
+                let is_entry = matches!(event, Event::Appended(_));
                 match &event {
-                    Event::Appended(_) => self.consensus.handle_delivered(),
+                    Event::Appended(_) | Event::Agreed(_) => {}
                     Event::Committed { .. } | Event::Forwarded { .. } => {}
                     event => context.write_trace(self.process, format_args!("{event:?}")),
                 }
@@ -269,6 +303,9 @@ impl LedgerNode {
                     _ => {}
                 }
                 self.sequencer.handle_event(now, event).expect("a leader's block executes");
+                if is_entry {
+                    self.consensus.handle_delivered(self.sequencer.get_digest());
+                }
             }
         }
     }
@@ -304,6 +341,7 @@ impl LedgerNode {
     }
 
     pub fn flush_outputs(&mut self, context: &mut Context, now: Time) {
+        self.replica_connections.accept_backlog(now, &mut context.rng);
         while let Some(output) = self.sequencer.poll_output() {
             self.dispatch_output(context, now, output);
         }
@@ -344,10 +382,16 @@ impl LedgerNode {
                 self.consensus.propose(now, term, data);
             }
             Output::WriteSnapshot { position, state } => {
-                let mut contents = Vec::new();
-                state.write_snapshot(&mut contents).expect("a vector accepts every write");
-                let snapshot = SnapshotFile { position, contents: contents.into() };
+                let snapshot = SnapshotFile::write_state(position, &state);
                 self.schedule_task(context, 0..3_000_000, NodeTask::WriteSnapshot(snapshot));
+            }
+            Output::Diverged => {
+                let process = self.process;
+                assert!(self.injected_count > 0, "agreement: node {process} has diverged");
+                self.injected_count -= 1;
+                context.increment_counter("ledger.diverged");
+                context.write_trace(process, format_args!("Diverged"));
+                self.consensus.handle_divergence(now);
             }
             Output::SetRestartPoint(position) => {
                 self.consensus.set_restart_point(self.snapshots[&position].get_metadata());
@@ -361,7 +405,9 @@ impl LedgerNode {
                 if matches!(message.body, leasehold_consensus::Body::Minimum(_)) {
                     context.increment_counter("ledger.minimum_from_leader");
                 }
-                context.send_datagram(self.process, to.into(), message);
+                if self.replica_connections.has_route(to) {
+                    context.send_datagram(self.process, to.into(), message);
+                }
             }
             Action::Write(write) => {
                 if write.compact_through.is_some() {
@@ -377,8 +423,12 @@ impl LedgerNode {
                 context.increment_counter("ledger.log_loaded");
                 self.schedule_task(context, 0..2_000, NodeTask::Load(first, last));
             }
-            Action::FetchSnapshot { from } => {
-                self.schedule_task(context, 0..2_000_000, NodeTask::FetchSnapshot(from.into()));
+            Action::FetchSnapshot { from, kind } => {
+                self.schedule_task(
+                    context,
+                    0..2_000_000,
+                    NodeTask::FetchSnapshot(from.into(), kind),
+                );
             }
             Action::ReadReady { id, index } => {
                 while let Some(read) = self.waiting_reads.pop_front_if(|read| read.id <= id) {

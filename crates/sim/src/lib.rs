@@ -13,6 +13,7 @@ mod ledger_node;
 mod liveness;
 mod network;
 mod program;
+mod replica_connections;
 mod run;
 mod suite;
 mod workload;

@@ -108,7 +108,8 @@ impl Run {
         let is_ready = |index: &usize| {
             let process = &self.world.processes[*index];
             let node = process.get_ledger().filter(|_| process.is_running());
-            node.is_some_and(|node| node.consensus.get_status().role != Role::Recovering)
+            (node.filter(|node| !node.may_be_diverged()))
+                .is_some_and(|node| node.consensus.get_status().role != Role::Recovering)
         };
         let ready: Vec<_> = VOTERS.filter(is_ready).collect();
         let network = &self.world.context.network;

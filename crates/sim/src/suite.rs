@@ -59,6 +59,7 @@ const RARE_PATHS: &[&str] = &[
     "fee.earned",
     "fee.overtaken_by_finish",
     "fee.refunded",
+    "ledger.diverged",
     "ledger.election",
     "ledger.forwarded",
     "ledger.held_credit",

@@ -205,9 +205,9 @@ impl World {
                 let [Process { program: Program::Ledger(node), .. }, higher @ ..] = rest else {
                     unreachable!("the process was just matched as a ledger node");
                 };
-                node.handle_task(context, now, (incarnation, task), |peer| {
+                node.handle_task(context, now, (incarnation, task), |peer, kind| {
                     let peer = lower.get(peer).unwrap_or_else(|| &higher[peer - index - 1]);
-                    peer.get_ledger().filter(|_| peer.is_running())?.disk.snapshot.clone()
+                    peer.get_ledger().filter(|_| peer.is_running())?.find_snapshot(kind)
                 });
             }
             _ => return,

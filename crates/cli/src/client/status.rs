@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use leasehold_api::{Group, Lease, QuotasResponse, Status};
 use leasehold_client::{NodeChoice, ReadOptions};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
-use leasehold_protocol::{Answer, Consistency, Height, NodeIndex, NodeRole, Query};
+use leasehold_protocol::{Agreement, Answer, Consistency, Height, NodeIndex, NodeRole, Query};
 use serde::Serialize;
 
 use super::Context;
@@ -33,6 +33,8 @@ struct ClusterStatus {
     height: u64,
     /// The name of the leader.
     leader: Option<String>,
+    /// No three voters have computed the same state, so the chain waits.
+    disputed: bool,
     nodes: Vec<LedgerNode>,
     executors: Vec<Executor>,
     groups: Vec<Group>,
@@ -96,6 +98,9 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let latest = serving.clone().max_by_key(|status| status.height);
     let leader =
         serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
+    // Any restart during a dispute may remove a digest that the chain needs.
+    let is_disputed = statuses.iter().flatten().any(|it| it.agreement == Agreement::Disputed);
+    let active_leader = leader.filter(|_| !is_disputed);
     // The leases' own height, because an unreachable node delays them until after `statuses`.
     let (mut height, mut leases, mut groups) = (0, Vec::new(), Vec::new());
     let mut quotas = None;
@@ -118,7 +123,8 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         address,
         reachable: statuses[index].is_some(),
         safe_to_restart: index >= VOTER_COUNT
-            || leader.is_some_and(|leader| are_other_voters_current(index, &statuses, leader)),
+            || active_leader
+                .is_some_and(|leader| are_other_voters_current(index, &statuses, leader)),
         status: statuses[index].clone(),
     });
     let count_members = |is_counted: &dyn Fn(&&Group) -> bool| {
@@ -126,7 +132,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     };
     let executors = leases.iter().map(|lease| Executor {
         name: lease.executor.clone(),
-        safe_to_restart: leader.is_some()
+        safe_to_restart: active_leader.is_some()
             && can_move_delegations(&leases, |name| name == lease.executor),
         unprotected_count: count_members(&|it| {
             it.primary_lease == lease.id && it.standby_lease.is_none()
@@ -138,6 +144,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         chain_id: context.profile.chain_id.to_string(),
         height,
         leader: leader.map(|status| status.name.clone()),
+        disputed: is_disputed,
         nodes: nodes.collect(),
         executors: executors.collect(),
         groups,
@@ -149,6 +156,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
 fn are_other_voters_current(index: usize, statuses: &[Option<Status>], leader: &Status) -> bool {
     let is_current = |status: &Status| {
         status.role != NodeRole::Recovering
+            && (status.height != leader.height || status.state_hash == leader.state_hash)
             && status.leader == Some(leader.index)
             && status.height + MAX_LAG_BLOCKS >= leader.height
     };
@@ -192,9 +200,31 @@ impl ClusterStatus {
                 .is_some_and(|(name, number)| name == host && number.parse::<u16>().is_ok())
         };
         let leases = self.executors.iter().map(|executor| &executor.lease);
-        (leases.clone().any(|lease| is_on_host(&lease.executor)))
-            .then(|| self.leader.is_some() && can_move_delegations(leases, is_on_host))
+        (leases.clone().any(|lease| is_on_host(&lease.executor))).then(|| {
+            self.leader.is_some() && !self.disputed && can_move_delegations(leases, is_on_host)
+        })
     }
+}
+
+/// Returns a line for each node that has diverged or reports a dispute.
+fn format_disagreements(cluster: &ClusterStatus) -> String {
+    let format_line = |Status { name, agreement, divergence_count, .. }: &Status| match agreement {
+        Agreement::Disputed => {
+            format!(
+                "warning: the chain waits, because {name} finds no three voters with the same state\n"
+            )
+        }
+        Agreement::Diverged => {
+            format!("warning: {name} has diverged, and is loading the state of three voters\n")
+        }
+        _ if *divergence_count > 0 => {
+            format!(
+                "warning: {name} has diverged and been repaired (divergence_count {divergence_count})\n"
+            )
+        }
+        _ => String::new(),
+    };
+    cluster.nodes.iter().filter_map(|node| node.status.as_ref()).map(format_line).collect()
 }
 
 fn format_status(cluster: &ClusterStatus) -> String {
@@ -241,10 +271,11 @@ fn format_status(cluster: &ClusterStatus) -> String {
         "SAFE TO RESTART",
     ];
     format!(
-        "chain {} at height {}, led by {}\n{}\n\n{}\n\n{}",
+        "chain {} at height {}, led by {}\n{}{}\n\n{}\n\n{}",
         cluster.chain_id,
         cluster.height,
         cluster.leader.as_deref().unwrap_or("no node"),
+        format_disagreements(cluster),
         cluster.quotas.as_ref().map(summarize_quotas).unwrap_or_default(),
         format_table(["LEDGER NODE", "ADDRESS", "ROLE", "HEIGHT", "SAFE TO RESTART"], nodes),
         format_table(executor_headings, executors),

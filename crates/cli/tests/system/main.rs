@@ -3,6 +3,7 @@
 //! The ledger's budget is often small, so that little load saturates it. The benchmark scenarios
 //! repeat the same faults at full size.
 
+mod agreement;
 mod bad_input;
 mod checkpoints;
 mod command_line;

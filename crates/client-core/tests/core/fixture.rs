@@ -267,8 +267,17 @@ impl Fixture {
             LedgerRequest::Status { id } => {
                 let role = if index == 0 { NodeRole::Leader } else { NodeRole::Follower };
                 let (name, state_hash) = (String::new(), StateHash([0; 16]));
-                let status =
-                    NodeStatus { name, index, role, leader: Some(0), term: 1, height, state_hash };
+                let status = NodeStatus {
+                    name,
+                    index,
+                    role,
+                    leader: Some(0),
+                    term: 1,
+                    height,
+                    state_hash,
+                    agreement: leasehold_protocol::Agreement::Agreed,
+                    divergence_count: 0,
+                };
                 LedgerResponse::Status { id, status }
             }
             LedgerRequest::Query { id, query, .. } => {

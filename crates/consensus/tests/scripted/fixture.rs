@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    Action, Config, Consensus, Event, LogIndex, MemoryDisk, Message, ReadId, Role, Term,
+    Action, AgreedDigest, Config, Consensus, Event, LogIndex, MemoryDisk, Message, ReadId, Role,
+    Term,
 };
-use leasehold_protocol::{NodeIndex, Time};
+use leasehold_protocol::{NodeIndex, StateHash, Time};
 
 pub const ALL: [NodeIndex; 5] = [0, 1, 2, 3, 4];
 const STEP: Duration = Duration::from_millis(5);
@@ -18,6 +19,11 @@ type LossFilter = Box<dyn FnMut(&Envelope) -> bool>;
 
 #[derive(Default)]
 pub struct Node {
+    /// The result of every entry.
+    pub digest: [u8; 16],
+    pub agreed: Option<AgreedDigest>,
+    pub is_disputed: bool,
+    pub fetch_sources: Vec<NodeIndex>,
     pub consensus: Option<Consensus>,
     pub disk: MemoryDisk,
     pub leading_term: Option<Term>,
@@ -174,10 +180,13 @@ impl Cluster {
                 }
                 Action::ReadReady { id, index } => drop(node.read_indexes.insert(id, index)),
                 Action::Deliver(Event::Appended(_)) if !node.is_application_stalled => {
-                    consensus.handle_delivered();
+                    consensus.handle_delivered(Some(StateHash(node.digest)));
                 }
                 Action::Deliver(Event::Leading { term }) => node.leading_term = Some(term),
                 Action::Deliver(Event::Following { .. }) => node.leading_term = None,
+                Action::Deliver(Event::Agreed(agreed)) => node.agreed = Some(agreed),
+                Action::Deliver(Event::Disputed(is_disputed)) => node.is_disputed = is_disputed,
+                Action::FetchSnapshot { from, .. } => node.fetch_sources.push(from),
                 _ => {}
             }
         }

@@ -1,5 +1,6 @@
 //! Scripted cases. The simulator covers their random combinations.
 
+mod agreement;
 mod fixture;
 
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fixture::{ALL, Cluster};
 use leasehold_consensus::{Body, RaftKind, Role};
+use leasehold_protocol::StateHash;
 
 #[test]
 fn elects_a_leader_within_the_longest_election_timeout() {
@@ -165,7 +167,7 @@ fn held_commit_is_released_when_the_follower_has_executed() {
     let index = cluster.propose(leader, "entry");
     cluster.take_step();
     assert_eq!(cluster.get_consensus(leader).get_status().commit_index, index - 1);
-    cluster.get_consensus(follower).handle_delivered();
+    cluster.get_consensus(follower).handle_delivered(Some(StateHash([0; 16])));
     cluster.take_step();
     assert_eq!(cluster.get_consensus(leader).get_status().commit_index, index);
 }

@@ -235,6 +235,8 @@ impl Fixture {
         let response = match request {
             LedgerRequest::Status { id } => {
                 let status = NodeStatus {
+                    agreement: leasehold_protocol::Agreement::Agreed,
+                    divergence_count: 0,
                     name: node.to_string(),
                     index: node,
                     role: if node == self.leader { NodeRole::Leader } else { NodeRole::Follower },

@@ -21,8 +21,8 @@ use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
 use leasehold_protocol::limits::{BLOCK_TIME, LEADER_GRACE_BLOCKS};
 use leasehold_protocol::{
-    Block, Body, Demand, Error, LeaseId, Parameters, PrincipalId, Receipt, SignedTransaction, Time,
-    TransactionId,
+    Block, Body, Demand, Error, LeaseId, Parameters, PrincipalId, Receipt, SignedTransaction,
+    StateHash, Time, TransactionId,
 };
 
 use crate::{BlockRecord, Class, ConnectionId, PerClass};
@@ -231,6 +231,7 @@ impl Builder {
         &mut self,
         now: Time,
         sealed_unix_ms: u64,
+        parent_hash: StateHash,
         mut block: OpenBlock,
     ) -> (bytes::Bytes, BlockRecord, Vec<Outcome>) {
         (block.reserved_writes, block.grants_credits) = (0, false);
@@ -254,7 +255,8 @@ impl Builder {
         self.backlog_writes = self.commits.get_write_count();
         let (unused_writes, backlog_writes) = (block.get_free_writes(), self.backlog_writes);
         tracing::debug!(unused_writes, backlog_writes, "sealed a block");
-        let (_, contents, effects): (_, Block, _) = block.pending.finish(sealed_unix_ms);
+        let (_, contents, effects) = block.pending.finish(sealed_unix_ms);
+        let contents = Block { parent_hash: Some(parent_hash), ..contents };
         (contents.encode(), BlockRecord::new(contents, effects), block.outcomes)
     }
 

@@ -170,7 +170,9 @@ impl Reads {
             Some((Some(index), _)) if *index <= view.position.index => {
                 (true, self.confirmed.pop_front()?.1)
             }
-            Some((index, read)) if index.is_none() || read.deadline <= now => {
+            Some((index, read))
+                if index.is_none() || read.deadline <= now || !view.is_recovered =>
+            {
                 (false, self.confirmed.pop_front()?.1)
             }
             Some(_) => return None,

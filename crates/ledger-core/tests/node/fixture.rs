@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_consensus::{Entry, Event, LogPosition};
+use leasehold_consensus::{AgreedDigest, Entry, Event, LogPosition};
 use leasehold_ledger_core::{BlockRecord, Output, Sequencer, Session, View};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
@@ -59,6 +59,7 @@ pub struct Node {
     pub forwarded: Vec<(NodeIndex, Bytes)>,
     pub snapshots: Vec<LogPosition>,
     pub restart_points: Vec<LogPosition>,
+    pub has_diverged: bool,
     nonce: u64,
 }
 
@@ -90,6 +91,7 @@ impl Node {
             forwarded: Vec::new(),
             snapshots: Vec::new(),
             restart_points: Vec::new(),
+            has_diverged: false,
             nonce: 0,
         }
     }
@@ -107,6 +109,8 @@ impl Node {
 
     pub fn win_election(&mut self) {
         self.last_position.term += 1;
+        self.append_entry(Bytes::new());
+        self.commit_log();
         self.deliver_event(Event::Leading { term: self.last_position.term });
     }
 
@@ -135,7 +139,13 @@ impl Node {
         data
     }
 
+    /// Reports that three voters have `digest` after the last entry.
+    pub fn agree_on(&mut self, digest: StateHash) {
+        self.deliver_event(Event::Agreed(AgreedDigest { position: self.last_position, digest }));
+    }
+
     pub fn commit_log(&mut self) {
+        self.agree_on(self.sequencer.get_digest().unwrap());
         self.deliver_event(Event::Committed { index: self.last_position.index });
     }
 
@@ -263,6 +273,7 @@ impl Node {
                 Output::Forward { to, data } => self.forwarded.push((to, data)),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),
+                Output::Diverged => self.has_diverged = true,
                 Output::SetRestartPoint(position) => self.restart_points.push(position),
             }
         }

@@ -1,5 +1,6 @@
 //! Tests of one node, whose consensus, clients and clock are scripted.
 
+mod agreement;
 mod fixture;
 mod leases;
 mod scheduling;

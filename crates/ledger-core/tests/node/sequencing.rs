@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_consensus::Event;
+use leasehold_consensus::{Event, LogPosition};
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Height, Operation};
@@ -66,13 +66,13 @@ fn reports_only_proposed_transactions_as_undecided_and_discards_a_truncated_bloc
     node.deliver_event(Event::Following { leader: Some(1) });
     assert_eq!(node.take_kinds(ALICE), ["undecided"]);
     assert_eq!(node.take_kinds(BOB), ["not_leader"; 2]);
-    node.deliver_event(Event::Truncated { first_index: 1 });
-    node.last_position.index = 0;
+    node.deliver_event(Event::Truncated { first_index: 2 });
+    node.last_position = LogPosition { term: 2, index: 1 };
     node.append_entry(Default::default());
     node.commit_log();
     assert_eq!(
         (node.get_view().position.index, node.get_view().state.get_hash()),
-        (1, genesis_hash)
+        (2, genesis_hash)
     );
 }
 

@@ -28,7 +28,7 @@ fn a_read_waits_until_a_read_index_requested_after_it_is_published() {
     send_query(&mut node, Consistency::Linearizable);
     let batch = node.sessions[ALICE].take_read_batch().unwrap();
     send_query(&mut node, Consistency::Linearizable);
-    node.sessions[ALICE].handle_read_index(batch, Some(1));
+    node.sessions[ALICE].handle_read_index(batch, Some(2));
     assert_eq!(node.take_responses(ALICE), []);
     node.commit_log();
     assert_eq!(node.take_kinds(ALICE), ["answer"]);
@@ -63,7 +63,7 @@ fn a_position_ahead_of_the_node_fails_only_if_a_read_index_shows_that_the_chain_
     let consistency = Consistency::MinHeight(Height(0));
     node.send_request(ALICE, LedgerRequest::Query { id: 3, consistency, query });
     let batch = node.sessions[ALICE].take_read_batch().unwrap();
-    node.sessions[ALICE].handle_read_index(batch, Some(1));
+    node.sessions[ALICE].handle_read_index(batch, Some(2));
     assert_eq!(node.take_responses(ALICE), []);
     node.commit_log();
     assert_eq!(node.take_kinds(ALICE), ["height_not_reached"; 3]);
@@ -126,6 +126,7 @@ fn holds_no_state_and_answers_no_read_during_a_restore() {
     node.send_request(BOB, request.clone());
     assert_eq!(node.take_kinds(BOB), ["unavailable"; 2]);
     node.sequencer.handle_restore(position, state);
+    node.commit_log();
     node.send_request(BOB, request);
     assert_eq!(node.take_kinds(BOB), ["answer"]);
 }

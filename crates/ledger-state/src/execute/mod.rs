@@ -45,6 +45,7 @@ use crate::effects::{EffectLog, IncludedTransaction};
 use crate::parallel::map_inputs;
 use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
 use crate::state::StoredReceipt;
+use crate::store::Digest;
 use crate::usage::ChargedMap;
 use crate::{BlockEffects, State};
 
@@ -76,6 +77,9 @@ impl State {
         let mut state = Self { recorded_hash: None, ..self.clone() };
         state.header.block_version = version;
         state.header.height += 1;
+        if version >= BlockVersion::Four {
+            state.header.history_digest = Digest::from_le_bytes(self.get_hash().0);
+        }
         state.decode_models();
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
@@ -88,8 +92,9 @@ impl State {
         pending
     }
 
-    /// Executes a block that a leader built. A leader includes only transactions that take
-    /// effect and fit the budget, so an error means that this node has diverged and must stop.
+    /// Executes a block that a leader built. A transaction that fails or is a duplicate, which
+    /// means that this node or that leader has diverged, is charged and has no effect. Its receipt
+    /// is not stored, so its sender may submit it again. An error means that no leader built `block`.
     pub fn apply_block(&self, block: &Block) -> Result<(State, BlockEffects), Error> {
         let height = block.height;
         if block.version < self.header.block_version {
@@ -109,14 +114,14 @@ impl State {
             SignedTransaction::decode_logged(encoding.clone(), block.version)
         });
         let decoded = decoded.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let results = pending.apply_transactions(&decoded.iter().collect::<Vec<_>>());
-        for (index, result) in (0..).zip(results) {
-            let problem = match result {
-                Ok(receipt) if (receipt.height, receipt.index) == (height, index) => continue,
-                Ok(receipt) => format!("repeats one of block {}", receipt.height),
-                Err(error) => format!("fails: {error}"),
-            };
-            return Err(Error::Invalid(format!("transaction {index} of block {height} {problem}")));
+        let prepared = pending.prepare_commits(&decoded.iter().collect::<Vec<_>>());
+        for (signed, prepared) in decoded.iter().zip(prepared) {
+            let index = pending.get_next_index();
+            let result = pending.include_transaction(signed, prepared);
+            if pending.get_next_index() == index {
+                let result = result.and_then(|original| original.result);
+                pending.charge_transaction(signed, Receipt { height, index, result });
+            }
         }
         let (state, _, effects) = pending.finish(block.sealed_unix_ms);
         Ok((state, effects))
@@ -128,7 +133,13 @@ impl PendingBlock {
     fn new(state: State, remaining_writes: u32) -> Self {
         let (version, height) = (state.header.block_version, state.get_height());
         Self {
-            block: Block { version, height, sealed_unix_ms: 0, transactions: Vec::new() },
+            block: Block {
+                version,
+                height,
+                sealed_unix_ms: 0,
+                parent_hash: None,
+                transactions: Vec::new(),
+            },
             state,
             remaining_writes,
             log: EffectLog::default(),
@@ -168,11 +179,16 @@ impl PendingBlock {
         results.map(|(signed, prepared)| self.include_transaction(signed, prepared)).collect()
     }
 
-    /// Runs the cleanup, and returns the next state with the block that leads to it.
+    /// Runs the cleanup, and returns the next state with the block that leads to it. The leader
+    /// adds that block's `parent_hash`.
     pub fn finish(mut self, sealed_unix_ms: u64) -> (State, Block, BlockEffects) {
         self.cancel_lapsed_reservations();
         self.continue_withdrawals();
         self.run_cleanup();
+        if self.state.uses_rules_of(BlockVersion::Four) {
+            let digest = &mut self.state.header.history_digest;
+            *digest = self.log.extend_digest(*digest);
+        }
         let block = Block { sealed_unix_ms, ..self.block };
         (self.state.clone(), block, BlockEffects::new(self.state, self.log))
     }
@@ -217,16 +233,22 @@ impl PendingBlock {
         }
         let receipt = self.execute_transaction(signed, signer, prepared)?;
         self.created_work += cleanup::count_transaction_work(signed);
-        self.remaining_writes -= write_count;
+        self.charge_transaction(signed, receipt.clone());
+        Ok(receipt)
+    }
+
+    fn charge_transaction(&mut self, signed: &SignedTransaction, receipt: Receipt) {
+        let footprint = signed.get_footprint();
+        let write_count = self.state.get_parameters().budget.count_writes(footprint);
+        self.remaining_writes = self.remaining_writes.saturating_sub(write_count);
         self.block.transactions.push(signed.encoding.clone());
         self.log.transactions.push(IncludedTransaction {
             id: signed.id,
-            kind: transaction.body.get_kind(),
-            footprint: signed.get_footprint(),
+            kind: signed.transaction.body.get_kind(),
+            footprint,
             write_count,
-            receipt: receipt.clone(),
+            receipt,
         });
-        Ok(receipt)
     }
 
     /// Changes with everything that a later transaction or a result can depend on.

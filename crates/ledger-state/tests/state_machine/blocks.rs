@@ -27,26 +27,37 @@ fn block_holds_no_more_writes_than_the_budget() {
 }
 
 #[test]
-fn follower_refuses_a_block_that_no_leader_builds() {
+fn transaction_that_fails_in_a_block_is_charged_and_has_no_effect() {
     let mut ledger = create_small_ledger();
     let puts: Vec<_> =
         (0..11).map(|_| ledger.create_transaction(OWNER, create_put("a", "1"))).collect();
     let unauthorized = ledger.create_transaction(OTHER_OWNER, create_put("a", "1"));
     let apply = |height, transactions: &[SignedTransaction]| {
-        let transactions = transactions.iter().map(|signed| signed.encoding.clone()).collect();
-        let result = ledger.state.apply_block(&Block {
+        ledger.state.apply_block(&Block {
             version: BlockVersion::CURRENT,
             height,
             sealed_unix_ms: 0,
-            transactions,
-        });
-        result.err().map(|error| error.to_string()).unwrap_or_default()
+            parent_hash: None,
+            transactions: transactions.iter().map(|signed| signed.encoding.clone()).collect(),
+        })
     };
-    assert_eq!(apply(Height(1), &puts[..10]), "");
-    assert!(apply(Height(1), &puts).contains("transaction 10 of block 1 fails: overloaded"));
-    assert!(apply(Height(2), &[]).contains("does not follow"));
-    assert!(apply(Height(1), &[puts[0].clone(), puts[0].clone()]).contains("repeats"));
-    assert!(apply(Height(1), &[unauthorized]).contains("unauthorized"));
+    assert!(apply(Height(2), &[]).err().unwrap().to_string().contains("does not follow"));
+
+    let (state, effects) = apply(Height(1), &puts).unwrap();
+    assert_matches!(&effects.get_transactions()[10].receipt.result, Err(Error::Overloaded { .. }));
+    assert_eq!(state.find_receipt(&puts[10].id), None);
+
+    let block = [unauthorized.clone(), puts[0].clone(), puts[0].clone(), puts[1].clone()];
+    let (state, effects) = apply(Height(1), &block).unwrap();
+    assert_matches!(&effects.get_transactions()[0].receipt.result, Err(Error::Unauthorized(_)));
+    let indexes = block.map(|signed| state.find_receipt(&signed.id).map(|receipt| receipt.index));
+    assert_eq!((indexes, effects.get_write_count()), ([None, Some(1), Some(1), Some(3)], 4));
+
+    // Only the receipts of these two blocks differ, and every later hash shows it.
+    let [first, second] = [&[unauthorized][..], &[]].map(|transactions| {
+        apply(Height(1), transactions).unwrap().0.begin_block().finish(0).0.get_hash()
+    });
+    assert_ne!(first, second);
 }
 
 #[test]

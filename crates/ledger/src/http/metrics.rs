@@ -8,9 +8,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use leasehold_ledger_core::{BlockRecord, Class};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
-use leasehold_protocol::{EndReason, NodeRole};
+use leasehold_protocol::{Agreement, EndReason, NodeRole};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -118,6 +118,7 @@ pub(super) async fn get_metrics(State(server): Shared) -> Response {
 #[derive(Debug)]
 struct Gauges {
     role: NodeRole,
+    divergence_count: u32,
     /// The name, the description and the value of each.
     values: Vec<(&'static str, &'static str, Option<f64>)>,
 }
@@ -147,6 +148,16 @@ impl Gauges {
                 "Voters that are up to date, as the leader sees them",
                 (status.role == NodeRole::Leader).then(|| current_peers.count() as f64 + 1.0),
             ),
+            (
+                "diverged",
+                "1 until the node has replaced a state that differs from that of three voters",
+                Some((status.agreement == Agreement::Diverged).into()),
+            ),
+            (
+                "disputed",
+                "1 on the leader while no three voters have computed the same state",
+                Some((status.agreement == Agreement::Disputed).into()),
+            ),
             ("log_bytes", "Size of the consensus log", Some(consensus.log_bytes as f64)),
             (
                 "budget_writes_per_second",
@@ -172,7 +183,7 @@ impl Gauges {
                 margin_blocks.map(|blocks| blocks as f64 * BLOCK_TIME.as_secs_f64()),
             ),
         ];
-        Self { role: status.role, values }
+        Self { role: status.role, divergence_count: status.divergence_count, values }
     }
 }
 
@@ -185,6 +196,9 @@ impl Collector for Gauges {
                     .encode_gauge(&value)?;
             }
         }
+        let help = "States of this node that differed from that of three voters";
+        (encoder.encode_descriptor("divergences", help, None, MetricType::Counter)?)
+            .encode_counter::<NoLabelSet, _, u64>(&u64::from(self.divergence_count), None)?;
         let mut roles =
             encoder.encode_descriptor("role", "1 for the node's role", None, MetricType::Gauge)?;
         for (name, role) in [

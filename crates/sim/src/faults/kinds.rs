@@ -40,6 +40,7 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.ledger_disk_loss_beside_deposed_leader", Faults::pause_leader_for_disk_loss),
     ("fault.ledger_partition", Faults::partition_ledger),
     ("fault.ledger_one_way_partition", Faults::partition_one_way),
+    ("fault.ledger_divergence", Faults::inject_divergence),
     ("fault.ledger_slow_disk", Faults::slow_disk),
     ("fault.ledger_unreliable_network", Faults::degrade_datagrams),
     ("fault.ledger_leadership_transfer", Faults::transfer_leadership),
@@ -401,6 +402,21 @@ impl Faults {
     fn degrade_datagrams(&mut self, world: &mut World) -> Option<()> {
         world.context.network.loss_fault_count += 1;
         self.add_undo(Undo::RestoreDatagrams)
+    }
+
+    /// Three voters stay correct. The node repairs itself.
+    fn inject_divergence(&mut self, world: &mut World) -> Option<()> {
+        let index = pick_ledger(world)?;
+        let voters = VOTERS.filter_map(|voter| world.processes[voter].get_ledger());
+        if voters.filter(|node| node.may_be_diverged()).count() >= 2 {
+            return None;
+        }
+        world.operate_process(index, |program, _| {
+            if let Program::Ledger(node) = program {
+                node.inject_divergence("divergence", b"wrong");
+            }
+        });
+        Some(())
     }
 
     fn transfer_leadership(&mut self, world: &mut World) -> Option<()> {

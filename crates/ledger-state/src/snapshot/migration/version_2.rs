@@ -53,6 +53,7 @@ impl From<Header> for state::Header {
             default_quota_bytes: old.default_quota_bytes,
             last_dropped_cursor: old.last_dropped_cursor,
             last_unattributed_cursor: old.last_unattributed_cursor,
+            history_digest: 0,
         }
     }
 }

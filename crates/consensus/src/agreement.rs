@@ -1,0 +1,144 @@
+//! Finds the digest that three voters have computed for an entry, and repairs a node with another.
+//!
+//! Every node reports the last entry that its application has executed to the leader, which counts
+//! the reports and announces the result. Both are facts about a log position, so they stay true
+//! whoever leads, and neither is stored. See `journal/agreement.md`.
+
+use std::time::Duration;
+
+use leasehold_protocol::{NodeIndex, Time};
+
+use crate::local::{LocalNode, QUORUM, is_voter};
+use crate::peers::Peers;
+use crate::{AgreedDigest, Body, Event, Execution, LogPosition};
+
+/// The time from a failed fetch of a snapshot until the next voter is asked.
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// Bounds the load on its peers of a node that diverges again after each repair.
+const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Agreement {
+    /// `None` until the application has handled an entry since its state was loaded.
+    execution: Option<Execution>,
+    agreed: Option<AgreedDigest>,
+    is_disputed: bool,
+    is_diverged: bool,
+    next_fetch_time: Time,
+    fetch_count: usize,
+}
+
+impl Agreement {
+    pub(crate) fn is_diverged(&self) -> bool {
+        self.is_diverged
+    }
+
+    fn get_agreed_position(&self) -> LogPosition {
+        self.agreed.map(|agreed| agreed.position).unwrap_or_default()
+    }
+
+    pub(crate) fn record_execution(
+        &mut self,
+        local: &mut LocalNode,
+        peers: &Peers,
+        execution: Execution,
+    ) {
+        self.execution = Some(execution);
+        self.send_report(local);
+        self.count_reports(local, peers);
+    }
+
+    fn send_report(&self, local: &mut LocalNode) {
+        if let Some(execution) = self.execution
+            && let Some(leader) = local.get_leader().filter(|_| !local.is_leader())
+        {
+            local.send(leader, Body::Executed { execution, agreed: self.get_agreed_position() });
+        }
+    }
+
+    /// `known_position` is that of the last agreed digest that `from` has received.
+    pub(crate) fn handle_report(
+        &mut self,
+        local: &mut LocalNode,
+        peers: &mut Peers,
+        from: NodeIndex,
+        execution: Execution,
+        known_position: LogPosition,
+    ) {
+        peers.record_execution(from, execution);
+        match self.agreed.filter(|agreed| agreed.position >= execution.position) {
+            Some(agreed) if known_position < agreed.position => {
+                local.send(from, Body::Agreed(agreed));
+            }
+            Some(_) => {}
+            None => self.count_reports(local, peers),
+        }
+    }
+
+    /// Returns the voters' digests of entries after the agreed one.
+    fn list_reports(&self, local: &LocalNode, peers: &Peers) -> Vec<AgreedDigest> {
+        let voters = peers.peers.iter().filter(|(node, _)| is_voter(**node));
+        (voters.filter_map(|(_, peer)| peer.execution).chain(self.execution))
+            .filter(|it| local.is_leader() && it.position > self.get_agreed_position())
+            .filter_map(|it| Some(AgreedDigest { position: it.position, digest: it.digest? }))
+            .collect()
+    }
+
+    fn count_reports(&mut self, local: &mut LocalNode, peers: &Peers) {
+        let reports = self.list_reports(local, peers);
+        let count_equal = |report| reports.iter().filter(|other| *other == report).count();
+        if let Some(&agreed) = reports.iter().find(|report| count_equal(*report) >= QUORUM) {
+            peers.peers.keys().for_each(|&node| local.send(node, Body::Agreed(agreed)));
+            self.handle_agreed(local, agreed);
+        }
+    }
+
+    pub(crate) fn handle_agreed(&mut self, local: &mut LocalNode, agreed: AgreedDigest) {
+        if agreed.position > self.get_agreed_position() {
+            self.agreed = Some(agreed);
+            local.deliver(Event::Agreed(agreed));
+        }
+    }
+
+    /// Repeats a report that has had no answer, and announces the start and the end of a dispute.
+    pub(crate) fn tick_agreement(&mut self, local: &mut LocalNode, peers: &Peers) {
+        if self.execution.is_some_and(|it| it.position > self.get_agreed_position()) {
+            self.send_report(local);
+        }
+        let reports = self.list_reports(local, peers);
+        let is_disputed = reports.iter().any(|report| {
+            reports.iter().filter(|other| other.position == report.position).count() >= QUORUM
+        });
+        if std::mem::replace(&mut self.is_disputed, is_disputed) != is_disputed {
+            local.deliver(Event::Disputed(is_disputed));
+        }
+    }
+
+    pub(crate) fn record_divergence(&mut self, local: &mut LocalNode) {
+        self.is_diverged = true;
+        self.execution = self.execution.map(|it| Execution { digest: None, ..it });
+        self.send_report(local);
+    }
+
+    /// Returns the voter from which a divergent node now fetches the agreed state. They take
+    /// turns, because a repair must not depend on a leader: this node may be needed to elect one.
+    pub(crate) fn poll_repair_source(&mut self, local: &LocalNode) -> Option<NodeIndex> {
+        if !self.is_diverged || local.now < self.next_fetch_time {
+            return None;
+        }
+        self.fetch_count += 1;
+        let voters: Vec<_> = local.list_other_voters().collect();
+        Some(voters[(self.fetch_count + usize::from(local.config.node)) % voters.len()])
+    }
+
+    pub(crate) fn record_failed_fetch(&mut self, local: &LocalNode) {
+        self.next_fetch_time = local.now + FETCH_RETRY_DELAY;
+    }
+
+    pub(crate) fn record_restore(&mut self, local: &LocalNode) {
+        self.execution = None;
+        if std::mem::take(&mut self.is_diverged) {
+            self.next_fetch_time = local.now + MIN_REPAIR_INTERVAL;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The comparison of digests, and the repair of a divergent node.
+
+use leasehold_consensus::{Body, LogIndex, SnapshotMetadata};
+use leasehold_protocol::NodeIndex;
+
+use crate::fixture::{ALL, Cluster};
+
+fn get_agreed(cluster: &mut Cluster, node: NodeIndex) -> (LogIndex, u8) {
+    let agreed = cluster.get_node(node).agreed.unwrap();
+    (agreed.position.index, agreed.digest.0[0])
+}
+
+#[test]
+fn every_node_learns_the_digest_of_three_voters_although_first_messages_are_lost() {
+    let mut cluster = Cluster::start();
+    cluster.restart_node(9);
+    cluster.run_for_seconds(1);
+    let [leader, follower, others @ ..] = cluster.sort_voters();
+    others.into_iter().for_each(|node| cluster.get_node(node).digest = [1; 16]);
+    [leader, follower, 9].into_iter().for_each(|node| cluster.get_node(node).digest = [2; 16]);
+    let mut seen_links = Vec::new();
+    cluster.is_lost = Some(Box::new(move |(from, to, message)| {
+        let is_lost = matches!(message.body, Body::Executed { .. } | Body::Agreed(_))
+            && !seen_links.contains(&(*from, *to));
+        seen_links.extend(is_lost.then_some((*from, *to)));
+        is_lost
+    }));
+    let index = cluster.propose(leader, "entry");
+    cluster.run_for_seconds(1);
+    for node in ALL.into_iter().chain([9]) {
+        assert_eq!(get_agreed(&mut cluster, node), (index, 1));
+    }
+}
+
+#[test]
+fn leader_reports_a_dispute_until_three_digests_are_equal() {
+    let mut cluster = Cluster::start();
+    let [leader, first, second, third, absent] = cluster.sort_voters();
+    cluster.stop_node(absent);
+    [first, second].into_iter().for_each(|node| cluster.get_node(node).digest = [1; 16]);
+    let index = cluster.propose(leader, "entry");
+    cluster.run_for_seconds(1);
+    assert!(cluster.get_node(leader).is_disputed);
+    assert_eq!(get_agreed(&mut cluster, third), (index - 1, 0));
+    cluster.restart_node(absent);
+    cluster.run_for_seconds(1);
+    assert!(!cluster.get_node(leader).is_disputed);
+    assert_eq!(get_agreed(&mut cluster, first), (index + 1, 0));
+}
+
+#[test]
+fn divergent_voter_hands_over_and_votes_and_leads_again_only_after_a_restore() {
+    let mut cluster = Cluster::start();
+    let [divergent, followers @ ..] = cluster.sort_voters();
+    let index = cluster.propose(divergent, "first");
+    let last_index = cluster.propose(divergent, "second");
+    let now = cluster.now;
+    cluster.get_consensus(divergent).handle_divergence(now);
+    cluster.take_step();
+    let successor = cluster.find_leader(&followers).expect("a transfer takes no election timeout");
+
+    // The next election needs its vote.
+    let others: Vec<_> = followers.into_iter().filter(|node| *node != successor).collect();
+    cluster.isolated = vec![successor, others[0]];
+    let leader = cluster.wait_for_leader(&[divergent, others[1], others[2]]);
+    assert_ne!(leader, divergent);
+    assert!(!cluster.get_consensus(divergent).handle_snapshot_fetched(None));
+    cluster.run_for_seconds(1);
+    let [first_source, second_source] = cluster.get_node(divergent).fetch_sources[..] else {
+        panic!("expected one more fetch after the failed one");
+    };
+    assert_ne!(first_source, second_source);
+
+    let position = cluster.get_node(divergent).disk.get_entry(index).unwrap().position;
+    let snapshot = SnapshotMetadata { position, byte_count: 0 };
+    assert!(cluster.get_consensus(divergent).handle_snapshot_fetched(Some(snapshot)));
+    cluster.run_for_seconds(1);
+    let disk = &cluster.get_node(divergent).disk;
+    assert_eq!(disk.get_restart_index(), index);
+    assert_eq!(disk.get_entry(last_index).unwrap().data, "second");
+    let now = cluster.now;
+    assert!(cluster.get_consensus(leader).transfer_leadership(now, Some(divergent)));
+    cluster.wait_for_leader(&[divergent]);
+}
