@@ -232,8 +232,7 @@ impl Leader {
 }
 
 pub(crate) fn refuse_request(requester: Requester, error: Error) -> Output {
-    let response = LedgerResponse::Refused { id: requester.request, error };
-    Output::Respond { connection: requester.connection, response }
+    Output::Respond { connection: requester.connection, response: requester.refuse(error) }
 }
 
 pub(crate) fn report_undecided(requester: Requester, leader: Option<NodeIndex>) -> Output {

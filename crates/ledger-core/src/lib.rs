@@ -13,10 +13,12 @@ mod relay;
 mod sequencer;
 mod session;
 mod unpublished;
+mod validation;
 mod view;
 
 pub use class::{Class, PerClass};
 pub use message::{Command, ConnectionId, Output, Requester};
 pub use sequencer::Sequencer;
 pub use session::{ReadBatchId, Session, Transfers};
+pub use validation::Validation;
 pub use view::{BlockRecord, TransactionRecord, View};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use leasehold_consensus::{LogPosition, Term};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
-use leasehold_protocol::{Demand, LeaseId, NodeIndex, PrincipalId, SignedTransaction};
+use leasehold_protocol::{Demand, Error, LeaseId, NodeIndex, PrincipalId, SignedTransaction};
 
 use crate::View;
 
@@ -17,6 +17,12 @@ pub type ConnectionId = u64;
 pub struct Requester {
     pub connection: ConnectionId,
     pub request: RequestId,
+}
+
+impl Requester {
+    pub fn refuse(self, error: Error) -> LedgerResponse {
+        LedgerResponse::Refused { id: self.request, error }
+    }
 }
 
 /// A request that a session has authenticated.

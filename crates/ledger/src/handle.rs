@@ -20,6 +20,7 @@ use crate::connection::AnonymousLimits;
 use crate::metrics::Metrics;
 use crate::runtimes::Runtimes;
 use crate::session_driver::SessionDriver;
+use crate::validator::Validator;
 
 pub(crate) struct Shared {
     pub config: LedgerConfig,
@@ -29,6 +30,7 @@ pub(crate) struct Shared {
     /// Has the sessions that have sent a command. A session bounds its pending requests, and so
     /// the length of its channel.
     pub responders: Mutex<HashMap<ConnectionId, mpsc::UnboundedSender<LedgerResponse>>>,
+    pub validator: Validator,
     pub connection_count: AtomicU64,
     pub limits: AnonymousLimits,
     pub runtimes: Runtimes,
@@ -141,6 +143,14 @@ impl NodeHandle {
         self.wait_for_height(height).await;
         let block = self.get_view().find_block(height)?.cloned();
         block.ok_or_else(|| Error::Unavailable("this node is recovering".to_owned()))
+    }
+
+    /// Has no effect if the connection has closed.
+    pub(crate) fn send_response(&self, connection: ConnectionId, response: LedgerResponse) {
+        let responders = self.0.responders.lock().expect("no holder panics");
+        if let Some(responder) = responders.get(&connection) {
+            drop(responder.send(response));
+        }
     }
 
     pub(crate) fn get_view(&self) -> Arc<View> {

@@ -16,6 +16,7 @@ mod sequencer_thread;
 mod session_driver;
 mod start_marker;
 mod transport;
+mod validator;
 
 use handle::{NodeHandle, SubmitError};
 pub use node::run_ledger;

@@ -28,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::runtimes::Runtimes;
 use crate::sequencer_thread::{SequencerHandle, SequencerThread};
 use crate::start_marker::create_marker;
+use crate::validator::{Validator, run_validator};
 
 /// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
 const DESCRIPTORS_PER_CONNECTION: usize = 3;
@@ -79,6 +80,7 @@ pub fn run_ledger(
     let (view, views) = watch::channel(sequencer.get_view().clone());
     let application = SequencerHandle { inputs: input_sender.clone(), views };
     let replication = Replication::start(replication_config, storage, application)?;
+    let (validator, validator_inputs) = Validator::new();
     let mut registry = Registry::default();
     let node = NodeHandle(Arc::new(Shared {
         config,
@@ -86,6 +88,7 @@ pub fn run_ledger(
         view,
         commands: command_sender,
         responders: Mutex::default(),
+        validator,
         connection_count: 0.into(),
         limits: AnonymousLimits::new(client_thread_count),
         runtimes: Runtimes {
@@ -101,6 +104,10 @@ pub fn run_ledger(
     thread::Builder::new()
         .name("sequencer".to_owned())
         .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;
+    let validator_node = node.clone();
+    thread::Builder::new()
+        .name("validator".to_owned())
+        .spawn(move || run_validator(&validator_node, &validator_inputs))?;
     client_runtime.spawn(accept_clients(node.clone(), listener));
     client_runtime.spawn(create_marker(node.clone()));
     let _http_runtime = start_http_server(node.clone())?;

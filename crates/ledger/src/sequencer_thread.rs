@@ -208,10 +208,7 @@ impl SequencerThread {
             match output {
                 Output::Publish(view) => retired_views.extend(self.publish_view(view)),
                 Output::Respond { connection, response } => {
-                    let responders = self.node.0.responders.lock().expect("no holder panics");
-                    if let Some(responder) = responders.get(&connection) {
-                        drop(responder.send(response));
-                    }
+                    self.node.send_response(connection, response)
                 }
                 Output::Forward { to, data } => self.node.0.replication.forward(to, data),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),
@@ -229,7 +226,11 @@ impl SequencerThread {
     /// Returns a view that no reader uses any longer.
     fn publish_view(&mut self, view: Arc<View>) -> Option<Arc<View>> {
         let height = view.get_height();
+        let has_undecoded_models = view.state.has_undecoded_models();
         let previous = self.node.0.view.send_replace(view);
+        if has_undecoded_models {
+            self.node.0.validator.request_model_decoding();
+        }
         if let Some(time) = self.execution_time.take_if(|_| previous.get_height() < height) {
             self.record_step("commit", time);
         }

@@ -126,14 +126,25 @@ impl SessionDriver {
         }
     }
 
+    fn register_responder(&mut self) {
+        self.responses.get_or_insert_with(|| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            let mut responders = self.node.0.responders.lock().expect("no holder panics");
+            responders.insert(self.connection, sender);
+            receiver
+        });
+    }
+
     fn send_commands(&mut self) {
+        while let Some(validation) = self.session.poll_validation() {
+            self.register_responder();
+            let requester = validation.requester;
+            if let Err(error) = self.node.0.validator.enqueue_validation(validation) {
+                self.session.handle_response(requester.refuse(error));
+            }
+        }
         while let Some(command) = self.session.poll_command() {
-            self.responses.get_or_insert_with(|| {
-                let (sender, receiver) = mpsc::unbounded_channel();
-                let mut responders = self.node.0.responders.lock().expect("no holder panics");
-                responders.insert(self.connection, sender);
-                receiver
-            });
+            self.register_responder();
             // A lost `Demand` or `Detach` is harmless: the next report or its timeout replaces it.
             if let Err(error) = self.node.0.commands.try_send(command)
                 && let Command::Submit { requester, .. } | Command::Commit { requester, .. } =
@@ -143,8 +154,7 @@ impl SessionDriver {
                     reason: "the sequencer's input queue is full".to_owned(),
                     retry_after_ms: BLOCK_TIME.as_millis() as u32,
                 };
-                self.session
-                    .handle_response(LedgerResponse::Refused { id: requester.request, error });
+                self.session.handle_response(requester.refuse(error));
             }
         }
     }

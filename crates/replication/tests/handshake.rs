@@ -5,6 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use leasehold_consensus::Event;
+use leasehold_protocol::wire::PEER_VERSION;
 use leasehold_protocol::{ChainId, StateHash};
 use leasehold_replication::{Application, Replication, ReplicationConfig, SnapshotReader, Storage};
 
@@ -61,7 +62,10 @@ fn sends_only_its_own_version_to_a_peer_of_another_version() {
     let incoming = TcpStream::connect(address).unwrap();
     for mut socket in [incoming, listeners[0].accept().unwrap().0] {
         write_frame(&mut socket, &encode_old_hello(1));
-        assert!(read_frame(&mut socket).starts_with(b"LSHP\x03\0"));
+        assert!(
+            read_frame(&mut socket)
+                .starts_with(&[b"LSHP", &PEER_VERSION.to_le_bytes()[..]].concat())
+        );
         assert_eq!(socket.read(&mut [0]).unwrap(), 0, "expected the connection to close");
     }
     replication.stop();

@@ -216,6 +216,13 @@ impl LedgerNode {
                 while let Some(command) = session.poll_command() {
                     self.sequencer.handle_command(now, command);
                 }
+                while let Some(validation) = session.poll_validation() {
+                    let requester = validation.requester;
+                    match validation.run() {
+                        Ok(command) => self.sequencer.handle_command(now, command),
+                        Err(error) => session.handle_response(requester.refuse(error)),
+                    }
+                }
                 if let Some(batch) = session.take_read_batch() {
                     let (id, deadline) = (self.consensus.request_read(now), now + READ_TIMEOUT);
                     self.waiting_reads.push_back(WaitingRead { id, connection, batch, deadline });

@@ -11,19 +11,20 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use leasehold_consensus::LogIndex;
+use leasehold_ledger_state::has_payload;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{Error, SignedTransaction, Time};
+use leasehold_protocol::{Body, Error, PrincipalId, SignedTransaction, Time};
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
 use streams::Streams;
 pub use transfers::Transfers;
 
-use crate::{Command, ConnectionId, Requester, View};
+use crate::{Command, ConnectionId, Requester, Validation, View};
 
 const MAX_PENDING_SUBMISSIONS: usize = 16_384;
 
-/// After each input, the driver takes the commands and the read batch, and then as many responses
+/// After each input, the driver takes the commands, the validations and the read batch, and then as many responses
 /// as it can send. While `needs_view` holds it polls again after each new view, and it also does
 /// so at `get_deadline`. It passes no request while `poll_response` still has a response.
 pub struct Session {
@@ -34,6 +35,7 @@ pub struct Session {
     submissions: BTreeSet<RequestId>,
     responses: VecDeque<LedgerResponse>,
     commands: VecDeque<Command>,
+    validations: VecDeque<Validation>,
 }
 
 impl Session {
@@ -46,6 +48,7 @@ impl Session {
             submissions: BTreeSet::new(),
             responses: VecDeque::new(),
             commands: VecDeque::new(),
+            validations: VecDeque::new(),
         }
     }
 
@@ -168,6 +171,10 @@ impl Session {
         self.commands.pop_front()
     }
 
+    pub fn poll_validation(&mut self) -> Option<Validation> {
+        self.validations.pop_front()
+    }
+
     pub fn poll_response(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
         (self.responses.pop_front())
             .or_else(|| self.streams.poll_feed(view))
@@ -211,8 +218,25 @@ impl Session {
         transaction.verify_signature()?;
         let requester = Requester { connection: self.connection, request: id };
         self.submissions.insert(id);
-        self.commands.push_back(Command::Submit { requester, principal, transaction });
+        let payload = find_payload(&transaction);
+        let command = Command::Submit { requester, principal, transaction };
+        self.push_command(requester, principal, payload, command);
         Ok(())
+    }
+
+    fn push_command(
+        &mut self,
+        requester: Requester,
+        principal: PrincipalId,
+        payload: Option<Body>,
+        command: Command,
+    ) {
+        match payload {
+            Some(body) => {
+                self.validations.push_back(Validation { requester, principal, body, command })
+            }
+            None => self.commands.push_back(command),
+        }
     }
 
     fn submit_commit(
@@ -232,7 +256,7 @@ impl Session {
         let Some(lease) = transaction.transaction.body.get_signing_lease() else {
             return Err(Error::Invalid("the transaction is not one of a lease".to_owned()));
         };
-        view.state.check_transaction(&transaction)?;
+        let principal = view.state.check_transaction(&transaction)?;
         self.streams.authenticate_feed(view)?;
         if !is_renewal && self.streams.get_lease() != Some(lease) {
             let message = format!("this connection does not follow lease {lease}");
@@ -240,9 +264,16 @@ impl Session {
         }
         transaction.verify_signature()?;
         let requester = Requester { connection: self.connection, request: id };
-        self.commands.push_back(Command::Commit { requester, lease, transaction, is_renewal });
+        let payload = find_payload(&transaction);
+        let command = Command::Commit { requester, lease, transaction, is_renewal };
+        self.push_command(requester, principal, payload, command);
         Ok(())
     }
+}
+
+/// Returns the body if it needs a validation. The clone shares the payload's memory.
+fn find_payload(signed: &SignedTransaction) -> Option<Body> {
+    Some(&signed.transaction.body).filter(|body| has_payload(body)).cloned()
 }
 
 fn refuse_overload(subject: &str, limit: usize) -> Error {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use leasehold_ledger_core::Validation;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Consistency, Height, Query, WatchFilter};
+use leasehold_protocol::{Body, Consistency, Height, ModelSlot, Query, WatchFilter};
 
 use crate::fixture::*;
 
@@ -129,4 +130,28 @@ fn holds_no_state_and_answers_no_read_during_a_restore() {
     node.commit_log();
     node.send_request(BOB, request);
     assert_eq!(node.take_kinds(BOB), ["answer"]);
+}
+
+#[test]
+fn queues_a_module_or_a_model_only_through_its_validation() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    let module = include_bytes!("../../../program/examples/race.wasm");
+    let invalid_model =
+        Body::PublishModel { lease, slot: ModelSlot::First, encoding: vec![1; 100].into() };
+    node.submit_body(ALICE, Body::DeployProgram(module[..].into()));
+    node.submit_body(ALICE, Body::DeployProgram(module[..100].into()));
+    node.submit_body(EXECUTOR, invalid_model.clone());
+    let transaction = node.sign_body(EXECUTOR, invalid_model);
+    node.send_request(EXECUTOR, LedgerRequest::Commit { id: 99, transaction, is_renewal: false });
+    assert_eq!(node.run_block().write_count, 0);
+
+    let mut results = Vec::new();
+    for session in &mut node.sessions {
+        results.extend(std::iter::from_fn(|| session.poll_validation()).map(Validation::run));
+    }
+    assert!(matches!(results[..], [Ok(_), Err(_), Err(_), Err(_)]), "{results:?}");
+    node.sequencer.handle_command(node.now, results.remove(0).unwrap());
+    node.run_block();
+    assert_eq!(node.take_kinds(ALICE), ["receipt"]);
 }

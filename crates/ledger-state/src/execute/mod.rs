@@ -80,7 +80,7 @@ impl State {
         if version >= BlockVersion::Four {
             state.header.history_digest = Digest::from_le_bytes(self.get_hash().0);
         }
-        state.decode_models();
+        state.index_models();
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
         if !self.uses_rules_of(BlockVersion::Three) && version >= BlockVersion::Three {

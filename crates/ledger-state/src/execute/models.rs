@@ -4,7 +4,7 @@
 //! encodes well from its first checkpoint, and a large fleet uploads one model instead of many.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use leasehold_model::Model;
@@ -22,10 +22,28 @@ type ModelKey = [u8; 16];
 type LeaseModels = [Option<(Height, ModelKey)>; 2];
 
 /// The decoded form of `Maps::models`. It is no part of the state, and is rebuilt after a load.
-pub(crate) type DecodedModels = Arc<BTreeMap<ModelKey, Arc<Model>>>;
+pub(crate) type DecodedModels = Arc<BTreeMap<ModelKey, Arc<LazyModel>>>;
+
+/// Is decoded by `State::decode_models`, or else by the first checkpoint that uses it.
+pub(crate) struct LazyModel {
+    encoding: Bytes,
+    decoded: OnceLock<Result<Model, Error>>,
+}
+
+impl LazyModel {
+    /// The copy keeps the model from holding on to its whole block.
+    fn new(encoding: &[u8]) -> Arc<Self> {
+        Arc::new(Self { encoding: Bytes::copy_from_slice(encoding), decoded: OnceLock::new() })
+    }
+
+    fn decode_model(&self) -> Result<&Model, Error> {
+        let result = self.decoded.get_or_init(|| Model::from_encoding(self.encoding.clone()));
+        result.as_ref().map_err(Error::clone)
+    }
+}
 
 /// The decoded models of one lease, by slot.
-pub(super) struct SlotModels([Option<(ModelKey, Arc<Model>)>; 2]);
+pub(super) struct SlotModels([Option<(ModelKey, Arc<LazyModel>)>; 2]);
 
 impl PartialEq for SlotModels {
     fn eq(&self, other: &Self) -> bool {
@@ -45,8 +63,11 @@ impl SlotModels {
         let Some(slot) = checkpoint.model else { return checkpoint.apply_to(base) };
         let (_, model) = (self.0[slot as usize].as_ref())
             .ok_or_else(|| Error::NotFound(format!("the {slot:?} model of lease {lease}")))?;
-        let (records, changed) =
-            model.apply_delta(base, checkpoint.transaction_count, &checkpoint.delta)?;
+        let (records, changed) = model.decode_model()?.apply_delta(
+            base,
+            checkpoint.transaction_count,
+            &checkpoint.delta,
+        )?;
         checkpoint.verify_result(records, changed)
     }
 }
@@ -57,16 +78,23 @@ impl State {
         SlotModels(self.get_lease_models(lease).map(|slot| slot.map(find_decoded)))
     }
 
-    /// Decodes the models of a state that was loaded from a snapshot.
-    pub(super) fn decode_models(&mut self) {
+    pub fn has_undecoded_models(&self) -> bool {
+        self.decoded_models.values().any(|model| model.decoded.get().is_none())
+    }
+
+    /// Spares later blocks that work. It changes no result, and any thread may call it.
+    pub fn decode_models(&self) {
+        self.decoded_models.values().for_each(|model| drop(model.decode_model()));
+    }
+
+    /// Fills `decoded_models` in a state that was loaded from a snapshot.
+    pub(super) fn index_models(&mut self) {
         if self.decoded_models.len() < self.maps.models.len() {
-            let decode_entry = |(key, encoding): (&[u8], &[u8])| {
-                let model = Model::from_encoding(Bytes::copy_from_slice(encoding));
-                let key = key.try_into().expect("the key is a digest");
-                (key, Arc::new(model.expect("a stored model was checked")))
+            let index_entry = |(key, encoding): (&[u8], &[u8])| {
+                (key.try_into().expect("the key is a digest"), LazyModel::new(encoding))
             };
             self.decoded_models =
-                Arc::new(self.maps.models.iterate_from(&[]).map(decode_entry).collect());
+                Arc::new(self.maps.models.iterate_from(&[]).map(index_entry).collect());
         }
     }
 
@@ -100,11 +128,11 @@ impl PendingBlock {
         slot: ModelSlot,
         encoding: &[u8],
     ) -> Result<Effect, Error> {
-        // The copy keeps the model from holding on to its whole block.
-        let model = Model::from_encoding(Bytes::copy_from_slice(encoding))?;
         let entry = (self.get_height(), compute_digest(&encoding).to_le_bytes());
         self.state.maps.models.insert(&entry.1, encoding);
-        Arc::make_mut(&mut self.state.decoded_models).insert(entry.1, Arc::new(model));
+        Arc::make_mut(&mut self.state.decoded_models)
+            .entry(entry.1)
+            .or_insert_with(|| LazyModel::new(encoding));
         self.assign_model(lease, slot, entry);
         let leases = self.state.iterate_leases().map(|lease| lease.info.id);
         let leases: Vec<_> =
@@ -125,7 +153,7 @@ impl PendingBlock {
         let replaced = models[slot as usize].replace(entry);
         self.state.maps.lease_models.insert_encoded(&encode_tuple(&[lease.0]), &models);
         replaced.inspect(|&(_, key)| self.state.remove_model_if_unused(key));
-        let encoding = self.state.decoded_models[&entry.1].get_encoding().clone();
+        let encoding = self.state.decoded_models[&entry.1].encoding.clone();
         self.log.push_event(lease, LeaseEvent::ModelStored { slot, encoding });
     }
 }

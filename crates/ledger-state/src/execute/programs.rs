@@ -70,12 +70,10 @@ impl PendingBlock {
         if self.state.read_module_part(owner, hash, 0).is_ok() {
             return Ok(Effect::Done);
         }
-        // Only the leader checks, so a later validator cannot change what a logged block did.
         if self.checks_quotas {
             let program_count = self.state.list_programs(owner).len() + 1;
             let subject = "the principal's number of programs";
             check_limit(subject, program_count, MAX_PROGRAMS_PER_PRINCIPAL)?;
-            leasehold_module::validate_module(module)?;
         }
         // The last part is shorter than the others, which tells a reader that it is the last.
         let (parts, last_part) = module.as_chunks::<MODULE_PART_BYTES>();

@@ -94,7 +94,7 @@ fn compare_executions(seed: u64, executor_count: usize, coverage: &mut Coverage)
 fn random_blocks_have_every_kind_of_transaction_and_of_refusal() {
     let mut coverage = Coverage::default();
     (0..4).for_each(|seed| compare_executions(seed, 12, &mut coverage));
-    let expected_refusals = "delegated expired invalid lease_ended malformed name_conflict \
+    let expected_refusals = "delegated expired invalid lease_ended name_conflict \
         name_used not_found operation_failed overloaded quota_exceeded stale_delegation too_large \
         unauthorized";
     let expected_kinds = "write delegate add_keys extend revoke resume close close_slots register \

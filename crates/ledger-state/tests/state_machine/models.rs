@@ -77,7 +77,7 @@ fn only_the_leases_key_publishes_and_only_a_valid_model() {
     for (encoding, code) in [(vec![1, 9], "malformed"), (vec![1; 65_537], "too_large")] {
         let body =
             Body::PublishModel { lease, slot: ModelSlot::First, encoding: Bytes::from(encoding) };
-        assert_eq!(ledger.submit(EXECUTOR, body).unwrap_err().get_code(), code);
+        assert_eq!(leasehold_ledger_state::validate_payload(&body).unwrap_err().get_code(), code);
     }
 }
 
