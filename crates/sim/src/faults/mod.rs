@@ -1,6 +1,8 @@
 //! Draws faults within the fault model, and ends them.
 
+mod executors;
 mod kinds;
+mod ledger;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
