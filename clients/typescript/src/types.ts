@@ -86,6 +86,8 @@ export interface DelegationInfo {
   standby: string | null;
   /** It has reverted, and its records stay locked while the ledger reassigns it. */
   isReserved: boolean;
+  /** Why its program's ticks were not applied, as of the last checkpoint. */
+  programError: string | null;
   terms: {
     endHeight: number;
     checkpointIntervalMs: number;

@@ -58,6 +58,9 @@ pub struct Delegation {
     /// The public seed of its program's random numbers, in decimal. Without one, they are secret.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub random_seed: Option<String>,
+    /// Why the program's ticks were not applied, as of the last checkpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub program_error: Option<String>,
     /// Set if the name ended with this delegation.
     pub outcome: Option<Outcome>,
 }
@@ -234,6 +237,7 @@ impl From<&DelegationInfo> for Delegation {
                 .terms
                 .program
                 .and_then(|program| Some(program.random_seed?.to_string())),
+            program_error: info.program_error.clone(),
             outcome: match continuation {
                 Some(Continuation::Terminal(outcome)) => Some(outcome.into()),
                 _ => None,

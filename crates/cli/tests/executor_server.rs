@@ -59,6 +59,7 @@ impl Fixture {
             )?,
             writer: None,
             is_subscribed: true,
+            replays: false,
         }))))
     }
 }

@@ -141,6 +141,7 @@ impl Harness {
             token: token.clone(),
             writer: Some(SlotClaim { slot: 0, holder_id: 1, attempt: 1, rank: None }),
             is_subscribed: false,
+            replays: false,
         };
         let (connection, payload) =
             (index % CONNECTION_COUNT, ExecutorRequest::Open(Box::new(open)));
@@ -185,6 +186,7 @@ fn create_grant(index: usize) -> Grant {
         owner: PrincipalId(0),
         sequence: Sequence(0),
         last_tick: 0,
+        next_tick_ms: None,
         slots: Vec::new(),
         keys: KeyTable::new(KeyList::new(keys).expect("valid keys")),
         records: Arc::new((0..=RECORD_COUNT).map(|_| Some([0; 64])).collect()),

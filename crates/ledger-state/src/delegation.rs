@@ -8,8 +8,8 @@ use std::sync::Arc;
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionNotice, Affinity, Assignment, CommittedState, Continuation, DelegationInfo,
-    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, Sequence, SlotState,
-    Terms, count_grant_bytes,
+    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, ProgramStatus, Sequence,
+    SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,7 @@ pub struct Delegation {
     pub sequence: Sequence,
     /// The number of its program's last committed tick, or 0.
     pub last_tick: u64,
+    pub program_status: Option<Box<ProgramStatus>>,
     pub committed_height: Height,
     pub slots: Arc<[SlotState]>,
     #[serde(skip)]
@@ -93,6 +94,7 @@ impl Delegation {
         let own_bytes = ROW_BYTES
             + (name.len() + self.executor.len() + size_of::<u64>() * epoch_count) as u64
             + SLOT_BYTES * self.slots.len() as u64
+            + self.get_program_error().map_or(0, str::len) as u64
             + RECORD_BYTES * key_count;
         if let Some(End { continuation: Continuation::Successor(_), .. }) = self.end {
             // The successor is charged for what it inherited. Keys that can change may not be.
@@ -103,6 +105,14 @@ impl Delegation {
                 + self.contents.count_bytes_copied_since(self.assignment.start_height);
         }
         own_bytes + key_bytes + self.get_value_bytes() - u64::from(self.contents.transferred_bytes)
+    }
+
+    pub fn get_program_error(&self) -> Option<&str> {
+        self.program_status.as_ref()?.error.as_deref()
+    }
+
+    pub fn get_next_tick_ms(&self) -> Option<u64> {
+        self.program_status.as_ref()?.next_tick_ms
     }
 
     pub fn is_active(&self) -> bool {
@@ -154,6 +164,7 @@ impl Delegation {
             group: None,
             standby: None,
             is_reserved: self.reserved_until.is_some(),
+            program_error: self.get_program_error().map(str::to_owned),
         }
     }
 
@@ -214,6 +225,7 @@ impl Delegation {
             owner: self.lineage.owner,
             sequence: self.sequence,
             last_tick: self.last_tick,
+            next_tick_ms: self.get_next_tick_ms(),
             slots: self.slots.to_vec(),
             keys: self.lineage.table.clone(),
             refund_sources,
@@ -237,6 +249,7 @@ impl Row for Delegation {
             revoke_height,
             sequence,
             last_tick,
+            program_status,
             committed_height,
             slots,
             contents,
@@ -247,7 +260,14 @@ impl Row for Delegation {
             reassignment_count,
         } = self;
         let end = (end, affinity, membership, reserved_until, reassignment_count);
-        let progress = (sequence, last_tick, committed_height, slots, contents.get_checksums());
+        let progress = (
+            sequence,
+            last_tick,
+            program_status,
+            committed_height,
+            slots,
+            contents.get_checksums(),
+        );
         compute_digest(&(lineage.digest, assignment, executor, terms, revoke_height, progress, end))
     }
 }

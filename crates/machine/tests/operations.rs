@@ -122,6 +122,7 @@ fn create_machine() -> DelegationMachine {
         owner: PrincipalId(0),
         sequence: Sequence(7),
         last_tick: 0,
+        next_tick_ms: None,
         slots: Vec::new(),
         keys: KeyTable::new(KeyList::new(["a", "b", "c", "d"]).unwrap()),
         records: RecordSet::from_iter([Some([1; 16]), None, Some([0; 16]), None]).into(),

@@ -31,6 +31,8 @@ pub struct DelegationInfo {
     pub standby: Option<String>,
     /// The delegation is resumable, but its records stay locked while the ledger reassigns it.
     pub is_reserved: bool,
+    /// Why its program's ticks were not applied, as of the last checkpoint.
+    pub program_error: Option<String>,
 }
 
 /// What a client needs to find a delegation on its executor.

@@ -102,6 +102,13 @@ impl Error {
         Self::Invalid(format!("key {key:?} is not one of the delegation's keys"))
     }
 
+    pub fn program_replay() -> Self {
+        Self::Invalid(
+            "a delegation with a program cannot replay, since its calls would have other results: use \
+             auto_resume, or a standby".to_owned(),
+        )
+    }
+
     /// Returns the stable name that the command line and the HTTP API report.
     pub fn get_code(&self) -> &'static str {
         match self {

@@ -147,6 +147,8 @@ pub struct Grant {
     pub sequence: Sequence,
     /// The number of its program's last committed tick, or 0.
     pub last_tick: u64,
+    /// That of the last checkpoint's `ProgramStatus`.
+    pub next_tick_ms: Option<u64>,
     /// Those of the predecessor have their ranks, but no counts or epochs.
     pub slots: Vec<SlotState>,
     pub keys: KeyTable,

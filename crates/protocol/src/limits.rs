@@ -44,6 +44,8 @@ pub const MAX_MODULE_BYTES: usize = 512 * 1024;
 pub const MODULE_PART_BYTES: usize = 16 * 1024;
 /// Applies to the input of a call, and to its reply.
 pub const MAX_CALL_BYTES: usize = 16 * 1024;
+/// Each checkpoint repeats the error of a program whose ticks fail.
+pub const MAX_PROGRAM_ERROR_BYTES: usize = 256;
 pub const MIN_TICK_PERIOD: Duration = Duration::from_millis(10);
 /// A program receives its period as 32 bits of milliseconds.
 pub const MAX_TICK_PERIOD: Duration = Duration::from_millis(u32::MAX as u64);

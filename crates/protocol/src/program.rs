@@ -53,6 +53,15 @@ pub struct ProgramTerms {
     pub fuel_limit: u32,
 }
 
+/// What a checkpoint says of its delegation's program. It replaces the previous checkpoint's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramStatus {
+    /// When the next tick is due, counting `BLOCK_TIME` per height. A successor keeps that phase.
+    pub next_tick_ms: Option<u64>,
+    /// Why its ticks are not applied. Has at most `MAX_PROGRAM_ERROR_BYTES`.
+    pub error: Option<String>,
+}
+
 impl ProgramTerms {
     /// A `tick_period` above the maximum becomes the maximum.
     pub fn new(hash: ProgramHash, tick_period: Option<Duration>) -> Self {

@@ -144,6 +144,7 @@ fn refuses_a_checkpoint_that_was_made_from_another_base() {
         base_sequence: Sequence(0),
         transaction_count: 1,
         last_tick: 0,
+        program_status: None,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(current.compute_checksum()),

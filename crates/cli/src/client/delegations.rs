@@ -274,6 +274,8 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
         delegation.program.clone().map(|hash| ("program", hash)),
         delegation.tick_period_ms.as_ref().map(|period_ms| ("tick", format!("{period_ms} ms"))),
         delegation.random_seed.clone().map(|seed| ("random seed", seed)),
+        (delegation.program_error.as_ref())
+            .map(|error| ("program error", error.replace(char::is_control, " "))),
         Some(("state", format_state(delegation))),
         Some(("checkpoint", format!("sequence {committed_sequence} at height {committed_height}"))),
         Some(end),

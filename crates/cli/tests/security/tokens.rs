@@ -34,7 +34,8 @@ impl Channel {
         write_frame(reader.get_mut(), &hello.encode()).await?;
         reader.read_frame().await?;
         let writer = Some(SlotClaim { slot, holder_id: rand::random(), attempt: 1, rank: None });
-        let open = Open { channel: 0, assignment, token, writer, is_subscribed: false };
+        let open =
+            Open { channel: 0, assignment, token, writer, is_subscribed: false, replays: false };
         let mut channel = Self { reader, sequence: Sequence(0) };
         channel.sequence = channel.send_request(ExecutorRequest::Open(open.into())).await?;
         Ok(channel)

@@ -90,6 +90,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         base_sequence: Sequence(0),
         transaction_count: 0,
         last_tick: 0,
+        program_status: None,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(records.compute_checksum()),

@@ -218,6 +218,7 @@ async fn sign_commit(
         base_sequence: Sequence(0),
         transaction_count: 1,
         last_tick: 0,
+        program_status: None,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(records.compute_checksum()),

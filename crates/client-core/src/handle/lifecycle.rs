@@ -81,7 +81,7 @@ impl Handle {
             (Target::Latest(number), _) => handle.start_locating(number, false),
             (Target::Exact(number), _) => handle.start_locating(number, true),
             (Target::New(delegate), _) if handle.options.replays && delegate.program.is_some() => {
-                handle.close(context, create_replay_error());
+                handle.close(context, leasehold_protocol::Error::program_replay().into());
             }
             (Target::New(delegate), Credential::Owner(key)) => {
                 let (member, options) = (handle.get_member(), handle.options.request);
@@ -258,6 +258,7 @@ impl Handle {
             token,
             writer: self.slot.start_attempt().filter(|_| !is_closing),
             is_subscribed: self.options.is_subscribed,
+            replays: self.options.replays,
         });
         let request = match self.slot.requires_vacancy(environment.now) {
             true => ExecutorRequest::OpenIfVacant(open),
@@ -530,7 +531,7 @@ impl Handle {
             (Phase::Locating { .. }, Some(info))
                 if self.options.replays && info.terms.program.is_some() =>
             {
-                self.close(context, create_replay_error());
+                self.close(context, leasehold_protocol::Error::program_replay().into());
             }
             (&Phase::Locating { is_exact }, Some(info)) => {
                 self.requests.poll_height = Some(height);
@@ -669,11 +670,4 @@ impl Handle {
             context.environment.revoke_results.push((self.outcomes.handle, Err(error)));
         }
     }
-}
-
-fn create_replay_error() -> Error {
-    Error::invalid(
-        "a delegation with a program cannot replay, since its calls would have other results: use \
-         auto_resume, or a standby",
-    )
 }

@@ -10,6 +10,7 @@ use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
 use super::standby::Standby;
 use super::state::schedule::Urgency;
+use super::state::timer::LedgerClock;
 use super::unreachable::sign_revoke;
 use super::{Engine, LedgerAction};
 
@@ -48,6 +49,8 @@ impl Engine {
             }
             LedgerResponse::FeedBlock { id, block, leader } => {
                 if self.voters.accept_block(node, id, block.height, leader, now) {
+                    self.delegations.clock =
+                        LedgerClock { height: block.height, arrival_time: now };
                     self.feed.push_block(block);
                 }
             }
@@ -89,7 +92,7 @@ impl Engine {
             LedgerResponse::Refused { id, error } => {
                 self.lease.registration.handle_refusal(id, &error, now);
                 self.checkpointer.commits.handle_refusal(id, &error);
-                self.programs.modules.handle_refusal(id, &error);
+                self.programs.modules.handle_refusal(id);
                 self.voters.handle_refusal(node, id, &error, now);
             }
             LedgerResponse::Undecided { .. } => self.voters.forget_leader(node),
@@ -221,6 +224,7 @@ impl Engine {
         self.delegations.end_overdue_delegations(height);
         self.channels.complete_block(&mut self.delegations, height);
         self.update_standby(now, Standby::complete_block);
+        self.programs.modules.complete_block();
         self.voters.loader.retry_failed_loads();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {

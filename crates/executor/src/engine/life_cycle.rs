@@ -17,7 +17,7 @@ use leasehold_protocol::{
 
 use super::Engine;
 use super::ledger::loader::Loaded;
-use super::state::delegation::MemberState;
+use super::standby::ReplicaMember;
 use super::state::delegations::DelegationIndex;
 use super::state::schedule::Urgency;
 
@@ -48,17 +48,18 @@ impl Engine {
         &mut self,
         (lease, height): (LeaseId, Height),
         member: &PromotedMember,
-        replica: Option<MemberState>,
+        replica: Option<ReplicaMember>,
         now: Time,
     ) {
         self.start_load(height, member.notice);
         if member.is_revoked {
             self.voters.loader.mark_revoked(member.notice.number);
         }
-        if let Some(state) = replica {
-            let last_tick_time = state.last_tick_time;
-            let index = self.delegations.insert_promoted(state, member, (lease, height), now);
-            self.serve_delegation(index, member.notice.group, last_tick_time, now);
+        // The replica's reference keeps the program compiled until the match has its own.
+        if let Some(ReplicaMember { state, timer, module: _module }) = replica {
+            let index =
+                self.delegations.insert_promoted((state, timer), member, (lease, height), now);
+            self.serve_delegation(index, member.notice.group, now);
         }
     }
 
@@ -70,8 +71,8 @@ impl Engine {
             let index = match self.delegations.find_index(number) {
                 Some(promoted) => self.delegations.install_base(promoted, grant, now),
                 None => {
-                    let index = self.delegations.insert_grant(grant, terms);
-                    self.serve_delegation(index, group, None, now);
+                    let index = self.delegations.insert_grant(grant, terms, now);
+                    self.serve_delegation(index, group, now);
                     index
                 }
             };
@@ -97,18 +98,8 @@ impl Engine {
     }
 
     /// Starts the program of a new row of the table, and its replication.
-    fn serve_delegation(
-        &mut self,
-        index: DelegationIndex,
-        group: Option<GroupId>,
-        last_tick_time: Option<Time>,
-        now: Time,
-    ) {
-        self.programs.add_match(
-            self.delegations.get_incarnation(index),
-            &self.delegations[index],
-            last_tick_time,
-        );
+    fn serve_delegation(&mut self, index: DelegationIndex, group: Option<GroupId>, now: Time) {
+        self.programs.add_match(self.delegations.get_incarnation(index), &self.delegations[index]);
         if let Some((group, (standby, mut context))) = group.zip(self.borrow_standby(now)) {
             standby.groups.add_member(&mut context, group, index);
         }

@@ -32,6 +32,8 @@ pub struct Counters {
     pub program_traps: u64,
     pub applied_ticks: u64,
     pub missed_ticks: u64,
+    /// Ticks that ran, and were not applied.
+    pub failed_ticks: u64,
     pub dropped_program_log_lines: u64,
 }
 

@@ -122,6 +122,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("program_traps", "Inputs and ticks that trapped", totals.program_traps),
         ("applied_ticks", "Ticks of programs that were applied", totals.applied_ticks),
         ("missed_ticks", "Ticks that were skipped for being a period late", totals.missed_ticks),
+        ("failed_ticks", "Ticks that returned an error, trapped, or exceeded a limit or a quota", totals.failed_ticks),
         ("dropped_program_log_lines", "Log lines of programs above the rate limit", totals.dropped_program_log_lines),
     ];
     let mut registry = Registry::with_prefix("leasehold_executor");

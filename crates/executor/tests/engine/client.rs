@@ -29,7 +29,14 @@ pub fn create_claim(holder_id: u64, attempt: u32) -> SlotClaim {
 pub fn create_open(assignment: Assignment) -> Open {
     let token =
         sign_token(&get_owner_key(), Access::Owner { lease: assignment.lease }, Height::MAX);
-    Open { channel: 0, assignment, token, writer: Some(create_claim(1, 1)), is_subscribed: false }
+    Open {
+        channel: 0,
+        assignment,
+        token,
+        writer: Some(create_claim(1, 1)),
+        is_subscribed: false,
+        replays: false,
+    }
 }
 
 pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {

@@ -9,6 +9,7 @@ use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::*;
+use leasehold_runtime::CompileError;
 
 pub const CHAIN_ID: ChainId = ChainId([7; 8]);
 pub const CAPACITY_BYTES: u64 = 32 * 1024 * 1024;
@@ -44,6 +45,8 @@ pub struct Fixture {
     pub holds_grants: bool,
     /// No program finishes compiling.
     pub holds_compilations: bool,
+    /// The host lacks the memory for any program.
+    pub fails_compilations: bool,
     /// The engine gets no input and runs no task.
     pub is_paused: bool,
     /// Feeds can start only after this height or later.
@@ -103,6 +106,7 @@ impl Fixture {
             holds_feed: false,
             holds_grants: false,
             holds_compilations: false,
+            fails_compilations: false,
             is_paused: false,
             min_feed_height: Height(0),
             held_commits: Vec::new(),
@@ -140,7 +144,10 @@ impl Fixture {
             while !self.holds_compilations
                 && let Some(job) = self.engine.poll_compilation_job()
             {
-                self.engine.finish_compilation(job.run());
+                self.engine.finish_compilation(match self.fails_compilations {
+                    true => job.finish(Err(CompileError::Host("mmap failed".to_owned()))),
+                    false => job.run(),
+                });
             }
             let deadline = self.engine.get_deadline();
             if deadline > end {

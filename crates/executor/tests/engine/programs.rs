@@ -12,7 +12,7 @@ use crate::fixture::*;
 pub const PERIOD: Duration = Duration::from_millis(100);
 const INPUT_COUNT: usize = 2;
 
-fn assemble_counter() -> Vec<u8> {
+pub fn assemble_counter() -> Vec<u8> {
     wat::parse_str(include_str!("../../../runtime/tests/counter.wat")).unwrap()
 }
 
@@ -33,16 +33,20 @@ pub fn start_match(cluster: &mut Cluster, module: &[u8], request: Delegate) -> A
     assignment
 }
 
-fn start_counter(cluster: &mut Cluster, name: &str, period: Option<Duration>) -> Assignment {
+pub fn start_counter(cluster: &mut Cluster, name: &str, period: Option<Duration>) -> Assignment {
     let module = assemble_counter();
     start_match(cluster, &module, create_match(name, &module, period))
 }
 
-fn decode_field(value: &[u8], index: usize) -> u64 {
+pub fn decode_field(value: &[u8], index: usize) -> u64 {
     u64::from_le_bytes(value.as_chunks().0[index])
 }
 
-fn call_program(fixture: &mut Fixture, writer: &mut Writer, input: u8) -> Result<Sequence, Error> {
+pub fn call_program(
+    fixture: &mut Fixture,
+    writer: &mut Writer,
+    input: u8,
+) -> Result<Sequence, Error> {
     let (number, operations) = (writer.count + 1, &[CALL_MARKER, input]);
     fixture.send_requests(
         writer.connection,

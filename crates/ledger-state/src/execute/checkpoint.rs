@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::limits::{MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS};
+use leasehold_protocol::limits::{
+    MAX_PROGRAM_ERROR_BYTES, MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS,
+};
 use leasehold_protocol::{
     BlockVersion, Body, Checkpoint, CheckpointResult, Commit, Ending, Error, Height, LeaseId,
     PrincipalId, RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits,
@@ -175,6 +177,7 @@ fn prepare_checkpoint(
         executor: base.executor.clone(),
         sequence: checkpoint.get_sequence(),
         last_tick: checkpoint.last_tick,
+        program_status: checkpoint.program_status.clone(),
         committed_height: height,
         slots,
         contents,
@@ -215,6 +218,12 @@ fn check_progress(height: Height, row: &Delegation, checkpoint: &Checkpoint) -> 
     let credits = checkpoint.get_credits();
     let covers_addition = (checkpoint.key_changes.as_ref())
         .is_some_and(|changes| changes.addition_count > row.lineage.table.get_addition_count());
+    let error_bytes = checkpoint.get_program_error().map(str::len);
+    check_limit(
+        "the program error's size in bytes",
+        error_bytes.unwrap_or(0),
+        MAX_PROGRAM_ERROR_BYTES,
+    )?;
     let problem = match ending {
         _ if *base_sequence != row.sequence => {
             format!("has base sequence {base_sequence}, but the ledger has {}", row.sequence)
@@ -222,7 +231,7 @@ fn check_progress(height: Height, row: &Delegation, checkpoint: &Checkpoint) -> 
         _ if checkpoint.last_tick < row.last_tick => {
             format!("has tick {}, but the ledger has {}", checkpoint.last_tick, row.last_tick)
         }
-        None if *transaction_count == 0 && !covers_addition => {
+        None if *transaction_count == 0 && !covers_addition && error_bytes.is_none() => {
             "is not final and has no transaction".to_owned()
         }
         Some(Ending::Finished { result } | Ending::FinishedWithCredits { result, .. }) => {

@@ -7,7 +7,7 @@ use leasehold_protocol::limits::{
 };
 use leasehold_protocol::{
     AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, End, EndReason,
-    LeaseEvent, LeaseId, Outcome, OutcomeEntry, PrincipalId, SlotState,
+    LeaseEvent, LeaseId, Outcome, OutcomeEntry, PrincipalId, ProgramStatus, SlotState,
 };
 
 use super::PendingBlock;
@@ -91,6 +91,8 @@ impl PendingBlock {
             revoke_height: None,
             sequence: predecessor.sequence,
             last_tick: predecessor.last_tick,
+            program_status: (predecessor.get_next_tick_ms())
+                .map(|time| Box::new(ProgramStatus { next_tick_ms: Some(time), error: None })),
             committed_height: assignment.start_height,
             slots: predecessor.slots.iter().map(inherit_slot).collect(),
             contents: predecessor.contents.clone(),

@@ -171,6 +171,7 @@ impl PendingBlock {
             revoke_height: None,
             sequence: Sequence(0),
             last_tick: 0,
+            program_status: None,
             committed_height: assignment.start_height,
             slots: Arc::default(),
             contents,

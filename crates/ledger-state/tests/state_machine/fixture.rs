@@ -107,6 +107,7 @@ pub fn create_checkpoint(
         base_sequence,
         transaction_count: 1,
         last_tick: 0,
+        program_status: None,
         slots: Vec::new(),
         model: None,
         checksum: truncate_checksum(records.compute_checksum()),

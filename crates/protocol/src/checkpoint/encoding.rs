@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Ending, KeyChanges, ModelSlot, SlotUpdate};
-use crate::{DelegationNumber, Sequence, SlotIndex};
+use crate::{DelegationNumber, ProgramStatus, Sequence, SlotIndex};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct EncodedCheckpoint {
@@ -50,6 +50,14 @@ enum Progress {
         key_changes: Option<Box<KeyChanges>>,
         last_tick: u64,
     },
+    CompleteWithStatus {
+        slots: Vec<SlotUpdate>,
+        ending: Option<Ending>,
+        model: Option<ModelSlot>,
+        key_changes: Option<Box<KeyChanges>>,
+        last_tick: u64,
+        status: Box<ProgramStatus>,
+    },
 }
 
 impl Progress {
@@ -74,7 +82,7 @@ impl Progress {
             Self::OneSlotWithModel { model, .. } | Self::GeneralWithModel { model, .. } => {
                 Some(model)
             }
-            Self::Complete { model, .. } => model,
+            Self::Complete { model, .. } | Self::CompleteWithStatus { model, .. } => model,
             Self::SoleWriter | Self::OneSlot { .. } | Self::General { .. } => None,
         }
     }
@@ -86,9 +94,22 @@ impl From<Checkpoint> for EncodedCheckpoint {
         let Checkpoint { delegation, base_sequence, transaction_count, checksum, delta, .. } =
             checkpoint;
         let progress = match (&checkpoint.slots[..], &checkpoint.ending) {
-            _ if checkpoint.key_changes.is_some() || checkpoint.last_tick > 0 => {
+            _ if checkpoint.key_changes.is_some()
+                || checkpoint.last_tick > 0
+                || checkpoint.program_status.is_some() =>
+            {
                 let Checkpoint { slots, ending, model, key_changes, last_tick, .. } = checkpoint;
-                Progress::Complete { slots, ending, model, key_changes, last_tick }
+                match checkpoint.program_status {
+                    None => Progress::Complete { slots, ending, model, key_changes, last_tick },
+                    Some(status) => Progress::CompleteWithStatus {
+                        slots,
+                        ending,
+                        model,
+                        key_changes,
+                        last_tick,
+                        status,
+                    },
+                }
             }
             (&[SlotUpdate { slot: 0, count, new_epochs: None }], None) if sequence == count => {
                 Progress::SoleWriter
@@ -110,7 +131,7 @@ impl From<EncodedCheckpoint> for Checkpoint {
         } = encoded;
         let update_slot = |slot, count| (vec![SlotUpdate { slot, count, new_epochs: None }], None);
         let model = encoded.progress.get_model();
-        let (mut key_changes, mut last_tick) = (None, 0);
+        let (mut key_changes, mut last_tick, mut program_status) = (None, 0, None);
         let (slots, ending) = match encoded.progress {
             Progress::SoleWriter
             | Progress::SoleWriterWithFirstModel
@@ -126,12 +147,24 @@ impl From<EncodedCheckpoint> for Checkpoint {
                 (key_changes, last_tick) = (changes, tick);
                 (slots, ending)
             }
+            Progress::CompleteWithStatus {
+                slots,
+                ending,
+                key_changes: changes,
+                last_tick: tick,
+                status,
+                ..
+            } => {
+                (key_changes, last_tick, program_status) = (changes, tick, Some(status));
+                (slots, ending)
+            }
         };
         Self {
             delegation,
             base_sequence,
             transaction_count,
             last_tick,
+            program_status,
             slots,
             checksum,
             ending,
@@ -157,6 +190,7 @@ mod tests {
                 base_sequence: Sequence(5),
                 transaction_count: 2,
                 last_tick: 0,
+                program_status: None,
                 slots: vec![SlotUpdate { slot, count, new_epochs: None }],
                 checksum: [1; 4],
                 ending,

@@ -20,10 +20,11 @@ pub struct Checkpoint {
     /// Must equal the ledger's committed sequence.
     pub base_sequence: Sequence,
     /// The new sequence less the base, which is shorter. Only a final checkpoint, and one that
-    /// covers an addition, may have 0.
+    /// covers an addition or reports a program's error, may have 0.
     pub transaction_count: u64,
     /// The number of the last applied tick, or 0 if there was none.
     pub last_tick: u64,
+    pub program_status: Option<Box<crate::ProgramStatus>>,
     /// The slots that changed since the base, in ascending order.
     pub slots: Vec<SlotUpdate>,
     /// `truncate_checksum` of the resulting records' checksum.
@@ -110,6 +111,10 @@ impl Checkpoint {
             Some(Ending::FinishedWithCredits { credits, .. }) => credits,
             _ => &[],
         }
+    }
+
+    pub fn get_program_error(&self) -> Option<&str> {
+        self.program_status.as_ref()?.error.as_deref()
     }
 
     /// Counts its delegation and the target of each credit.

@@ -105,6 +105,8 @@ pub struct Open {
     pub writer: Option<SlotClaim>,
     /// Requests an `Update` for each later transaction, from any slot.
     pub is_subscribed: bool,
+    /// The writer would submit its transactions again after a revert. A program's match refuses it.
+    pub replays: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,11 @@ pub enum StreamRecord<'a> {
     Remove {
         member: MemberIndex,
     },
+    /// Follows each tick of the member's program, whether that was applied or not.
+    Timer {
+        member: MemberIndex,
+        position: TimerPosition,
+    },
     Heartbeat(StreamHeartbeat),
 }
 
@@ -62,6 +67,16 @@ impl Default for StreamHeartbeat {
     fn default() -> Self {
         Self { handover_height: Height::MAX, silent_periods: 0 }
     }
+}
+
+/// A program's timer, relative to the moment at which the record was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimerPosition {
+    pub period_ns: u64,
+    pub next_number: u64,
+    pub due_in_ns: i64,
+    /// Whether any tick has run in this delegation.
+    pub has_run: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

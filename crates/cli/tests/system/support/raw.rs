@@ -117,7 +117,14 @@ impl RawChannel {
         let writer =
             slot.map(|slot| SlotClaim { slot, holder_id: rand::random(), attempt: 1, rank: None });
         let is_subscribed = slot.is_none();
-        let open = Open { channel: 0, assignment, token: token.sign(&key), writer, is_subscribed };
+        let open = Open {
+            channel: 0,
+            assignment,
+            token: token.sign(&key),
+            writer,
+            is_subscribed,
+            replays: false,
+        };
         let mut channel = Self::new(system.open_frames(executor).await?);
         channel.send_request(&ExecutorRequest::Open(Box::new(open))).await?;
         channel

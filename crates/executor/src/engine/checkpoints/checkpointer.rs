@@ -335,6 +335,7 @@ impl Checkpointer {
         }
         let (mut checkpoint, state) =
             delegation.committed.encode_checkpoint(&delegation.machine, &mut self.modeler, &budget);
+        checkpoint.program_status = delegation.to_program_status(context.delegations.clock);
         let work_factor = if checkpoint.model.is_some() { MODELED_WORK_FACTOR } else { 1 };
         let work_bytes = CHECKPOINT_BYTES + work_factor * delegation.get_value_bytes();
         context.counters.modeled_checkpoints += u64::from(checkpoint.model.is_some());

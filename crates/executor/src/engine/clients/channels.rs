@@ -6,7 +6,8 @@
 use std::borrow::Cow;
 
 use leasehold_protocol::wire::{
-    CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, append_value, get_update_cost,
+    CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, StreamRecord, append_value,
+    get_update_cost,
 };
 use leasehold_protocol::{
     AdditionEntry, ChainId, Error, GroupId, GroupInfo, Height, LogEntry, Origin, PrincipalId,
@@ -126,6 +127,18 @@ impl Channels {
     pub fn replicate_entry(&mut self, delegation: &Delegation, entry: LogEntry<'_>) {
         if let Some(Membership { gate, member }) = delegation.membership {
             self.gates[gate.into()].append_entry(member, entry);
+        }
+    }
+
+    /// Passes the position of the delegation's timer to its standby.
+    #[inline]
+    pub fn replicate_timer(&mut self, delegation: &Delegation, now: Time) {
+        if let Some((Membership { gate, member }, timer)) =
+            delegation.membership.zip(delegation.timer)
+            && let gate = &mut self.gates[gate.into()]
+            && member < gate.copied_count
+        {
+            gate.append_record(&StreamRecord::Timer { member, position: timer.to_position(now) });
         }
     }
 

@@ -4,7 +4,8 @@ use leasehold_protocol::{PrincipalId, ProgramHash};
 use leasehold_runtime::{CompileError, Program};
 use tokio::sync::oneshot;
 
-use super::ModuleKey;
+/// Owners share no instance, even of the same module.
+pub(in crate::engine) type ModuleKey = (PrincipalId, ProgramHash);
 
 pub struct CompilationJob {
     key: ModuleKey,

@@ -1,7 +1,7 @@
 //! Runs the programs of delegations, which are called *matches* here.
 //!
 //! A call or a tick only produces a transaction, which then takes the path of any other. So the
-//! log, checkpoints and standbys know nothing of programs but the number of the last tick.
+//! log, checkpoints and standbys know nothing of programs but their timers and their last error.
 
 mod calls;
 mod compilation;
@@ -10,6 +10,7 @@ mod modules;
 mod shares;
 mod timers;
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use leasehold_machine::Submission;
@@ -19,11 +20,10 @@ use leasehold_runtime::{Call, Cause, Output, derive_call_seed};
 
 pub use self::compilation::{Compilation, CompilationJob};
 pub(super) use self::host::ProgramHost;
-pub(super) use self::modules::ModuleKey;
-use self::modules::{ModuleIndex, Modules};
+use self::modules::ModuleState;
+pub(super) use self::modules::{Module, Modules, PendingModules, Readiness};
 use self::shares::{Bucket, Shares};
 pub(super) use self::timers::TickContext;
-use self::timers::Timer;
 use super::Counters;
 use super::state::delegation::Delegation;
 use super::state::delegations::{DelegationIndex, Delegations, Incarnation};
@@ -35,7 +35,7 @@ const CHECKPOINT_SLICE_PERIOD: Duration = Duration::from_millis(4);
 struct Match {
     incarnation: Incarnation,
     number: DelegationNumber,
-    module: ModuleIndex,
+    module: Rc<Module>,
     share: usize,
     public_seed: Option<u64>,
     fuel_limit: u32,
@@ -43,7 +43,10 @@ struct Match {
     bucket: Bucket,
     /// Until then, its calls are expected to be slow.
     slow_until: Time,
-    timer: Option<Timer>,
+    /// The consecutive ticks that failed by the program's fault.
+    fault_count: u8,
+    /// Until then, no other failed tick is reported.
+    report_at: Time,
 }
 
 pub(super) struct Programs {
@@ -69,31 +72,25 @@ impl Programs {
         }
     }
 
-    /// Does nothing for a delegation without a program. After a promotion, `last_tick_time` is when
-    /// the last tick arrived from the primary.
-    pub fn add_match(
-        &mut self,
-        incarnation: Incarnation,
-        delegation: &Delegation,
-        last_tick_time: Option<Time>,
-    ) {
+    /// Does nothing for a delegation without a program.
+    pub fn add_match(&mut self, incarnation: Incarnation, delegation: &Delegation) {
         let (Delegation { assignment, owner, terms, .. }, index) = (delegation, incarnation.index);
         let owner = *owner;
         let Some(program) = terms.program else { return };
         let share = self.shares.find_or_insert(owner);
         self.shares.table[share].match_count += 1;
         self.matches.resize_with(self.matches.len().max(index + 1), || None);
-        let timer = program.get_tick_period().map(|period| Timer::new(period, last_tick_time));
         self.matches[index] = Some(Match {
             incarnation,
             number: assignment.number,
-            module: self.modules.add_match((owner, program.hash)),
+            module: self.modules.acquire_module((owner, program.hash)),
             share,
             public_seed: program.random_seed,
             fuel_limit: program.fuel_limit,
             bucket: Bucket::default(),
             slow_until: Time::ZERO,
-            timer,
+            fault_count: 0,
+            report_at: Time::ZERO,
         });
         // Also without a timer, this entry ends a match whose module does not compile.
         self.shares.table[share].timers.push(std::cmp::Reverse((Time::ZERO, incarnation)));
@@ -101,7 +98,6 @@ impl Programs {
 
     pub fn remove_match(&mut self, index: DelegationIndex) {
         let Some(removed) = self.matches.get_mut(index).and_then(Option::take) else { return };
-        self.modules.remove_match(removed.module);
         let share = &mut self.shares.table[removed.share];
         share.match_count -= 1;
         if share.timers.len() > 2 * share.match_count {
@@ -143,7 +139,7 @@ impl Programs {
     ) -> Result<(), Error> {
         self.output.fuel = 0;
         let state = self.matches[index].as_ref().expect("the caller found the match");
-        let Some(Ok(program)) = self.modules.get_program(state.module) else {
+        let ModuleState::Ready(program) = &mut *state.module.borrow_state() else {
             return Err(Error::Unavailable("the executor is compiling the program".to_owned()));
         };
         let (machine, output) = (&delegation.machine, &mut self.output);
@@ -169,12 +165,7 @@ impl Programs {
         let failure =
             result.as_ref().err().filter(|error| !matches!(error, Error::ProgramRejected(_)));
         for line in output.log_lines.drain(..).chain(failure.map(Error::to_string)) {
-            match share.admit_log_line(now) {
-                true => {
-                    tracing::info!(target: "program", delegation = %state.number, %sequence, "{line}")
-                }
-                false => counters.dropped_program_log_lines += 1,
-            }
+            share.log_line(state.number, sequence, &line, counters, now);
         }
         result
     }

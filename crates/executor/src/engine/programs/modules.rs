@@ -1,146 +1,194 @@
 //! Obtains compiled programs: reads each module from a voter, and has the driver compile it.
 //!
+//! Matches and replicas own their module. Everything here but the cache refers to it weakly, so
+//! its read, its compilation and its memory end with its last user.
+//!
 //! One part of one module is on the link at a time, so a block waits behind at most that.
 
+use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use leasehold_protocol::limits::MODULE_PART_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{Consistency, Error, Height, PrincipalId, ProgramHash, Query, Time};
+use leasehold_protocol::{Consistency, Error, Height, Query, Time};
 use leasehold_runtime::{CompileError, Program};
-use slab::Slab;
 
-use super::compilation::{Compilation, CompilationGuard, CompilationJob};
+use super::compilation::{Compilation, CompilationGuard, CompilationJob, ModuleKey};
 use crate::engine::ledger::voters::Voters;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
-/// Programs without a match are kept for the next one, and for a standby's promotion.
-const MAX_IDLE_MODULES: usize = 64;
+const MAX_CACHED_MODULES: usize = 64;
+/// They are a block apart, which also paces a match that no executor can run.
+const MAX_ATTEMPTS: u8 = 5;
 
-pub(super) type ModuleIndex = usize;
-/// Owners share no instance, even of the same module.
-pub(in crate::engine) type ModuleKey = (PrincipalId, ProgramHash);
-
-struct Read {
-    key: ModuleKey,
-    module: Vec<u8>,
+pub(super) enum ModuleState {
+    /// It is being read, or waits for its next attempt.
+    Loading {
+        failure_count: u8,
+    },
+    Compiling {
+        failure_count: u8,
+        _guard: CompilationGuard,
+    },
+    Ready(Box<Program>),
+    /// The module is at fault, so no executor can run it.
+    Invalid(Error),
+    /// This host is at fault.
+    Unavailable(String),
 }
 
-struct Module {
+pub(in crate::engine) struct Module {
     key: ModuleKey,
-    match_count: usize,
-    /// `None` until it is compiled.
-    program: Option<Result<Program, Error>>,
-    compilation: Option<CompilationGuard>,
+    state: RefCell<ModuleState>,
+}
+
+impl Module {
+    #[inline]
+    pub(super) fn borrow_state(&self) -> RefMut<'_, ModuleState> {
+        self.state.borrow_mut()
+    }
+}
+
+/// Whether an executor can run a set of programs, from the best case to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::engine) enum Readiness {
+    Ready,
+    Compiling,
+    Unavailable,
+}
+
+/// The modules of a replica that are not known to be ready.
+#[derive(Default)]
+pub(in crate::engine) struct PendingModules(Vec<Weak<Module>>);
+
+impl PendingModules {
+    pub fn add_module(&mut self, module: &Rc<Module>) {
+        if !matches!(*module.borrow_state(), ModuleState::Ready(_))
+            && !self.0.iter().any(|other| other.as_ptr() == Rc::as_ptr(module))
+        {
+            self.0.push(Rc::downgrade(module));
+        }
+    }
+
+    /// An invalid module counts as ready, or any owner could keep a group from being protected.
+    pub fn poll_readiness(&mut self) -> Readiness {
+        let mut worst = Readiness::Ready;
+        self.0.retain(|module| {
+            let Some(module) = module.upgrade() else { return false };
+            worst = worst.max(match *module.borrow_state() {
+                ModuleState::Ready(_) | ModuleState::Invalid(_) => return false,
+                ModuleState::Loading { .. } | ModuleState::Compiling { .. } => Readiness::Compiling,
+                ModuleState::Unavailable(_) => Readiness::Unavailable,
+            });
+            true
+        });
+        worst
+    }
+}
+
+struct Read {
+    module: Weak<Module>,
+    bytes: Vec<u8>,
 }
 
 #[derive(Default)]
 pub(in crate::engine) struct Modules {
-    table: Slab<Module>,
-    indexes: BTreeMap<ModuleKey, ModuleIndex>,
-    /// The modules without a match, the least recently used first.
-    idle: VecDeque<ModuleIndex>,
+    table: BTreeMap<ModuleKey, Weak<Module>>,
+    /// Keeps compiled modules for their next match, the least recently started first.
+    cache: VecDeque<Rc<Module>>,
     /// Incomplete modules, which take turns. `request` is for the first.
     reads: VecDeque<Read>,
+    /// The reads that continue after the next block.
+    retries: Vec<Read>,
     request: Option<RequestId>,
     request_at: Time,
     jobs: VecDeque<CompilationJob>,
 }
 
 impl Modules {
-    pub(super) fn add_match(&mut self, key: ModuleKey) -> ModuleIndex {
-        let index = *self.indexes.entry(key).or_insert_with(|| {
-            self.reads.push_back(Read { key, module: Vec::new() });
-            self.table.insert(Module { key, match_count: 0, program: None, compilation: None })
-        });
-        self.table[index].match_count += 1;
-        self.idle.retain(|&other| other != index);
-        index
-    }
-
-    pub(super) fn remove_match(&mut self, index: ModuleIndex) {
-        self.table[index].match_count -= 1;
-        if self.table[index].match_count > 0 {
-            return;
+    pub fn acquire_module(&mut self, key: ModuleKey) -> Rc<Module> {
+        if let Some(module) = self.find_module(key) {
+            self.cache_module(&module);
+            return module;
         }
-        self.idle.push_back(index);
-        // A failure may be due to this machine's memory, so the next match tries again.
-        if matches!(self.table[index].program, Some(Err(_))) {
-            self.idle.pop_back().into_iter().for_each(|index| self.discard_module(index));
-        } else if self.idle.len() > MAX_IDLE_MODULES {
-            self.idle.pop_front().into_iter().for_each(|index| self.discard_module(index));
+        let state = RefCell::new(ModuleState::Loading { failure_count: 0 });
+        let module = Rc::new(Module { key, state });
+        self.table.insert(key, Rc::downgrade(&module));
+        self.reads.push_back(Read { module: Rc::downgrade(&module), bytes: Vec::new() });
+        module
+    }
+
+    fn find_module(&self, key: ModuleKey) -> Option<Rc<Module>> {
+        self.table.get(&key)?.upgrade()
+    }
+
+    fn cache_module(&mut self, module: &Rc<Module>) {
+        if matches!(*module.borrow_state(), ModuleState::Ready(_)) {
+            self.cache.retain(|other| !Rc::ptr_eq(other, module));
+            self.cache.push_back(module.clone());
+            self.cache.drain(..self.cache.len().saturating_sub(MAX_CACHED_MODULES));
         }
-    }
-
-    pub fn preload_module(&mut self, key: ModuleKey) {
-        let index = self.add_match(key);
-        self.remove_match(index);
-    }
-
-    fn discard_module(&mut self, index: ModuleIndex) {
-        let key = self.table.remove(index).key;
-        self.indexes.remove(&key);
-        self.request.take_if(|_| self.reads.front().is_some_and(|read| read.key == key));
-        self.reads.retain(|read| read.key != key);
-    }
-
-    #[inline]
-    pub(super) fn get_program(
-        &mut self,
-        index: ModuleIndex,
-    ) -> Option<&mut Result<Program, Error>> {
-        self.table[index].program.as_mut()
     }
 
     pub fn count_modules(&self) -> usize {
-        self.table.len()
+        self.table.values().filter(|module| module.strong_count() > 0).count()
     }
 
     pub(super) fn get_deadline(&self) -> Time {
         if self.reads.is_empty() { Time::MAX } else { self.request_at }
     }
 
+    pub fn complete_block(&mut self) {
+        self.table.retain(|_, module| module.strong_count() > 0);
+        self.reads.extend(self.retries.drain(..));
+    }
+
     /// Requests the next part, or repeats the request. `height` is that of the feed.
     pub fn continue_read(&mut self, voters: &mut Voters, height: Height, now: Time) {
-        let Some(read) = self.reads.front().filter(|_| now >= self.request_at) else { return };
-        let ((owner, hash), index) = (read.key, (read.module.len() / MODULE_PART_BYTES) as u8);
-        let id = *self.request.get_or_insert_with(|| voters.allocate_request_id());
-        let query = Query::ModulePart { owner, hash, index };
-        voters.send_to_leader(LedgerRequest::Query {
-            id,
-            consistency: Consistency::MinHeight(height),
-            query,
-        });
-        self.request_at = now + READ_TIMEOUT;
+        while now >= self.request_at
+            && let Some(read) = self.reads.front()
+        {
+            let Some((owner, hash)) = read.module.upgrade().map(|module| module.key) else {
+                (_, self.request) = (self.reads.pop_front(), None);
+                continue;
+            };
+            let id = *self.request.get_or_insert_with(|| voters.allocate_request_id());
+            let index = (read.bytes.len() / MODULE_PART_BYTES) as u8;
+            let (consistency, query) =
+                (Consistency::MinHeight(height), Query::ModulePart { owner, hash, index });
+            voters.send_to_leader(LedgerRequest::Query { id, consistency, query });
+            self.request_at = now + READ_TIMEOUT;
+        }
     }
 
     pub fn handle_part(&mut self, id: RequestId, part: &[u8]) {
         let Some(mut read) = self.take_answered(id) else { return };
-        read.module.extend_from_slice(part);
+        read.bytes.extend_from_slice(part);
         if part.len() == MODULE_PART_BYTES {
             self.reads.push_back(read);
-        } else {
-            let (job, guard) = CompilationJob::new(read.key, read.module);
-            self.table[self.indexes[&read.key]].compilation = Some(guard);
+        } else if let Some(module) = read.module.upgrade()
+            && let state = &mut *module.borrow_state()
+            && let ModuleState::Loading { failure_count } = *state
+        {
+            let (job, _guard) = CompilationJob::new(module.key, read.bytes);
+            *state = ModuleState::Compiling { failure_count, _guard };
             self.jobs.push_back(job);
         }
-        self.request_at = Time::ZERO;
     }
 
     /// A program is removed only after its matches have ended, which the feed may not show yet.
-    pub fn handle_refusal(&mut self, id: RequestId, error: &Error) {
-        let Some(read) = self.take_answered(id) else { return };
-        let index = self.indexes[&read.key];
-        if matches!(error, Error::NotFound(_)) && self.table[index].match_count == 0 {
-            self.idle.retain(|&other| other != index);
-            return self.discard_module(index);
+    pub fn handle_refusal(&mut self, id: RequestId) {
+        if let Some(read) = self.take_answered(id) {
+            self.retries.push(read);
         }
-        self.reads.push_back(read);
     }
 
     fn take_answered(&mut self, id: RequestId) -> Option<Read> {
-        self.request.take_if(|awaited| *awaited == id).and_then(|_| self.reads.pop_front())
+        self.request.take_if(|awaited| *awaited == id)?;
+        self.request_at = Time::ZERO;
+        self.reads.pop_front()
     }
 
     pub fn poll_job(&mut self) -> Option<CompilationJob> {
@@ -148,17 +196,23 @@ impl Modules {
     }
 
     pub fn finish_job(&mut self, Compilation { key, result }: Compilation) {
-        let Some(&index) = self.indexes.get(&key) else { return };
-        if self.table[index].compilation.take().is_none() {
-            return;
-        }
-        match result {
-            Ok(program) => self.table[index].program = Some(Ok(program)),
-            Err(CompileError::Program(error)) => self.table[index].program = Some(Err(error)),
-            Err(error @ CompileError::Host(_)) => {
-                tracing::warn!(program = %key.1, %error, "cannot compile a program, and will retry");
-                self.reads.push_back(Read { key, module: Vec::new() });
+        let Some(module) = self.find_module(key) else { return };
+        let ModuleState::Compiling { failure_count, .. } = *module.borrow_state() else { return };
+        *module.borrow_state() = match result {
+            Ok(program) => ModuleState::Ready(Box::new(program)),
+            Err(CompileError::Program(error)) => ModuleState::Invalid(error),
+            Err(CompileError::Host(reason)) => {
+                tracing::warn!(program = %key.1, reason, "this host cannot run a program");
+                // The host may lack only the memory of the unused modules.
+                self.cache.clear();
+                if failure_count + 1 == MAX_ATTEMPTS {
+                    ModuleState::Unavailable(reason)
+                } else {
+                    self.retries.push(Read { module: Rc::downgrade(&module), bytes: Vec::new() });
+                    ModuleState::Loading { failure_count: failure_count + 1 }
+                }
             }
-        }
+        };
+        self.cache_module(&module);
     }
 }

@@ -7,8 +7,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use leasehold_protocol::{Error, PrincipalId, Time};
+use leasehold_protocol::{DelegationNumber, Error, PrincipalId, Sequence, Time};
 
+use crate::engine::Counters;
 use crate::engine::state::delegations::Incarnation;
 
 /// The rest of the core is for sockets, checkpoints, and delegations without a program.
@@ -76,12 +77,21 @@ impl Share {
         self.timers.peek().map_or(Time::MAX, |entry| entry.0.0.max(self.bucket.0 - TICK_BURST))
     }
 
-    pub fn admit_log_line(&mut self, now: Time) -> bool {
-        let is_admitted = self.log_bucket.0 < now + LOG_BURST;
-        if is_admitted {
+    /// Logs a line about the call at `sequence`, within the owner's rate limit.
+    pub fn log_line(
+        &mut self,
+        delegation: DelegationNumber,
+        sequence: Sequence,
+        line: &str,
+        counters: &mut Counters,
+        now: Time,
+    ) {
+        if self.log_bucket.0 < now + LOG_BURST {
             self.log_bucket.charge_time(LOG_LINE_INTERVAL, 1000, now);
+            tracing::info!(target: "program", %delegation, %sequence, "{line}");
+        } else {
+            counters.dropped_program_log_lines += 1;
         }
-        is_admitted
     }
 }
 

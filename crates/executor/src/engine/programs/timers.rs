@@ -1,7 +1,4 @@
 //! Runs the ticks that are due.
-//!
-//! Tick `n + 1` is due exactly one period after tick `n` was due, so lateness does not accumulate.
-//! A tick that is a whole period late is skipped, and its number with it.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -11,11 +8,14 @@ use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::{Error, LogEntry, Time};
 use leasehold_runtime::Cause;
 
+use super::modules::ModuleState;
 use super::{Programs, abandon_match};
 use crate::engine::Counters;
 use crate::engine::clients::channels::Channels;
 use crate::engine::requests::lookahead::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
+use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
+use crate::engine::state::schedule::Urgency;
 
 /// The work of one call to `run_ticks`, for which clients wait.
 const SLICE: Duration = Duration::from_micros(200);
@@ -25,21 +25,8 @@ const SUBSCRIBER_COST: Duration = Duration::from_micros(4);
 const COMPILATION_POLL_PERIOD: Duration = Duration::from_millis(20);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
 const MAX_FAILED_TICKS: u8 = 10;
-
-pub(super) struct Timer {
-    period: Duration,
-    /// When the machine's last tick was due. `None` until the timer starts.
-    last_due: Option<Time>,
-    /// The last tick that was run or skipped. Earlier than the machine's until the first runs.
-    last_number: u64,
-    failure_count: u8,
-}
-
-impl Timer {
-    pub fn new(period: Duration, last_due: Option<Time>) -> Self {
-        Self { period, last_due, last_number: 0, failure_count: 0 }
-    }
-}
+/// Separates a match's reports of failed ticks, each of which costs a log line and a checkpoint.
+const REPORT_PERIOD: Duration = Duration::from_secs(5);
 
 pub(in crate::engine) struct TickContext<'a> {
     pub now: Time,
@@ -95,33 +82,33 @@ impl Programs {
         index: DelegationIndex,
         work: &mut Duration,
     ) -> Option<Time> {
-        let (now, machine) = (context.now, &context.delegations[index].machine);
-        let state = self.matches[index].as_mut().filter(|_| machine.get_ending().is_none())?;
-        match self.modules.get_program(state.module) {
-            None => return Some(now + COMPILATION_POLL_PERIOD),
-            Some(Err(error)) => {
+        let now = context.now;
+        let state = (self.matches[index].as_ref())
+            .filter(|_| context.delegations[index].machine.get_ending().is_none())?;
+        match &*state.module.borrow_state() {
+            ModuleState::Ready(_) => {}
+            ModuleState::Loading { .. } | ModuleState::Compiling { .. } => {
+                return Some(now + COMPILATION_POLL_PERIOD);
+            }
+            ModuleState::Invalid(error) => {
                 abandon_match(context.delegations, index, error);
                 return None;
             }
-            Some(Ok(_)) => {}
+            // The ledger starts a successor on another executor, or leaves the match resumable.
+            ModuleState::Unavailable(reason) => {
+                let message = format!("the executor cannot run the program: {reason}");
+                context.delegations.set_program_error(index, &message, now);
+                context.delegations.schedule.raise_urgency(index, Urgency::Moved);
+                return None;
+            }
         }
-        let timer = state.timer.as_mut()?;
-        let (period, last_tick) = (timer.period, machine.get_last_tick());
-        // Matches start in batches, so their phases are spread over the period.
-        let last_due = *timer.last_due.get_or_insert_with(|| {
-            let fraction = state.number.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48;
-            now - period * fraction as u32 / (1 << 16)
-        });
-        let period_count = (now - last_due).as_nanos() as u64 / period.as_nanos() as u64;
-        if period_count == 0 {
-            return Some(last_due + period);
-        }
-        let (number, due) = (
-            timer.last_number.max(last_tick) + period_count,
-            last_due + period * period_count as u32,
-        );
-        (timer.last_number, timer.last_due) = (number, Some(due));
-        context.counters.missed_ticks += period_count - 1;
+        let Delegation { machine, timer, .. } = &mut context.delegations[index];
+        let (timer, last_tick) = (timer.as_mut()?, machine.get_last_tick());
+        // A standby may have received a tick's entry without the timer's position after it.
+        let tick = timer.poll_tick(now).filter(|&(number, _)| number > last_tick);
+        let (period, next_due) = (timer.period, timer.get_deadline());
+        let Some((number, missed_count)) = tick else { return Some(next_due) };
+        context.counters.missed_ticks += missed_count;
 
         let elapsed_periods = u32::try_from(number - last_tick).unwrap_or(u32::MAX);
         let cause = Cause::Tick { number, elapsed_periods, period };
@@ -129,18 +116,41 @@ impl Programs {
         let result = self
             .run_call((index, &context.delegations[index]), cause, context.counters, now)
             .and_then(|()| self.apply_tick(context, index, number));
+        context.channels.replicate_timer(&context.delegations[index], now);
         *work += self.charge_call(share, start, now)
             + SUBSCRIBER_COST * context.delegations[index].subscribers.len() as u32;
-        let timer = self.matches[index].as_mut()?.timer.as_mut()?;
         match result {
-            Ok(()) | Err(Error::ProgramRejected(_)) => timer.failure_count = 0,
-            Err(error) if !is_program_fault(&error, &context.delegations[index].machine) => {}
-            Err(error) if timer.failure_count + 1 == MAX_FAILED_TICKS => {
-                abandon_match(context.delegations, index, &error);
+            Ok(()) => {
+                self.matches[index].as_mut()?.fault_count = 0;
+                context.delegations[index].program_error = None;
             }
-            Err(_) => timer.failure_count += 1,
+            Err(error) => self.handle_failed_tick(context, index, &error),
         }
-        Some(due + period)
+        Some(next_due)
+    }
+
+    #[cold]
+    fn handle_failed_tick(
+        &mut self,
+        &mut TickContext { now, ref mut delegations, ref mut counters, .. }: &mut TickContext<'_>,
+        index: DelegationIndex,
+        error: &Error,
+    ) {
+        let state = self.matches[index].as_mut().expect("the tick has just run");
+        let machine = &delegations[index].machine;
+        counters.failed_ticks += 1;
+        state.fault_count = match error {
+            Error::ProgramRejected(_) => 0,
+            _ => state.fault_count + u8::from(is_program_fault(error, machine)),
+        };
+        if state.fault_count == MAX_FAILED_TICKS {
+            abandon_match(delegations, index, error);
+        } else if now >= state.report_at {
+            state.report_at = now + REPORT_PERIOD;
+            let (sequence, line) = (machine.get_sequence() + 1, format!("a tick failed: {error}"));
+            self.shares.table[state.share].log_line(state.number, sequence, &line, counters, now);
+            delegations.set_program_error(index, &error.to_string(), now);
+        }
     }
 
     fn apply_tick(

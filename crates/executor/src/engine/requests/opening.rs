@@ -121,6 +121,9 @@ impl Opening<'_> {
         let authorization =
             Authorization::from_token(verified, &delegation.assignment, keys, claim, self.height)?;
         tokens.check_validity(&authorization, delegation, self.height)?;
+        if self.open.replays && delegation.terms.program.is_some() {
+            return Err(Error::program_replay());
+        }
         match claim {
             Some(_) if authorization.is_owner() => {}
             Some(claim) => delegation.machine.check_epoch_reserve(claim)?,

@@ -12,7 +12,6 @@ use super::writer_probe::WriterProbe;
 use super::{SETUP_TIMEOUT_PERIODS, StandbyContext, StreamId};
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::gate::{Gate, GateIndex, Membership};
-use crate::engine::state::delegation::{Delegation, MemberState};
 use crate::engine::state::delegations::DelegationIndex;
 
 /// Copying waits while this much of the stream is unacknowledged. It fills 1 Gbit/s at a round
@@ -149,9 +148,7 @@ impl Group {
 
     fn copy_member(&self, context: &mut StandbyContext<'_>, member: MemberIndex) {
         if let Some(&index) = self.members.get(member as usize) {
-            let Delegation { ref machine, assignment, owner, terms, .. } =
-                context.delegations[index];
-            let state = &encode_value(&MemberState::new(machine, assignment, owner, &terms));
+            let state = &encode_value(&context.delegations[index].to_member_state(context.now));
             self.get_gate(context.channels).append_record(&StreamRecord::Insert { member, state });
         }
     }
@@ -250,7 +247,8 @@ impl Group {
                 gate.append_heartbeat();
                 self.phase = Phase::Synchronizing { position: gate.get_position() };
             }
-            Phase::Synchronizing { position } if acknowledged >= position => {
+            // Only this acknowledgement is certain to cover the programs of all members.
+            Phase::Synchronizing { position } if acknowledged >= position && is_ready => {
                 self.phase = Phase::Attaching;
             }
             _ => {}

@@ -23,6 +23,7 @@ use leasehold_protocol::{
 use self::groups::Groups;
 pub use self::groups::{StreamAction, StreamId};
 use self::monitor::{Isolation, LedgerPing};
+pub(super) use self::replica::ReplicaMember;
 use self::replicas::Replicas;
 use super::clients::channels::Channels;
 use super::ledger::voters::Voters;

@@ -1,21 +1,22 @@
 //! A standby's copy of one group: the machines that a stream's records build.
 
-use crate::engine::programs::ModuleKey;
+use std::rc::Rc;
+
 use leasehold_machine::{DelegationMachine, Transition};
 use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::wire::{
     MemberIndex, StreamHeartbeat, StreamRecord, decode_value, take_frame,
 };
-use leasehold_protocol::{
-    DelegationNumber, Error, LogEntry, Origin, Time, TransactionEntry, check_limit,
-};
+use leasehold_protocol::{DelegationNumber, Error, LogEntry, Time, check_limit};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::engine::programs::{Module, Modules, PendingModules};
 use crate::engine::requests::lookahead::{
     BATCH_LENGTH, prefetch_written_buffers, prefetch_written_pages,
 };
 use crate::engine::state::delegation::MemberState;
+use crate::engine::state::timer::Timer;
 
 /// Above any member's state, and any write set: a transfer of 6 bytes becomes two patches.
 const MAX_RECORD_BYTES: usize = 4 * 1024 * 1024;
@@ -23,12 +24,28 @@ const MAX_RECORD_BYTES: usize = 4 * 1024 * 1024;
 /// skips only as many as it once had members.
 const MAX_MEMBER_INDEX: usize = 1 << 21;
 
-fn get_value_bytes(state: &MemberState) -> u64 {
-    state.machine.get_records().get_value_bytes() as u64
+/// Has all that serving the delegation takes, so that a promotion waits for nothing.
+pub(in crate::engine) struct ReplicaMember {
+    pub state: MemberState,
+    /// On this executor's clock.
+    pub timer: Option<Timer>,
+    pub module: Option<Rc<Module>>,
+}
+
+impl ReplicaMember {
+    fn new(state: MemberState, modules: &mut Modules, now: Time) -> Self {
+        let timer = state.timer.map(|position| Timer::from_position(position, now));
+        let module = state.program.map(|hash| modules.acquire_module((state.owner, hash)));
+        Self { state, timer, module }
+    }
+
+    fn get_value_bytes(&self) -> u64 {
+        self.state.machine.get_records().get_value_bytes() as u64
+    }
 }
 
 pub(super) struct Replica {
-    members: Vec<Option<MemberState>>,
+    members: Vec<Option<ReplicaMember>>,
     pub member_count: usize,
     pub value_bytes: u64,
     /// The length of the records that have been applied.
@@ -37,10 +54,7 @@ pub(super) struct Replica {
     /// The start of a record whose rest has not arrived.
     partial_record: Vec<u8>,
     transition: Transition,
-    /// That of the bytes that are being applied.
-    arrival_time: Time,
-    /// The programs of the members that those bytes inserted.
-    pub new_programs: Vec<ModuleKey>,
+    pub pending_modules: PendingModules,
 }
 
 impl Replica {
@@ -53,32 +67,40 @@ impl Replica {
             heartbeat: StreamHeartbeat::default(),
             partial_record: Vec::new(),
             transition: Transition::default(),
-            arrival_time: Time::ZERO,
-            new_programs: Vec::new(),
+            pending_modules: PendingModules::default(),
         }
     }
 
-    pub fn into_members(self) -> FxHashMap<DelegationNumber, MemberState> {
-        self.members.into_iter().flatten().map(|state| (state.assignment.number, state)).collect()
+    pub fn into_members(self) -> FxHashMap<DelegationNumber, ReplicaMember> {
+        self.members.into_iter().flatten().map(|it| (it.state.assignment.number, it)).collect()
     }
 
     /// Applies the records that `bytes` completes. After an error the replica is unusable.
-    pub fn apply_bytes(&mut self, bytes: &[u8], now: Time) -> Result<(), Error> {
-        self.arrival_time = now;
+    pub fn apply_bytes(
+        &mut self,
+        bytes: &[u8],
+        modules: &mut Modules,
+        now: Time,
+    ) -> Result<(), Error> {
         if self.partial_record.is_empty() {
-            let length = self.apply_records(bytes)?;
+            let length = self.apply_records(bytes, modules, now)?;
             self.partial_record = bytes[length..].to_vec();
         } else {
             let mut buffer = std::mem::take(&mut self.partial_record);
             buffer.extend_from_slice(bytes);
-            buffer.drain(..self.apply_records(&buffer)?);
+            buffer.drain(..self.apply_records(&buffer, modules, now)?);
             self.partial_record = buffer;
         }
         Ok(())
     }
 
     /// Returns the length of the whole records. It prefetches as `Lookahead` does on a primary.
-    fn apply_records(&mut self, bytes: &[u8]) -> Result<usize, Error> {
+    fn apply_records(
+        &mut self,
+        bytes: &[u8],
+        modules: &mut Modules,
+        now: Time,
+    ) -> Result<usize, Error> {
         let mut rest = bytes;
         loop {
             let mut batch = SmallVec::<[StreamRecord<'_>; BATCH_LENGTH]>::new();
@@ -100,34 +122,34 @@ impl Replica {
                 let values =
                     next.map(|(machine, length)| prefetch_written_buffers(machine, length));
                 self.transition.prefetch_during_writes(values.unwrap_or_default());
-                self.apply_record(record)?;
+                self.apply_record(record, modules, now)?;
             }
         }
     }
 
     #[inline]
-    fn apply_record(&mut self, record: &StreamRecord<'_>) -> Result<(), Error> {
+    fn apply_record(
+        &mut self,
+        record: &StreamRecord<'_>,
+        modules: &mut Modules,
+        now: Time,
+    ) -> Result<(), Error> {
         match *record {
             StreamRecord::Entry { member, ref entry } => {
-                let Some(Some(state)) = self.members.get_mut(member as usize) else {
-                    return Err(Error::NotFound(format!("member {member} of the stream")));
-                };
-                if let LogEntry::Transaction(TransactionEntry {
-                    origin: Origin::Timer { .. },
-                    ..
-                }) = entry
-                {
-                    state.last_tick_time = Some(self.arrival_time);
-                }
-                self.value_bytes -= get_value_bytes(state);
-                let result = state.machine.replay_entry(&mut self.transition, entry);
-                self.value_bytes += get_value_bytes(state);
+                let member = find_member(&mut self.members, member)?;
+                self.value_bytes -= member.get_value_bytes();
+                let result = member.state.machine.replay_entry(&mut self.transition, entry);
+                self.value_bytes += member.get_value_bytes();
                 return result;
             }
+            StreamRecord::Timer { member, position } => {
+                find_member(&mut self.members, member)?.timer =
+                    Some(Timer::from_position(position, now));
+            }
             StreamRecord::Insert { member, state } => {
-                let state: MemberState = decode_value(state)?;
-                self.new_programs.extend(state.program.map(|hash| (state.owner, hash)));
-                self.replace_member(member, Some(state))?;
+                let new = ReplicaMember::new(decode_value(state)?, modules, now);
+                new.module.iter().for_each(|module| self.pending_modules.add_module(module));
+                self.replace_member(member, Some(new))?;
             }
             StreamRecord::Remove { member } => self.replace_member(member, None)?,
             StreamRecord::Heartbeat(heartbeat) => self.heartbeat = heartbeat,
@@ -138,29 +160,38 @@ impl Replica {
     fn replace_member(
         &mut self,
         member: MemberIndex,
-        new: Option<MemberState>,
+        new: Option<ReplicaMember>,
     ) -> Result<(), Error> {
         let member = member as usize;
         check_limit("the member index", member, MAX_MEMBER_INDEX)?;
         self.members.resize_with(self.members.len().max(member + 1), || None);
         self.member_count += usize::from(new.is_some());
-        self.value_bytes += new.as_ref().map_or(0, get_value_bytes);
+        self.value_bytes += new.as_ref().map_or(0, ReplicaMember::get_value_bytes);
         if let Some(old) = std::mem::replace(&mut self.members[member], new) {
             self.member_count -= 1;
-            self.value_bytes -= get_value_bytes(&old);
+            self.value_bytes -= old.get_value_bytes();
         }
         Ok(())
     }
 }
 
+#[inline]
+fn find_member(
+    members: &mut [Option<ReplicaMember>],
+    member: MemberIndex,
+) -> Result<&mut ReplicaMember, Error> {
+    let found = members.get_mut(member as usize).and_then(Option::as_mut);
+    found.ok_or_else(|| Error::NotFound(format!("member {member} of the stream")))
+}
+
 /// Returns the machine that a transaction's record changes, and the size of its write set.
 #[inline]
 fn find_written<'a>(
-    members: &'a [Option<MemberState>],
+    members: &'a [Option<ReplicaMember>],
     record: &StreamRecord<'_>,
 ) -> Option<(&'a DelegationMachine, usize)> {
     let StreamRecord::Entry { member, entry: LogEntry::Transaction(entry) } = record else {
         return None;
     };
-    Some((&members.get(*member as usize)?.as_ref()?.machine, entry.writes.len()))
+    Some((&members.get(*member as usize)?.as_ref()?.state.machine, entry.writes.len()))
 }

@@ -12,15 +12,17 @@ use rustc_hash::FxHashMap;
 
 use super::groups::Groups;
 use super::monitor::{Isolation, LedgerPing, PeerMonitor};
-use super::replica::Replica;
+use super::replica::{Replica, ReplicaMember};
 use super::{SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
-use crate::engine::state::delegation::MemberState;
+use crate::engine::programs::Readiness;
 
 /// Anyone can send `OpenStream`, and each one costs the ledger a query.
 const MAX_PENDING_STREAMS: usize = 256;
 /// A client repeats its report of a silent primary within this time.
 const CLIENT_REPORT_LIFETIME: Duration = Duration::from_millis(500);
+/// Bounds the time for which one owner's slow compilations leave a whole group unprotected.
+const COMPILATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// An `OpenStream` whose proof waits for the primary's key.
 struct PendingStream {
@@ -47,6 +49,8 @@ struct Receiver {
     phase: Phase,
     /// The feed has shown this executor as the standby of epoch `number`.
     is_attached: bool,
+    /// From then on, a candidate is attached without waiting for its compilations.
+    ready_at: Time,
     monitor: PeerMonitor,
     /// The bytes that the connection had received, and the replica's position, a period ago.
     previous_progress: (u64, u64),
@@ -62,11 +66,14 @@ impl Receiver {
     fn acknowledge_input(&mut self, context: &mut StandbyContext<'_>, requests_detach: bool) {
         let Some(connection) = self.connection else { return };
         self.monitor.record_input(self.replica.heartbeat.silent_periods);
-        let position = self.replica.position;
+        let readiness = self.replica.pending_modules.poll_readiness();
+        let (position, requests_detach) =
+            (self.replica.position, requests_detach || readiness == Readiness::Unavailable);
+        let is_ready = readiness == Readiness::Ready || context.now >= self.ready_at;
         send_status(
             context,
             connection,
-            StreamStatus::Acknowledged { position, requests_detach, is_ready: true },
+            StreamStatus::Acknowledged { position, requests_detach, is_ready },
         );
     }
 
@@ -176,6 +183,7 @@ impl Replicas {
             connection: Some(connection),
             phase: Phase::Acknowledging,
             is_attached: false,
+            ready_at: context.now + COMPILATION_TIMEOUT,
             monitor: PeerMonitor::default(),
             previous_progress: (0, 0),
             client_report_time: Time::ZERO,
@@ -228,9 +236,8 @@ impl Replicas {
             None => Err(Error::Invalid("the stream has not been accepted".to_owned())),
             Some((_, receiver)) if receiver.phase != Phase::Acknowledging => return,
             Some((group, receiver)) => {
-                let result = receiver.replica.apply_bytes(payload, context.now);
-                let programs = receiver.replica.new_programs.drain(..);
-                programs.for_each(|key| context.programs.modules.preload_module(key));
+                let modules = &mut context.programs.modules;
+                let result = receiver.replica.apply_bytes(payload, modules, context.now);
                 result
                     .inspect(|()| receiver.acknowledge_input(context, requests_detach))
                     .inspect_err(|error| {
@@ -362,7 +369,7 @@ impl Replicas {
         &mut self,
         context: &mut StandbyContext<'_>,
         info: GroupInfo,
-    ) -> Option<FxHashMap<DelegationNumber, MemberState>> {
+    ) -> Option<FxHashMap<DelegationNumber, ReplicaMember>> {
         let receiver = self.receivers.remove(&info.id)?;
         if let Some(connection) = receiver.connection {
             // A primary that has lost the ledger learns of its successor only from here.

@@ -131,6 +131,7 @@ impl CommittedState {
             base_sequence: self.sequence,
             transaction_count,
             last_tick: machine.get_last_tick(),
+            program_status: None,
             slots,
             checksum: truncate_checksum(records.compute_checksum()),
             ending: machine.get_ending().cloned(),

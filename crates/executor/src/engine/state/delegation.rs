@@ -2,12 +2,14 @@
 
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
-use leasehold_protocol::{Assignment, PrincipalId, ProgramHash, Terms, Time};
+use leasehold_protocol::wire::TimerPosition;
+use leasehold_protocol::{Assignment, PrincipalId, ProgramHash, ProgramStatus, Terms, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::capacity::Usage;
 use super::committed::CommittedState;
+use super::timer::{LedgerClock, Timer};
 use crate::engine::clients::connection::ChannelAddress;
 use crate::engine::clients::gate::{GateIndex, Membership};
 use crate::engine::requests::lookahead::prefetch_record_pages;
@@ -23,21 +25,7 @@ pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
     pub owner: PrincipalId,
     /// The standby compiles it ahead of a promotion.
     pub program: Option<ProgramHash>,
-    /// When the last tick arrived, from which the timer keeps its phase.
-    #[serde(skip)]
-    pub last_tick_time: Option<Time>,
-}
-
-impl<Machine> MemberState<Machine> {
-    pub fn new(
-        machine: Machine,
-        assignment: Assignment,
-        owner: PrincipalId,
-        terms: &Terms,
-    ) -> Self {
-        let program = terms.program.map(|program| program.hash);
-        Self { machine, assignment, owner, program, last_tick_time: None }
-    }
+    pub timer: Option<TimerPosition>,
 }
 
 /// The fields that every transaction uses come first, and only they are prefetched.
@@ -54,6 +42,9 @@ pub(in crate::engine) struct Delegation {
     pub assignment: Assignment,
     pub owner: PrincipalId,
     pub terms: Terms,
+    pub timer: Option<Timer>,
+    /// Why its program's ticks are not applied. Each checkpoint reports it.
+    pub program_error: Option<Box<str>>,
     /// Its size when it started here.
     pub granted_bytes: u32,
     /// It started from this executor's replica.
@@ -64,8 +55,13 @@ pub(in crate::engine) struct Delegation {
 }
 
 impl Delegation {
-    pub fn new(state: MemberState, committed: CommittedState, terms: Terms) -> Self {
-        let MemberState { machine, assignment, owner, .. } = state;
+    pub fn new(
+        machine: DelegationMachine,
+        committed: CommittedState,
+        (assignment, owner): (Assignment, PrincipalId),
+        terms: Terms,
+        timer: Option<Timer>,
+    ) -> Self {
         let value_bytes = machine.get_byte_count() as u32;
         Self {
             machine,
@@ -77,11 +73,31 @@ impl Delegation {
             assignment,
             owner,
             terms,
+            timer,
+            program_error: None,
             granted_bytes: value_bytes,
             is_promoted: false,
             serial: 0,
             former_writer_contact: Time::ZERO,
         }
+    }
+
+    pub fn to_member_state(&self, now: Time) -> MemberState<&DelegationMachine> {
+        MemberState {
+            machine: &self.machine,
+            assignment: self.assignment,
+            owner: self.owner,
+            program: self.terms.program.map(|program| program.hash),
+            timer: self.timer.map(|timer| timer.to_position(now)),
+        }
+    }
+
+    pub fn to_program_status(&self, clock: LedgerClock) -> Option<Box<ProgramStatus>> {
+        let status = ProgramStatus {
+            next_tick_ms: self.timer.and_then(|timer| timer.to_ledger_ms(clock)),
+            error: self.program_error.as_deref().map(str::to_owned),
+        };
+        (status != ProgramStatus::default()).then(|| Box::new(status))
     }
 
     pub fn get_gate(&self) -> Option<GateIndex> {

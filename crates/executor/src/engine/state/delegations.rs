@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
 use leasehold_machine::{Applied, DelegationMachine, Submission, Transition, Writer};
-use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_PROGRAM_ERROR_BYTES};
 use leasehold_protocol::{
     AdditionEntry, Budget, DelegationNumber, Ending, Error, Grant, Height, KeyAddition,
     KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, Terms, Time,
@@ -17,6 +17,7 @@ use super::capacity::{Capacity, Usage};
 use super::committed::{CommittedState, PendingState};
 use super::delegation::{Delegation, MemberState};
 use super::schedule::{Schedule, Urgency};
+use super::timer::{LedgerClock, Timer};
 use crate::engine::checkpoints::packer::count_milliwrites;
 
 /// A delegation may have been idle since its last checkpoint, so more is not assumed.
@@ -40,6 +41,7 @@ pub(in crate::engine) struct Delegations {
     end_heights: BTreeSet<(Height, DelegationIndex)>,
     pub schedule: Schedule,
     pub capacity: Capacity,
+    pub clock: LedgerClock,
     /// Those of the keys that each owner may credit.
     pub write_prefixes: FxHashMap<PrincipalId, Vec<String>>,
     /// Replaced by the chain's before the first registration.
@@ -55,6 +57,7 @@ impl Delegations {
             end_heights: BTreeSet::new(),
             schedule: Schedule::default(),
             capacity: Capacity::new(capacity_bytes),
+            clock: LedgerClock::default(),
             write_prefixes: FxHashMap::default(),
             budget: Budget::default(),
         }
@@ -99,22 +102,19 @@ impl Delegations {
         self.get(index).is_some_and(|delegation| delegation.serial == serial).then_some(index)
     }
 
-    pub fn insert_grant(&mut self, grant: Grant, terms: Terms) -> DelegationIndex {
-        let (machine, assignment, owner) =
-            (DelegationMachine::new(&grant), grant.assignment, grant.owner);
+    pub fn insert_grant(&mut self, grant: Grant, terms: Terms, now: Time) -> DelegationIndex {
+        let (machine, identity) = (DelegationMachine::new(&grant), (grant.assignment, grant.owner));
+        let period = terms.program.and_then(|program| program.get_tick_period());
+        let timer = period.map(|period| Timer::from_grant(period, &grant, self.clock, now));
         let committed = CommittedState::new(grant, &machine);
-        self.insert(Delegation::new(
-            MemberState::new(machine, assignment, owner, &terms),
-            committed,
-            terms,
-        ))
+        self.insert(Delegation::new(machine, committed, identity, terms, timer))
     }
 
     /// Serves a standby's replica, in which the block at `height` promoted `lease`. It has no
     /// checkpoints until `install_base`.
     pub fn insert_promoted(
         &mut self,
-        mut state: MemberState,
+        (mut state, timer): (MemberState, Option<Timer>),
         member: &PromotedMember,
         (lease, height): (LeaseId, Height),
         now: Time,
@@ -128,7 +128,13 @@ impl Delegations {
         let index = self.insert(Delegation {
             former_writer_contact: now,
             is_promoted: true,
-            ..Delegation::new(state, committed, terms)
+            ..Delegation::new(
+                state.machine,
+                committed,
+                (state.assignment, state.owner),
+                terms,
+                timer,
+            )
         });
         self.capacity.promoted_bytes += u64::from(self.table[index].granted_bytes);
         self.schedule.set_awaiting_base(index, true);
@@ -239,6 +245,14 @@ impl Delegations {
     pub fn end_delegation(&mut self, index: DelegationIndex, ending: Ending, urgency: Urgency) {
         self.table[index].machine.stop_applying(ending);
         self.schedule.raise_urgency(index, urgency);
+    }
+
+    /// Has the next checkpoint report `message`, also if no transaction precedes it.
+    pub fn set_program_error(&mut self, index: DelegationIndex, message: &str, now: Time) {
+        let message = &message[..message.floor_char_boundary(MAX_PROGRAM_ERROR_BYTES)];
+        if self.table[index].program_error.replace(message.into()).as_deref() != Some(message) {
+            self.schedule.mark_changed(index, 0, now);
+        }
     }
 
     pub fn end_overdue_delegations(&mut self, height: Height) {

@@ -5,3 +5,4 @@ pub(super) mod committed;
 pub(super) mod delegation;
 pub(super) mod delegations;
 pub(super) mod schedule;
+pub(super) mod timer;

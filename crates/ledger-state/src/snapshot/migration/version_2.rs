@@ -266,6 +266,7 @@ impl Delegation {
             revoke_height: self.revoke_height,
             sequence: self.sequence,
             last_tick: self.last_tick,
+            program_status: None,
             committed_height: self.committed_height,
             slots: self.slots,
             end: self.end,
@@ -314,6 +315,7 @@ impl From<DelegationInfo> for protocol::DelegationInfo {
             group: old.group.map(Into::into),
             standby: old.standby,
             is_reserved: old.is_reserved,
+            program_error: None,
         }
     }
 }
