@@ -2,6 +2,7 @@
 //! Valkey, and for a bare TCP server. `scripts/compare-capacity` builds and runs it.
 
 mod bare;
+mod exhausting_programs;
 mod isolation;
 mod load;
 mod operations;

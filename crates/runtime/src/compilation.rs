@@ -11,8 +11,8 @@ use crate::imports::{HostState, create_linker};
 
 /// The native stack that a call may use.
 pub(crate) const MAX_STACK_BYTES: usize = 256 * 1024;
-/// The functions that the message of a trap names.
-const MAX_BACKTRACE_FRAMES: usize = 4;
+/// Enough to get past the standard library's frames.
+const MAX_BACKTRACE_FRAMES: usize = 20;
 
 /// Why a module did not become a [`Program`](crate::Program).
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,13 +55,18 @@ impl MemoryProtection {
         config.consume_fuel(true).max_wasm_stack(MAX_STACK_BYTES);
         config.wasm_backtrace_max_frames(NonZeroUsize::new(MAX_BACKTRACE_FRAMES));
         config.wasm_backtrace_details(WasmBacktraceDetails::Disable);
-        // An iteration of an empty loop takes as long as several other instructions.
+        // These take as long as several other instructions.
         config.operator_cost(OperatorCost {
             Br: 4,
             BrIf: 2,
             BrTable: 8,
             CallIndirect: 8,
             Nop: NOP_FUEL,
+            F32Sqrt: 4,
+            F64Sqrt: 4,
+            F32Div: 4,
+            F64Div: 4,
+
             ..OperatorCost::new()
         });
         // A memory is initialized once, so an image would only hold a file descriptor.

@@ -1,12 +1,18 @@
 //! Explains a trap to the program's developer: its cause, its location and its remedy.
 
+use std::io::Write;
+
 use leasehold_module::{MAX_GUEST_PAGES, PAGE_BYTES};
 use leasehold_protocol::Error;
 use wasmtime::{Trap, WasmBacktrace};
 
 use crate::compilation::MAX_STACK_BYTES;
 
-const MAX_NAME_CHARS: usize = 100;
+const MAX_SYMBOL_BYTES: usize = 1024;
+const MAX_NAME_BYTES: usize = 100;
+const MAX_NAMED_FUNCTIONS: usize = 4;
+/// Rust's own functions tell a developer nothing about the location.
+const LIBRARY_PREFIXES: [&str; 5] = ["std::", "core::", "alloc::", "dlmalloc::", "__rust"];
 
 /// What is known about a call besides its error.
 pub(crate) struct TrapContext {
@@ -26,7 +32,7 @@ pub(crate) fn describe_trap(error: &wasmtime::Error, context: TrapContext) -> Er
         }
         (_, Some(Trap::OutOfFuel)) => (
             format!("the call used more than {} units of fuel", context.fuel_limit),
-            "End the loop, spread the work over several ticks, or build with --release",
+            "End the loop, spread the work over several ticks, or build with --release. An inlined function appears as its caller",
         ),
         (_, Some(Trap::StackOverflow)) => (
             format!("call stack exhausted at {} KiB", MAX_STACK_BYTES / 1024),
@@ -34,9 +40,7 @@ pub(crate) fn describe_trap(error: &wasmtime::Error, context: TrapContext) -> Er
         ),
         _ if context.has_failed_growth => (
             format!(
-                "out of memory ({}), since it could not grow beyond {memory_mebibytes} MiB or its \
-                 declared maximum",
-                error.root_cause()
+                "out of memory: it could not grow beyond {memory_mebibytes} MiB or its declared maximum"
             ),
             "Allocate less in one call: the stack and static data count too",
         ),
@@ -64,14 +68,28 @@ pub(crate) fn describe_trap(error: &wasmtime::Error, context: TrapContext) -> Er
 fn describe_location(error: &wasmtime::Error, function_count: u32) -> (String, bool) {
     let frames = error.downcast_ref::<WasmBacktrace>().map_or(&[][..], WasmBacktrace::frames);
     let (mut location, mut has_names) = (String::new(), true);
-    for frame in frames.iter().filter(|frame| frame.func_index() < function_count) {
+    let names = frames.iter().filter(|frame| frame.func_index() < function_count).map(|frame| {
         has_names &= frame.func_name().is_some();
-        let name = match frame.func_name() {
-            Some(name) => format!("{:#}", rustc_demangle::demangle(name)),
+        match frame.func_name() {
+            Some(name) => demangle_name(name),
             None => format!("function {}", frame.func_index()),
-        };
+        }
+    });
+    let is_library =
+        |name: &str| LIBRARY_PREFIXES.iter().any(|it| name.trim_start_matches('<').starts_with(it));
+    for name in names.filter(|name| !is_library(name)).take(MAX_NAMED_FUNCTIONS) {
         location += if location.is_empty() { ", in " } else { ", called by " };
-        location.extend(name.chars().filter(|it| !it.is_control()).take(MAX_NAME_CHARS));
+        location += &name;
     }
     (location, has_names)
+}
+
+/// A short symbol can expand to a megabyte, so this stops at a fixed length.
+fn demangle_name(symbol: &str) -> String {
+    let mut buffer = std::io::Cursor::new([0; MAX_NAME_BYTES]);
+    let symbol = &symbol[..symbol.floor_char_boundary(MAX_SYMBOL_BYTES)];
+    // An error means that the buffer is full.
+    _ = write!(buffer, "{:#}", rustc_demangle::demangle(symbol));
+    let name = &buffer.get_ref()[..buffer.position() as usize];
+    String::from_utf8_lossy(name).replace(char::is_control, " ")
 }

@@ -11,12 +11,15 @@ mod compilation;
 mod disks;
 mod elections;
 mod executor_faults;
+#[path = "../../../capacity/src/exhausting_programs.rs"]
+mod exhausting_programs;
 mod history;
 mod http_api;
 mod key_encoding;
 mod keys;
 mod models;
 mod overload;
+mod program_isolation;
 mod programs;
 mod quotas;
 mod slow_links;

@@ -127,11 +127,13 @@ fn charges_fuel_for_the_values_that_a_branch_or_a_call_moves() {
 fn names_the_cause_the_location_and_the_remedy_of_a_trap() {
     let declarations = "(func $_ZN4game4spin17h0123456789abcdefE (loop $again (br $again)))
         (func $step (call $_ZN4game4spin17h0123456789abcdefE))
-        (func $allocate (if (i32.lt_s (memory.grow (i32.const 128)) (i32.const 0)) (then unreachable)))";
+        (func $_ZN3std5abort17h0123456789abcdefE unreachable)
+        (func $allocate (if (i32.lt_s (memory.grow (i32.const 128)) (i32.const 0))
+          (then (call $_ZN3std5abort17h0123456789abcdefE))))";
     for (body, expected) in [
         (
             "(call $step)",
-            "units of fuel, in game::spin, called by step, called by function 3. End the loop",
+            "units of fuel, in game::spin, called by step, called by function 4. End the loop",
         ),
         ("(call $allocate)", "could not grow beyond 7 MiB or its declared maximum, in allocate"),
     ] {
@@ -140,7 +142,7 @@ fn names_the_cause_the_location_and_the_remedy_of_a_trap() {
         assert_error(game.send_input(&mut program, &[1]), expected);
         assert_error(
             game.send_input(&mut program, &[0]),
-            "`unreachable` instruction, in function 3. To",
+            "`unreachable` instruction, in function 4. To",
         );
     }
 }
