@@ -46,11 +46,13 @@ public sealed class Delegation : IDisposable
         ApplyAsync(Transaction.Call(input), cancellation);
 
     /// <summary>Locks more keys in one ledger transaction, and completes once the executor has them.</summary>
+    /// <remarks>Equal requests that change a balance run once, so a second join with the same fee needs a new <c>requestId</c>.</remarks>
     public Task AddKeysAsync(
         IEnumerable<string> keys, Transaction? transaction = null, IEnumerable<Payment>? fees = null, IEnumerable<Payment>? refunds = null,
-        CancellationToken cancellation = default) =>
+        CancellationToken cancellation = default, string? requestId = null) =>
         driver.CallAsync<object?>(Id, "add_keys", new()
         {
+            ["request_id"] = requestId,
             ["keys"] = keys,
             ["transaction"] = transaction,
             ["fees"] = fees?.Select(fee => fee.ToFields()),

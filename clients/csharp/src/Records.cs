@@ -75,12 +75,14 @@ public sealed class Records : RecordTable
 {
     private readonly Fields?[] locks;
     private readonly ulong[] heldCredits;
+    private readonly Fields?[] creditHolds;
 
     internal Records(Fields fields) : base(fields)
     {
         Height = fields.Get<ulong>("height");
         locks = fields.GetList<Fields?>("delegations");
         heldCredits = fields.GetList<ulong>("held_credits");
+        creditHolds = fields.GetList<Fields?>("credit_holds");
     }
 
     public ulong Height { get; }
@@ -88,9 +90,20 @@ public sealed class Records : RecordTable
     /// <summary>Returns the number of the active delegation that locks the key.</summary>
     public ulong? GetDelegation(string key) => locks[GetIndex(key)]?.Get<ulong>("number");
 
-    /// <summary>Returns the sum of the credits that the ledger holds for the key until it is free.</summary>
+    /// <summary>Returns the sum of the credits that the ledger holds for the key.</summary>
     public ulong GetHeldCredit(string key) => heldCredits[GetIndex(key)];
+
+    /// <summary>Returns why the ledger holds a credit for the key, if it holds one.</summary>
+    public CreditHold? GetCreditHold(string key) => creditHolds[GetIndex(key)] is { } hold
+        ? new(hold.Get<string>("reason"), hold.Get<ulong?>("delegation"), hold.Get<ulong?>("until_height"))
+        : null;
 }
+
+/// <summary>Why the ledger holds a record's credit.</summary>
+/// <param name="Reason">locked, resumable, joining, too_short, overflow or queued.</param>
+/// <param name="Delegation">The delegation that the credit waits for, with the first three reasons.</param>
+/// <param name="UntilHeight">The height at which it times out (locked) or is abandoned (resumable).</param>
+public sealed record CreditHold(string Reason, ulong? Delegation, ulong? UntilHeight);
 
 /// <summary>All records of a delegation at one sequence.</summary>
 public sealed class State : RecordTable

@@ -1,7 +1,7 @@
 /** The application's view of a delegation. */
 
 import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
-import type { LockOptions, TokenOptions } from "./options.js";
+import type { AddKeysOptions, TokenOptions } from "./options.js";
 import { State, type StateFields } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
 import type { Applied, Assignment, Committed } from "./types.js";
@@ -63,7 +63,7 @@ export class Delegation {
   }
 
   /** Locks more keys in one ledger transaction, and resolves once the executor has them. */
-  async addKeys(keys: readonly string[], options: LockOptions = {}): Promise<void> {
+  async addKeys(keys: readonly string[], options: AddKeysOptions = {}): Promise<void> {
     await this.#call("add_keys", {
       ...options,
       keys,

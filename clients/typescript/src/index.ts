@@ -11,6 +11,6 @@ export {
 } from "./errors.js";
 export type { ConnectionState, HandleEvent } from "./handle.js";
 export type * from "./options.js";
-export type { Records, State } from "./records.js";
+export type { CreditHold, Records, State } from "./records.js";
 export { Transaction, type Value } from "./transaction.js";
 export type * from "./types.js";

@@ -47,6 +47,14 @@ export interface LockOptions {
   refunds?: readonly Payment[];
 }
 
+export interface AddKeysOptions extends LockOptions {
+  /**
+   * The match runs the request with this ID once. By default, equal requests that change a balance
+   * are one request, so a second join with the same fee needs a new ID.
+   */
+  requestId?: string;
+}
+
 export interface DelegateOptions extends HandleOptions, LockOptions {
   keys?: readonly string[];
   /** Locks every key under these, so that transactions can create and delete such records. */

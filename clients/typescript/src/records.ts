@@ -9,10 +9,20 @@ interface TableFields {
   versions: readonly (string | null)[];
 }
 
+/** Why the ledger holds a record's credit. */
+export interface CreditHold {
+  reason: "locked" | "resumable" | "joining" | "too_short" | "overflow" | "queued";
+  /** The delegation that the credit waits for, with the first three reasons. */
+  delegation: number | null;
+  /** The height at which it times out (`locked`) or is abandoned (`resumable`). */
+  untilHeight: number | null;
+}
+
 export interface RecordsFields extends TableFields {
   height: number;
   delegations: readonly ({ number: number; sequence: number } | null)[];
   heldCredits: readonly bigint[];
+  creditHolds: readonly (CreditHold | null)[];
 }
 
 export interface StateFields extends TableFields {
@@ -79,17 +89,24 @@ export class Records extends RecordTable {
   readonly height: number;
   readonly #delegations: RecordsFields["delegations"];
   readonly #heldCredits: readonly bigint[];
+  readonly #creditHolds: RecordsFields["creditHolds"];
 
   constructor(fields: RecordsFields) {
     super(fields);
     this.height = fields.height;
     this.#delegations = fields.delegations;
     this.#heldCredits = fields.heldCredits;
+    this.#creditHolds = fields.creditHolds;
   }
 
-  /** Returns the sum of the credits that the ledger holds for `key` until it is free. */
+  /** Returns the sum of the credits that the ledger holds for `key`. */
   getHeldCredit(key: string): bigint {
     return this.#heldCredits[this.getIndex(key)] ?? 0n;
+  }
+
+  /** Returns why the ledger holds a credit for `key`, if it holds one. */
+  getCreditHold(key: string): CreditHold | null {
+    return this.#creditHolds[this.getIndex(key)] ?? null;
   }
 
   /** Returns the active delegation that locks `key`, and the sequence of its last checkpoint. */

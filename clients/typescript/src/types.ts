@@ -34,6 +34,8 @@ export type Refusal = Variants<{
   program_rejected: string;
   program_trapped: string;
   name_used: { name: string; reason: string };
+  join_refunded: { delegation: number };
+  already_added: { delegation: number; key: string };
 }>;
 
 export type OperationFailure = Variants<{

@@ -18,11 +18,21 @@ pub struct Record {
     pub delegation: Option<u64>,
     /// That delegation's committed sequence.
     pub sequence: Option<u64>,
-    /// The sum of the credits that will be added to the record once it is free, in decimal.
-    /// Omitted if none is held.
+    /// The sum of the credits that have yet to be added to the record, in decimal. It and the other
+    /// `held_` fields are omitted if none is held.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(example = "250")]
     pub held_credit: Option<String>,
+    /// `locked`, `resumable`, `joining`, `too_short`, `overflow` or `queued`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(example = "resumable")]
+    pub held_reason: Option<String>,
+    /// The delegation that the credit waits for, with the first three reasons.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_by: Option<u64>,
+    /// The height at which that delegation times out (`locked`) or is abandoned (`resumable`).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_until_height: Option<u64>,
 }
 
 /// Records at one height, in the order of the request.
@@ -74,6 +84,11 @@ impl Record {
             delegation: metadata.delegation.map(|(number, _)| number.0),
             sequence: metadata.delegation.map(|(_, sequence)| sequence.0),
             held_credit: (metadata.held_credit > 0).then(|| metadata.held_credit.to_string()),
+            held_reason: metadata.hold_reason.map(|reason| reason.get_name().to_owned()),
+            held_by: metadata.hold_reason.and_then(|reason| Some(reason.get_delegation()?.0)),
+            held_until_height: metadata
+                .hold_reason
+                .and_then(|reason| Some(reason.get_deadline()?.0)),
         }
     }
 }

@@ -26,8 +26,10 @@ pub struct Record<'a> {
     pub version: Option<Version>,
     /// The active delegation that locks the key, and the sequence of its last checkpoint.
     pub delegation: Option<(DelegationNumber, Sequence)>,
-    /// The sum of the credits that will be added to the record once it is free.
+    /// The sum of the credits that have yet to be added to the record.
     pub held_credit: u64,
+    /// Present if `held_credit` is not 0.
+    pub hold_reason: Option<protocol::CreditHold>,
 }
 
 impl Records {
@@ -39,6 +41,7 @@ impl Records {
             version: metadata.version,
             delegation: metadata.delegation,
             held_credit: metadata.held_credit,
+            hold_reason: metadata.hold_reason,
         })
     }
 

@@ -199,6 +199,10 @@ impl Transaction {
         Ok((KeyList::new(unlocked.keys())?, self.resolve_keys(&all_keys)?))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.indexes.is_empty()
+    }
+
     /// Returns the index by which an operation for [`push`](Self::push) names `key`. An index beyond
     /// `RecordIndex` is never used: no `KeyList` has that many keys.
     pub fn intern_key(&mut self, key: &str) -> RecordIndex {

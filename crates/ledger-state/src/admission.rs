@@ -84,7 +84,11 @@ impl State {
                 self.check_duration(request.duration_blocks)?;
                 check_delegate(request)
             }
-            Body::AddKeys(request) => check_keys(&request.keys),
+            Body::AddKeys(request) => {
+                let id_bytes = request.request_id.len();
+                check_limit("the size in bytes of the request_id", id_bytes, MAX_NAME_BYTES)?;
+                check_keys(&request.keys)
+            }
             Body::Extend(extensions) => {
                 let end_height = extensions.iter().map(|&(_, height)| height).max();
                 self.check_duration(

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionNotice, Affinity, Assignment, CommittedState, Continuation, DelegationInfo,
-    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, ProgramStatus, Sequence,
-    SlotState, Terms, count_grant_bytes,
+    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, Outcome, ProgramStatus,
+    Sequence, SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +122,14 @@ impl Delegation {
     /// Whether no transaction but its own may change or lock its records.
     pub fn is_locking(&self) -> bool {
         self.is_active() || self.reserved_until.is_some()
+    }
+
+    /// Only the last delegation of a name has one.
+    pub fn get_outcome(&self) -> Option<&Outcome> {
+        match &self.end.as_ref()?.continuation {
+            Continuation::Terminal(outcome) => Some(outcome),
+            _ => None,
+        }
     }
 
     pub fn is_resumable(&self) -> bool {

@@ -199,8 +199,7 @@ impl BlockEffects {
     pub fn to_feed_block(&self, lease: LeaseId) -> FeedBlock {
         let mut events = self.log.lease_events.get(&lease).cloned().unwrap_or_default();
         if !events.is_empty() {
-            let allowances = self.state.list_allowances(lease);
-            events.extend((!allowances.is_empty()).then_some(LeaseEvent::Allowances(allowances)));
+            events.extend(self.state.compute_allowances(lease).map(LeaseEvent::Allowances));
         }
         let intake = self.intake.get_or_init(|| Intake::new(&self.state));
         let move_bytes = intake.count_move_bytes(&self.state, lease);
@@ -218,7 +217,7 @@ impl BlockEffects {
         let infos = numbers.into_iter().filter_map(|number| self.state.find_info(number, false));
         WatchBlock {
             height: self.get_height(),
-            records: collect_records(&self.state.read_views(keys.iter().copied())),
+            records: collect_records(&self.state, &self.state.read_views(keys.iter().copied())),
             keys: keys.into_iter().map(str::to_owned).collect(),
             delegations: infos.collect(),
         }

@@ -4,7 +4,7 @@
 //! while their sum is below it.
 
 use leasehold_protocol::limits::INITIAL_INTAKE_BYTES;
-use leasehold_protocol::{DelegationNumber, Grant, KeyAddition, LeaseId};
+use leasehold_protocol::{AdditionGrant, DelegationNumber, Grant, LeaseId};
 
 use crate::delegation::Delegation;
 use crate::{Lease, State};
@@ -71,7 +71,7 @@ impl State {
     /// Returns `None` unless the delegation is active on `lease`.
     pub fn find_grant(&self, lease: LeaseId, number: DelegationNumber) -> Option<Grant> {
         let row = self.find_leased_row(lease, number)?;
-        let refunds = self.list_refunds(row.lineage.owner, row.assignment.origin);
+        let refunds = self.list_refunds(row.into());
         // An addition has its own, so that it does not change this encoding.
         let sources = refunds.into_iter().map(|refund| refund.source);
         Some(
@@ -85,10 +85,15 @@ impl State {
         lease: LeaseId,
         number: DelegationNumber,
         addition: u32,
-    ) -> Option<&KeyAddition> {
-        let lineage = &self.find_leased_row(lease, number)?.lineage;
-        let index = addition.checked_sub(lineage.table.get_addition_count() + 1)?;
-        Some(lineage.additions.get(index as usize)?)
+    ) -> Option<AdditionGrant> {
+        let row = self.find_leased_row(lease, number)?;
+        let index = addition.checked_sub(row.lineage.table.get_addition_count() + 1)?;
+        let pending = self.list_pending_payments(row.into()).into_iter();
+        let deposits = pending.filter(|it| it.addition == addition).flat_map(|it| it.deposits);
+        Some(AdditionGrant {
+            addition: row.lineage.additions.get(index as usize)?.clone(),
+            deposits: deposits.map(|deposit| (deposit.target, deposit.amount)).collect(),
+        })
     }
 
     fn find_leased_row(&self, lease: LeaseId, number: DelegationNumber) -> Option<&Delegation> {

@@ -4,6 +4,7 @@
 //! derives the next state through a [`PendingBlock`], and a follower with [`State::apply_block`].
 
 mod admission;
+mod allowances;
 mod contents;
 mod delegation;
 mod effects;
@@ -15,6 +16,7 @@ mod intake;
 mod lineage;
 mod parallel;
 mod payload;
+mod payments;
 mod prefixes;
 mod query;
 mod records;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{KeyAddition, KeyList, KeyTable, Principal, PrincipalId};
+use leasehold_protocol::{KeyAddition, KeyTable, Principal, PrincipalId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Digest, compute_digest};
@@ -43,19 +43,6 @@ impl Default for Lineage {
 impl Serialize for Lineage {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (self.owner, &self.name, &self.table, &self.additions).serialize(serializer)
-    }
-}
-
-/// Recognizes a repeated `Delegate`. Without prefixes, it is the digest of format version 1.
-pub fn compute_request_digest(
-    owner: PrincipalId,
-    name: &str,
-    keys: &KeyList,
-    prefixes: &KeyList,
-) -> Digest {
-    match prefixes.is_empty() {
-        true => compute_digest(&(owner, name, keys)),
-        false => compute_digest(&(owner, name, keys, prefixes)),
     }
 }
 

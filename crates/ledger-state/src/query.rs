@@ -7,7 +7,6 @@ use leasehold_protocol::{
 };
 
 use crate::State;
-use crate::delegation::Delegation;
 use crate::records::{RecordReader, collect_records};
 use crate::state::encode_owner;
 use crate::store::{ByteMap, encode_tuple};
@@ -22,7 +21,9 @@ const MAX_ANSWER_KEYS: usize = 64 * MAX_BATCH_DELEGATIONS;
 impl State {
     pub fn answer_query(&self, query: &Query) -> Result<Answer, Error> {
         Ok(match query {
-            Query::Records(keys) => Answer::Records(collect_records(&self.read_views(keys.iter()))),
+            Query::Records(keys) => {
+                Answer::Records(collect_records(self, &self.read_views(keys.iter())))
+            }
             Query::ListRecords { prefix, after, limit } => {
                 self.list_records(prefix, after.as_deref(), clamp_limit(*limit, MAX_RECORDS)?)?
             }
@@ -41,8 +42,12 @@ impl State {
                 self.list_delegations(*owner, *after, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)
             }
             Query::Checkpoint(number) => Answer::Checkpoint(
-                self.find_delegation(*number).map(Delegation::to_committed_state),
+                self.find_delegation(*number)
+                    .map(|row| self.add_deposits(row, row.to_committed_state())),
             ),
+            &Query::Addition { delegation, addition } => {
+                Answer::Addition(self.get_addition_status(delegation, addition)?)
+            }
             Query::Outcomes { owner, after_cursor, limit } => {
                 self.list_outcomes(*owner, *after_cursor, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)?
             }
@@ -81,37 +86,36 @@ impl State {
         limit: usize,
     ) -> Result<Answer, Error> {
         let mut reader = RecordReader::new(self);
-        let [mut entries, mut credits] = [&self.maps.records, &self.maps.held_credits].map(|map| {
-            map.iterate_from(after.unwrap_or_default().max(prefix).as_bytes())
-                .skip_while(move |&(key, _)| Some(key) == after.map(str::as_bytes))
-                .take_while(|(key, _)| key.starts_with(prefix.as_bytes()))
-                .peekable()
-        });
+        let start = after.unwrap_or_default().max(prefix);
+        let mut entries = (self.maps.records.iterate_from(start.as_bytes()))
+            .map(|(key, entry)| (str::from_utf8(key).expect("a key is text"), entry))
+            .peekable();
+        let mut held_keys = self.iterate_held_keys(start).peekable();
         // An absent key under an owned prefix can have a held credit, and no entry.
         let read_next = || {
             let entry_key = entries.peek().map(|&(key, _)| key);
-            match credits.next_if(|&(key, _)| entry_key.is_none_or(|entry_key| key <= entry_key)) {
-                Some((key, _)) if Some(key) != entry_key => {
-                    Some((key, reader.read_record(str::from_utf8(key).expect("a key is text"))))
-                }
-                _ => entries.next().map(|(key, entry)| (key, reader.read_entry(key, entry))),
+            match held_keys.next_if(|&key| entry_key.is_none_or(|entry_key| key <= entry_key)) {
+                Some(key) if Some(key) != entry_key => Some((key, reader.read_record(key))),
+                _ => entries.next().map(|(key, it)| (key, reader.read_entry(key.as_bytes(), it))),
             }
         };
         let mut present = std::iter::from_fn(read_next)
-            .filter(|(_, view)| view.value.is_some() || view.held_credit > 0);
+            .skip_while(|&(key, _)| Some(key) == after)
+            .take_while(|(key, _)| key.starts_with(prefix))
+            .filter(|(_, view)| view.value.is_some() || view.get_held_amount() > 0);
         let (mut keys, mut views, mut value_bytes) = (Vec::new(), Vec::new(), 0);
         while keys.len() < limit
             && value_bytes < MAX_LISTING_BYTES
             && let Some((key, view)) = present.next()
         {
-            keys.push(String::from_utf8_lossy(key));
+            keys.push(key);
             value_bytes += view.value.map_or(0, <[u8]>::len);
             views.push(view);
         }
         let has_more = present.next().is_some();
         Ok(Answer::Listing {
             keys: KeyList::new(keys)?,
-            records: collect_records(&views),
+            records: collect_records(self, &views),
             has_more,
         })
     }

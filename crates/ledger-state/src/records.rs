@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::state::HeldCredit;
-use crate::store::{ByteMap, Cursor};
+use crate::payments::HeldAmounts;
+use crate::store::Cursor;
 use crate::usage::Charge;
 
 /// A value that no principal is charged for: an imported one, or one from a block of version 2.
@@ -102,7 +102,15 @@ pub struct RecordView<'a> {
     pub index: RecordIndex,
     /// The principal that is charged for the record.
     pub payer: Option<PrincipalId>,
+    /// Both are on their way to the record: see [`crate::payments`].
     pub held_credit: u64,
+    pub pending_deposit: u64,
+}
+
+impl RecordView<'_> {
+    pub fn get_held_amount(&self) -> u64 {
+        self.held_credit.saturating_add(self.pending_deposit)
+    }
 }
 
 /// An absent record that the delegation holds.
@@ -117,31 +125,25 @@ impl<'a> From<&'a Delegation> for RecordView<'a> {
 pub struct RecordReader<'a> {
     state: &'a State,
     cursor: Cursor<'a>,
-    /// `None` while no credit is held.
-    credit_cursor: Option<Cursor<'a>>,
+    held_amounts: HeldAmounts<'a>,
     previous: Option<(&'a Delegation, RecordIndex)>,
 }
 
 impl<'a> RecordReader<'a> {
     pub fn new(state: &'a State) -> Self {
-        let credits = &state.maps.held_credits;
-        let credit_cursor = (credits.len() > 0).then(|| credits.create_cursor());
-        Self { state, cursor: state.maps.records.create_cursor(), credit_cursor, previous: None }
+        let (cursor, held_amounts) = (state.maps.records.create_cursor(), HeldAmounts::new(state));
+        Self { state, cursor, held_amounts, previous: None }
     }
 
     pub fn read_record(&mut self, key: &str) -> RecordView<'a> {
-        RecordView { held_credit: self.read_held_credit(key.as_bytes()), ..self.read_value(key) }
+        let (held_credit, pending_deposit) = self.held_amounts.read_amounts(key.as_bytes());
+        RecordView { held_credit, pending_deposit, ..self.read_value(key) }
     }
 
     /// `entry` is that of `key` in the record map.
     pub fn read_entry(&mut self, key: &[u8], entry: &'a [u8]) -> RecordView<'a> {
-        RecordView { held_credit: self.read_held_credit(key), ..self.resolve_entry(key, entry) }
-    }
-
-    fn read_held_credit(&mut self, key: &[u8]) -> u64 {
-        let entry = self.credit_cursor.as_mut().and_then(|cursor| cursor.get_value(key));
-        let amount = entry.map_or(0, |entry| ByteMap::decode_stored::<HeldCredit>(entry).amount);
-        amount.try_into().unwrap_or(u64::MAX)
+        let (held_credit, pending_deposit) = self.held_amounts.read_amounts(key);
+        RecordView { held_credit, pending_deposit, ..self.resolve_entry(key, entry) }
     }
 
     fn read_value(&mut self, key: &str) -> RecordView<'a> {
@@ -267,14 +269,15 @@ pub fn collect_values(views: &[RecordView<'_>]) -> RecordSet {
     RecordSet::copy_values(views.iter().map(|view| view.value))
 }
 
-pub fn collect_records(views: &[RecordView<'_>]) -> Records {
+pub fn collect_records(state: &State, views: &[RecordView<'_>]) -> Records {
     let metadata = views.iter().map(|view| RecordMetadata {
         version: view.value.map(|_| unpack_version(&view.version)),
         delegation: view
             .holder
             .filter(|holder| holder.is_locking())
             .map(|holder| (holder.get_number(), holder.sequence)),
-        held_credit: view.held_credit,
+        held_credit: view.get_held_amount(),
+        hold_reason: (view.get_held_amount() > 0).then(|| state.find_hold_reason(view)),
     });
     Records { values: collect_values(views), metadata: metadata.collect() }
 }

@@ -160,11 +160,11 @@ define_maps! {
     retired_names,
     /// `(generation)` to the height and the outcome cursor of its backup: see `generation`.
     restores,
-    /// Key to [`HeldCredit`]: see `execute::credits`.
+    /// Key to `HeldCredit`: see [`crate::payments`].
     held_credits,
     /// The set of `(origin)` followed by a key of that name's delegations that has a held credit.
     waiting_credits,
-    /// `encode_owner` followed by `(origin)` to the list of [`Refund`], until the name's outcome.
+    /// `encode_owner` followed by `(origin)` to the list of refunds, until they run.
     refunds,
     /// `(group)` to `GroupInfo`.
     groups,
@@ -178,6 +178,12 @@ define_maps! {
     programs,
     /// The set of `(owner, truncated program hash, number)` of active and resumable delegations.
     program_users,
+    /// The same key as in `refunds`, to the list of `PendingPayments`.
+    pending_payments,
+    /// Key to the sum of its pending deposits, as a `HeldCredit`.
+    deposit_totals,
+    /// See `payments::additions`.
+    addition_history,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -187,21 +193,6 @@ pub(crate) struct NameEntry {
     pub lineage_digest: Digest,
     /// The request wrote records. It is assumed of every request in a block of version 2.
     pub has_writes: bool,
-}
-
-/// The sum of the credits that have yet to land on one record.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HeldCredit {
-    /// The principal that is charged for the entry, and for the record if the credit creates it.
-    pub payer: PrincipalId,
-    pub amount: u128,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Refund {
-    pub source: String,
-    pub target: String,
-    pub amount: u64,
 }
 
 pub(crate) fn encode_owner(owner: PrincipalId) -> [u8; 4] {

@@ -5,15 +5,16 @@
 
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
-    DelegationInfo, DelegationNumber, LeaseId, OutcomeEntry, PrincipalId, Quota, QuotaReport,
-    Usage, UsageKind,
+    DelegationInfo, DelegationNumber, OutcomeEntry, PrincipalId, Quota, QuotaReport, Usage,
+    UsageKind,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::delegation::Delegation;
+use crate::payments::HeldCredit;
 use crate::records::measure_entry;
-use crate::state::{HeldCredit, Maps, StoredReceipt};
+use crate::state::{Maps, StoredReceipt};
 use crate::store::{ByteMap, SharedRow, encode_tuple};
 
 /// What a retained entry costs beyond its key and value: its cleanup task, its index entry, and
@@ -21,10 +22,6 @@ use crate::store::{ByteMap, SharedRow, encode_tuple};
 const RETAINED_ENTRY_BYTES: u64 = 96;
 /// The same for an entry that has no task and no index.
 const SET_ENTRY_BYTES: u64 = 16;
-/// Uncommitted growth is not charged yet, so the allowances of one quota are what can exceed it.
-/// Their sum is limited to this fraction of it, or to `MIN_ALLOWANCE_POOL_BYTES`.
-const ALLOWANCE_POOL_DIVISOR: u64 = 8;
-const MIN_ALLOWANCE_POOL_BYTES: u64 = 64 << 20;
 
 /// The principal that is charged, if any, and the bytes.
 pub(crate) type Charge = (Option<PrincipalId>, u64);
@@ -54,7 +51,12 @@ impl ChargedMap {
     pub const USED_NAMES: Self = Self {
         kind: UsageKind::Names,
         select: |maps| &mut maps.used_names,
-        measure: |key, value| (measure_owned(key, value).0, key.len() as u64 + SET_ENTRY_BYTES),
+        measure: measure_unindexed,
+    };
+    pub const ADDITION_HISTORY: Self = Self {
+        kind: UsageKind::Names,
+        select: |maps| &mut maps.addition_history,
+        measure: measure_unindexed,
     };
     pub const RETIRED_NAMES: Self = Self {
         kind: UsageKind::Names,
@@ -64,11 +66,17 @@ impl ChargedMap {
     pub const HELD_CREDITS: Self = Self {
         kind: UsageKind::Records,
         select: |maps| &mut maps.held_credits,
-        // The key is also in `Maps::waiting_credits`.
-        measure: |key, value| {
-            let held: HeldCredit = ByteMap::decode_stored(value);
-            (Some(held.payer), key.len() as u64 + count_retained_bytes(key, value))
-        },
+        measure: measure_held_credit,
+    };
+    pub const DEPOSIT_TOTALS: Self = Self {
+        kind: UsageKind::Records,
+        select: |maps| &mut maps.deposit_totals,
+        measure: measure_held_credit,
+    };
+    pub const PENDING_PAYMENTS: Self = Self {
+        kind: UsageKind::Names,
+        select: |maps| &mut maps.pending_payments,
+        measure: measure_owned,
     };
     pub const REFUNDS: Self =
         Self { kind: UsageKind::Names, select: |maps| &mut maps.refunds, measure: measure_owned };
@@ -107,6 +115,9 @@ impl ChargedMap {
         Self::USED_NAMES,
         Self::RETIRED_NAMES,
         Self::HELD_CREDITS,
+        Self::DEPOSIT_TOTALS,
+        Self::PENDING_PAYMENTS,
+        Self::ADDITION_HISTORY,
         Self::REFUNDS,
         Self::PROGRAMS,
         Self::ARCHIVE,
@@ -123,6 +134,17 @@ fn count_retained_bytes(key: &[u8], value: &[u8]) -> u64 {
 fn measure_owned(key: &[u8], value: &[u8]) -> Charge {
     let owner = key.first_chunk().map(|&id| PrincipalId(u32::from_be_bytes(id)));
     (owner, count_retained_bytes(key, value))
+}
+
+/// As `measure_owned`, for an entry that has no task and no index.
+fn measure_unindexed(key: &[u8], value: &[u8]) -> Charge {
+    (measure_owned(key, value).0, (key.len() + value.len()) as u64 + SET_ENTRY_BYTES)
+}
+
+/// The key is also in a waiting list.
+fn measure_held_credit(key: &[u8], value: &[u8]) -> Charge {
+    let held: HeldCredit = ByteMap::decode_stored(value);
+    (Some(held.payer), key.len() as u64 + count_retained_bytes(key, value))
 }
 
 /// What a delegation's row adds to its owner's account.
@@ -158,33 +180,6 @@ impl State {
         }
     }
 
-    /// Returns, for each owner with a delegation on `lease`, the growth that its executor may apply
-    /// beyond the committed values. Over all leases, they sum to at most the free bytes of the
-    /// owner's quota, and of the chain's.
-    pub(crate) fn list_allowances(&self, lease: LeaseId) -> Vec<(PrincipalId, u64)> {
-        let entries = self.maps.lease_delegations.iterate_tuples::<3>(&[lease.0]);
-        let owners: Vec<_> =
-            entries.map_while(|[id, owner, _]| (id == lease.0).then_some(owner)).collect();
-        // Half of a pool is divided by delegations, and half by leases, so that the few
-        // delegations of a nearly idle lease can still grow at once.
-        let divide_pool = |quota: Quota, count: usize, total_count: u64| {
-            let max_bytes =
-                (quota.limit_bytes / ALLOWANCE_POOL_DIVISOR).max(MIN_ALLOWANCE_POOL_BYTES);
-            let half = quota.get_free_bytes().min(max_bytes) / 2;
-            multiply_fraction(half, count as u64, total_count) + half / self.leases.len() as u64
-        };
-        let active_count = self.get_active_delegation_count() as u64;
-        let allow_growth = |run: &[u64]| {
-            let owner = PrincipalId(run[0] as u32);
-            let account = self.get_account(owner);
-            let own =
-                divide_pool(self.to_quota(&account), run.len(), account.active_delegation_count);
-            let shared = divide_pool(self.get_chain_quota(), owners.len(), active_count);
-            (owner, own.min(multiply_fraction(shared, run.len() as u64, owners.len() as u64)))
-        };
-        owners.chunk_by(u64::eq).map(allow_growth).collect()
-    }
-
     /// Returns this state with its usage counted anew, in time proportional to its size. Only a
     /// state that was not built by executing blocks differs from the result.
     #[must_use]
@@ -212,6 +207,20 @@ impl State {
 
     pub(crate) fn remove_charged(&mut self, map: &ChargedMap, key: &[u8]) {
         self.set_charged_entry(map, key, None);
+    }
+
+    /// Removes up to `max_count` entries whose key has `key_prefix`, and returns their number.
+    pub(crate) fn remove_charged_range(
+        &mut self,
+        map: &ChargedMap,
+        key_prefix: &[u8],
+        max_count: usize,
+    ) -> usize {
+        let entries = (map.select)(&mut self.maps).iterate_from(key_prefix);
+        let keys = entries.map_while(|(key, _)| key.starts_with(key_prefix).then(|| key.to_vec()));
+        let keys: Vec<_> = keys.take(max_count).collect();
+        keys.iter().for_each(|key| self.remove_charged(map, key));
+        keys.len()
     }
 
     /// Returns the changed row. Panics if the delegation has none.
@@ -283,7 +292,7 @@ impl State {
         }
     }
 
-    fn get_account(&self, id: PrincipalId) -> Account {
+    pub(crate) fn get_account(&self, id: PrincipalId) -> Account {
         self.maps.accounts.get_decoded(&encode_tuple(&[id.0.into()])).unwrap_or_default()
     }
 
@@ -291,9 +300,4 @@ impl State {
         let limit_bytes = account.quota_bytes.unwrap_or(self.header.default_quota_bytes);
         Quota { usage: account.usage, limit_bytes }
     }
-}
-
-/// `numerator` is at most `denominator`.
-fn multiply_fraction(value: u64, numerator: u64, denominator: u64) -> u64 {
-    (u128::from(value) * u128::from(numerator) / u128::from(denominator)) as u64
 }

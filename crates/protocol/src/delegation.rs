@@ -191,3 +191,12 @@ pub struct Placement {
     /// Leases that the client cannot reach. They are used only if no other is usable.
     pub avoid: Vec<LeaseId>,
 }
+
+impl DelegationInfo {
+    /// Whether it is resumable, was not revoked, and its name has committed no transaction.
+    pub fn is_unstarted(&self) -> bool {
+        matches!(self.end, Some(End { continuation: Continuation::Resumable, .. }))
+            && self.revoke_height.is_none()
+            && self.committed_sequence == Sequence(0)
+    }
+}

@@ -35,7 +35,9 @@ pub enum Error {
     Expired { valid_until_height: Height, height: Height },
     #[error("lease {0} has ended")]
     LeaseEnded(LeaseId),
-    #[error("the name {name:?} belongs to delegation {delegation}, which has other keys")]
+    #[error(
+        "the name {name:?} belongs to delegation {delegation}, whose request had other keys or terms"
+    )]
     NameConflict { name: String, delegation: DelegationNumber },
     #[error("delegation {delegation} cannot be resumed, because these keys changed: {keys:?}")]
     ResumeConflict { delegation: DelegationNumber, keys: Vec<String> },
@@ -65,6 +67,16 @@ pub enum Error {
     ProgramRejected(String),
     #[error("the program trapped: {0}")]
     ProgramTrapped(String),
+    #[error(
+        "the keys did not join delegation {delegation}, because {cause}; they are unlocked, and the \
+         request's fees are refunded"
+    )]
+    JoinRefunded { delegation: DelegationNumber, cause: crate::ReturnCause },
+    #[error(
+        "this request has added its keys to delegation {delegation} before, and {key:?} has left \
+         since; nothing was charged again, so set a new request_id to join and pay again"
+    )]
+    AlreadyAdded { delegation: DelegationNumber, key: String },
 }
 
 /// A kind of position from which a client continues to read.
@@ -138,6 +150,8 @@ impl Error {
             Self::NameUsed { .. } => "name_used",
             Self::ProgramRejected(_) => "program_rejected",
             Self::ProgramTrapped(_) => "program_trapped",
+            Self::JoinRefunded { .. } => "join_refunded",
+            Self::AlreadyAdded { .. } => "already_added",
         }
     }
 

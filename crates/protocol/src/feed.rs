@@ -72,9 +72,19 @@ pub enum LeaseEvent {
     LeaseExpired,
     /// The owner cannot reach the executor: see [`UnreachableReport`](crate::UnreachableReport).
     ReportedUnreachable(DelegationNumber),
-    /// The bytes by which each owner's delegations may together exceed their committed values.
-    /// It is the last event of a block that has others, and lists every owner on the lease.
-    Allowances(Vec<(PrincipalId, u64)>),
+    /// The last event of a block that has others, unless the lease has no delegation.
+    Allowances(Allowances),
+}
+
+/// The bytes by which a lease's delegations may exceed their committed values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowances {
+    /// The limit that its own quota sets for each owner on the lease.
+    pub owners: Vec<(PrincipalId, u64)>,
+    /// The limit that the chain's quota sets for all owners together.
+    pub shared_bytes: u64,
+    /// What each owner may use even if others have used `shared_bytes`.
+    pub reserved_bytes: u64,
 }
 
 /// What the feed says about a new delegation. Its size does not depend on the delegation's.
@@ -107,6 +117,33 @@ pub struct KeyAddition {
     pub refund_sources: Vec<String>,
 }
 
+/// What an executor reads of an addition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdditionGrant {
+    pub addition: Arc<KeyAddition>,
+    /// The amounts to add to the balances of keys that the delegation holds already.
+    pub deposits: Vec<(String, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdditionStatus {
+    /// No checkpoint covers it yet.
+    Pending,
+    Applied,
+    /// Its keys are unlocked, its refunds have run, and its deposits are returned.
+    Returned(ReturnCause),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ReturnCause {
+    #[error(
+        "the delegation reached a limit, or a record that the request pays cannot take the amount"
+    )]
+    Declined,
+    #[error("the delegation ended first")]
+    Ended,
+}
+
 impl KeyAddition {
     /// Returns what the addition adds to the size of a delegation with `table`.
     pub fn count_bytes(&self, table: &KeyTable) -> usize {
@@ -115,7 +152,7 @@ impl KeyAddition {
     }
 }
 
-/// A range of the bytes of an encoded `Grant` or `KeyAddition`. It may extend beyond the encoding's end.
+/// A range of the bytes of an encoded `Grant` or `AdditionGrant`. It may extend beyond the encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantRange {
     pub number: DelegationNumber,

@@ -61,6 +61,9 @@ pub enum Query {
     Programs(PrincipalId),
     /// `ModulePart`. Only a module's last part is shorter than `MODULE_PART_BYTES`.
     ModulePart { owner: PrincipalId, hash: crate::ProgramHash, index: u8 },
+    /// `Addition`, or `Error::NotFound` from `RESUMABLE_BLOCKS` after the name's end on. The fields
+    /// are those of an `Effect::KeysAdded`.
+    Addition { delegation: DelegationNumber, addition: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +94,7 @@ pub enum Answer {
     Groups(Vec<GroupInfo>),
     Programs(Vec<crate::ProgramInfo>),
     ModulePart(bytes::Bytes),
+    Addition(crate::AdditionStatus),
 }
 
 /// Records at one height. Both fields have one element per key.
@@ -106,8 +110,10 @@ pub struct RecordMetadata {
     pub version: Option<Version>,
     /// The active or reserved delegation that locks the key, and its committed sequence.
     pub delegation: Option<(DelegationNumber, Sequence)>,
-    /// The sum of the credits that have yet to land on the record, up to `u64::MAX`.
+    /// The sum of the credits that have yet to be added to the record, up to `u64::MAX`.
     pub held_credit: u64,
+    /// Present if `held_credit` is not 0.
+    pub hold_reason: Option<crate::CreditHold>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

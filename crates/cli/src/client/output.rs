@@ -194,7 +194,9 @@ impl RecordFormat {
             },
         };
         let value = match &record.held_credit {
-            Some(amount) => format!("{value} (and a held credit of {amount})"),
+            Some(amount) => {
+                format!("{value} (and a held credit of {amount}: {})", describe_hold(record))
+            }
             None => value,
         };
         [
@@ -223,5 +225,18 @@ pub fn format_outcome(outcome: &Outcome) -> String {
             format!("abandoned: {}", format_variant(cause))
         }
         Outcome::Abandoned { changed_keys, .. } => format!("abandoned: {changed_keys:?} changed"),
+    }
+}
+
+/// Explains the held credit of `record`.
+fn describe_hold(record: &Record) -> String {
+    let [number, height] = [record.held_by, record.held_until_height].map(format_optional);
+    match record.held_reason.as_deref().unwrap_or_default() {
+        "locked" => format!("delegation {number} locks the record, up to height {height}"),
+        "resumable" => format!("delegation {number} can be resumed, up to height {height}"),
+        "joining" => format!("delegation {number} has yet to commit a late fee"),
+        "too_short" => "the record is shorter than 8 bytes".to_owned(),
+        "overflow" => "the balance is at its maximum".to_owned(),
+        _ => "the ledger is about to add it".to_owned(),
     }
 }

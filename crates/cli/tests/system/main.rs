@@ -19,6 +19,7 @@ mod key_encoding;
 mod keys;
 mod models;
 mod overload;
+mod payments;
 mod program_isolation;
 mod programs;
 mod quotas;

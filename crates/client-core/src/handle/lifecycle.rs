@@ -67,10 +67,7 @@ impl Handle {
             slot: SlotHolder::new(options.slot, holder_id, now + options.vacancy_timeout),
             membership: Membership::default(),
             intent: Intent::Default,
-            startup: Startup::Pending {
-                deadline: now + options.request.timeout,
-                is_creator: false,
-            },
+            startup: Startup::Pending { deadline: now + options.request.timeout, is_creator: None },
             requests: Requests::new(),
             started: None,
             connection_state: ConnectionState::Connected,
@@ -332,9 +329,20 @@ impl Handle {
 
     fn will_resume(&self) -> bool {
         match self.intent {
-            Intent::Default => self.options.resumes_automatically,
+            Intent::Default => self.options.resumes_automatically || self.awaits_first_start(),
             Intent::Resume => true,
             Intent::Revoke | Intent::Revoked => false,
+        }
+    }
+
+    /// Whether this handle's `Delegate` has yet to get its match started. Its caller has no handle
+    /// to resume with, and a resume loses nothing.
+    fn awaits_first_start(&self) -> bool {
+        match (&self.startup, &self.phase) {
+            (Startup::Pending { is_creator: Some(is_creator), .. }, Phase::Ended(info)) => {
+                *is_creator || info.is_unstarted()
+            }
+            _ => false,
         }
     }
 
@@ -450,7 +458,7 @@ impl Handle {
     }
 
     fn close(&mut self, context: &mut Context, mut reason: Error) {
-        if let Startup::Pending { is_creator: true, .. } = self.startup {
+        if let Startup::Pending { is_creator: Some(true), .. } = self.startup {
             reason = reason.into_incomplete(self.outcomes.delegation);
         }
         self.leave_channel(context, Channel::Finished);
@@ -506,7 +514,7 @@ impl Handle {
             Err(error) => return self.close(context, error),
         };
         let deadline = context.environment.now + self.options.request.timeout;
-        self.startup = Startup::Pending { deadline, is_creator };
+        self.startup = Startup::Pending { deadline, is_creator: Some(is_creator) };
         match is_creator {
             true => self.start_delegation(context, assignment),
             false => self.start_locating(assignment.number, false),

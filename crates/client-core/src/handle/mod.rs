@@ -108,8 +108,9 @@ enum Intent {
 }
 
 enum Startup {
-    /// `is_creator` says that this handle's `Delegate` transaction created the delegation.
-    Pending { deadline: Time, is_creator: bool },
+    /// `is_creator` says whether this handle's `Delegate` transaction created the delegation or
+    /// repeated an earlier one. It is `None` without such a transaction.
+    Pending { deadline: Time, is_creator: Option<bool> },
     /// A channel has opened, with these keys.
     Complete(Arc<KeyTable>),
 }

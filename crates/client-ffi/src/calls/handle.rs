@@ -34,7 +34,9 @@ pub fn create_handle_call(
             for Payment { source, target, amount } in arguments.take_or("refunds", Vec::new())? {
                 builder = builder.refund(source, target, amount);
             }
-            to_call(builder.into_future())
+            to_call(
+                builder.request_id(arguments.take_or("request_id", String::new())?).into_future(),
+            )
         }
         "close_slots" => {
             let slots: Vec<_> = arguments.take("slots")?;

@@ -66,6 +66,8 @@ impl ToValue for protocol::Error {
             Self::ChainMismatch(text) => text.to_value(),
             Self::BeyondEnd { position, end, .. } => map! { position, end },
             Self::NameUsed { name, reason } => map! { name, reason },
+            Self::JoinRefunded { delegation, .. } => map! { delegation },
+            Self::AlreadyAdded { delegation, key } => map! { delegation, key },
             _ => Value::Null,
         };
         create_variant(self.get_code(), &value)

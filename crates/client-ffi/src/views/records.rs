@@ -22,6 +22,11 @@ fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Reco
         .metadata
         .iter()
         .map(|metadata| metadata.delegation.map(|(number, sequence)| map! { number, sequence }));
+    let holds = records.metadata.iter().map(|metadata| {
+        metadata.hold_reason.map(|hold| {
+            map! { reason: hold.get_name(), delegation: hold.get_delegation(), until_height: hold.get_deadline() }
+        })
+    });
     map! {
         height,
         keys,
@@ -29,6 +34,7 @@ fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Reco
         versions: to_items(records.metadata.iter().map(|metadata| metadata.version)),
         delegations: to_items(locks),
         held_credits: to_items(records.metadata.iter().map(|item| Value::Amount(item.held_credit))),
+        credit_holds: to_items(holds),
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
-    ProgramHash, ProgramTerms, SlotIndex, Token, check_limit, parse_token,
+    ProgramHash, ProgramTerms, SlotIndex, Token, check_limit, iterate_credits, parse_token,
 };
 
 use super::keys::{EncodedLock, LockTerms};
@@ -51,7 +51,8 @@ pub enum ExistingDelegation {
 
 impl Client {
     /// Locks records on the ledger and opens them on an executor. It is idempotent on `name`: if
-    /// this principal has used the name, nothing changes, and it acts as [`attach`](Self::attach).
+    /// this principal has made the same request, nothing changes, and it acts as
+    /// [`attach`](Self::attach). A request with other keys or terms fails with `name_conflict`.
     pub fn delegate(&self, name: impl Into<String>) -> HandleBuilder<NewDelegation> {
         self.create_builder(NewDelegation {
             name: name.into(),
@@ -316,6 +317,13 @@ impl NewDelegation {
         let prefixes = KeyList::new(&self.prefixes)?;
         let EncodedLock { keys, unlocked_keys, operations, refunds } =
             self.terms.encode(&self.keys.clone()?, &prefixes)?;
+        if let Some(credit) =
+            iterate_credits(&refunds).find(|it| usize::from(it.source) >= keys.len())
+        {
+            return Err(Error::unknown_key(
+                unlocked_keys.get_key(credit.source - keys.len() as u16),
+            ));
+        }
         let interval_ms = self.checkpoint_interval.as_millis();
         let checkpoint_interval_ms = u32::try_from(interval_ms).map_err(|_| {
             let limit = u32::MAX;
@@ -357,9 +365,25 @@ impl IntoFuture for HandleBuilder<NewDelegation> {
         Box::pin(async move {
             let target = Target::New(Box::new(self.subject.to_body()?));
             let credential = Credential::Owner(self.client.get_key()?);
-            self.open(target, credential).await
+            let (client, name) = (self.client.clone(), self.subject.name.clone());
+            let has_refunds = self.subject.terms.has_refunds();
+            match self.open(target, credential).await {
+                Err(error @ Error::Timeout(_)) if has_refunds => {
+                    Err(abandon_unopened(&client, &name).await.unwrap_or(error))
+                }
+                result => result,
+            }
         })
     }
+}
+
+/// Runs the refunds of a delegation that reverted before its first transaction, and for which no
+/// executor was found in time. Returns the error that says so.
+async fn abandon_unopened(client: &Client, name: &str) -> Option<Error> {
+    let info =
+        client.get_delegation_by_name(name).await.ok().filter(DelegationInfo::is_unstarted)?;
+    client.close(info.assignment.number).await.ok()?;
+    Some(Error::Ended(client.get_delegation(info.assignment.number).await.ok()?.into()))
 }
 
 impl IntoFuture for HandleBuilder<ExistingDelegation> {

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::{AddKeys, Body, DelegationNumber, Effect, KeyList};
+use leasehold_protocol::{
+    self as protocol, AddKeys, AdditionStatus, Answer, Body, DelegationNumber, Effect, KeyList,
+    Query,
+};
 
-use crate::{Committed, Delegation, Error, Result, State, Transaction};
+use crate::{Committed, Delegation, Error, ReadOptions, Result, State, Transaction};
 
 /// The executor reads an addition from the ledger as soon as it has the block.
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(5);
@@ -36,6 +39,10 @@ impl LockTerms {
         self.refunds = std::mem::take(&mut self.refunds).credit(source, target, amount);
     }
 
+    pub fn has_refunds(&self) -> bool {
+        !self.refunds.is_empty()
+    }
+
     pub fn add_fee(&mut self, wallet: &str, pool: &str, amount: u64) {
         self.fees.push((wallet.to_owned(), pool.to_owned(), amount));
         self.add_refund(pool, wallet, amount);
@@ -57,7 +64,11 @@ impl LockTerms {
         }
         let (unlocked_keys, operations) = transaction.resolve_with_unlocked_keys(&keys)?;
         let operations = Bytes::copy_from_slice(operations.as_bytes());
-        let refunds = Bytes::copy_from_slice(self.refunds.resolve_keys(&keys)?.as_bytes());
+        // The source of a refund may be a key that the delegation holds already.
+        let named_keys = KeyList::new(keys.iter().chain(unlocked_keys.iter()))?;
+        let (sources, refunds) = self.refunds.resolve_with_unlocked_keys(&named_keys)?;
+        let unlocked_keys = KeyList::new(unlocked_keys.iter().chain(sources.iter()))?;
+        let refunds = Bytes::copy_from_slice(refunds.as_bytes());
         Ok(EncodedLock { keys, unlocked_keys, operations, refunds })
     }
 }
@@ -68,14 +79,19 @@ pub struct AdditionBuilder {
     delegation: Delegation,
     keys: Result<KeyList>,
     terms: LockTerms,
+    request_id: String,
 }
 
 impl Delegation {
     /// Locks more keys, absent ones too, in one ledger transaction. Completes with the applied
     /// state once the executor has them. They belong to every successor.
+    ///
+    /// If the executor never takes them, the ledger unlocks them and runs the request's refunds,
+    /// and the call fails with `join_refunded`. Repeating a request that pays never pays again.
     pub fn add_keys(&self, keys: impl IntoIterator<Item = impl AsRef<str>>) -> AdditionBuilder {
         let keys = KeyList::new(keys).map_err(Error::from);
-        AdditionBuilder { delegation: self.clone(), keys, terms: LockTerms::default() }
+        let (terms, request_id) = Default::default();
+        AdditionBuilder { delegation: self.clone(), keys, terms, request_id }
     }
 
     /// Applies a transaction that only [releases](Transaction::release) `keys`. Completes when
@@ -91,68 +107,97 @@ impl Delegation {
 
 impl AdditionBuilder {
     /// Sets the transaction that runs on the ledger atomically with the lock, such as a purchase.
-    /// It may also name undelegated records, which stay unlocked.
+    /// It may also name undelegated records, which stay unlocked, and transfer to a record that
+    /// the delegation holds.
     pub fn transaction(mut self, transaction: Transaction) -> Self {
         self.terms.transaction = transaction;
         self
     }
 
-    /// As [`HandleBuilder::refund`](crate::HandleBuilder::refund). `source` is an added key.
+    /// As [`HandleBuilder::refund`](crate::HandleBuilder::refund). `source` is an added key, or one
+    /// that the delegation holds.
     pub fn refund(mut self, source: impl AsRef<str>, target: impl AsRef<str>, amount: u64) -> Self {
         self.terms.add_refund(source.as_ref(), target.as_ref(), amount);
         self
     }
 
-    /// As [`HandleBuilder::fee`](crate::HandleBuilder::fee). `pool` is an added key.
+    /// As [`HandleBuilder::fee`](crate::HandleBuilder::fee). `pool` is an added key, or one that the
+    /// delegation holds.
     pub fn fee(mut self, wallet: impl AsRef<str>, pool: impl AsRef<str>, amount: u64) -> Self {
         self.terms.add_fee(wallet.as_ref(), pool.as_ref(), amount);
         self
     }
 
+    /// Identifies the request: a delegation and its successors run it once. By default, equal
+    /// requests that change a balance are one request, so a second join with the same fee needs this.
+    pub fn request_id(mut self, id: impl Into<String>) -> Self {
+        self.request_id = id.into();
+        self
+    }
+
     async fn add_keys(self) -> Result<Arc<State>> {
+        let Self { delegation: handle, keys, terms, request_id } = self;
         let EncodedLock { keys, unlocked_keys, operations, refunds } =
-            self.terms.encode(&self.keys?, &KeyList::default())?;
-        let delegation = self.delegation.get_number();
-        let request =
-            AddKeys { delegation, keys: keys.clone(), unlocked_keys, operations, refunds };
-        let submitted = self.delegation.get_client().submit(Body::AddKeys(request)).await?;
+            terms.encode(&keys?, &KeyList::default())?;
+        let (delegation, added_keys) = (handle.get_number(), keys.clone());
+        let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds, request_id };
+        let submitted = handle.get_client().submit(Body::AddKeys(request)).await?;
         let Effect::KeysAdded { delegation, addition_count } = submitted.effect else {
             return Err(Error::unexpected_response());
         };
-        let state = wait_for_addition(&self.delegation, addition_count).await;
-        let state = state.map_err(|error| describe_unusable(delegation, &error.to_string()))?;
-        if keys.iter().all(|key| state.key_table.find_key(key).is_none()) {
-            let cause = "the executor has returned them, because they did not fit or were released";
-            return Err(describe_unusable(delegation, cause));
-        }
-        Ok(state)
+        wait_for_addition(&handle, (delegation, addition_count), &added_keys).await
     }
 }
 
-async fn wait_for_addition(delegation: &Delegation, addition_count: u32) -> Result<Arc<State>> {
-    let client = delegation.get_client();
+/// Only the ledger knows that an addition has failed, since a successor can still apply one that its
+/// predecessor missed or declined.
+async fn wait_for_addition(
+    handle: &Delegation,
+    (delegation, addition): (DelegationNumber, u32),
+    keys: &KeyList,
+) -> Result<Arc<State>> {
+    let client = handle.get_client();
     let (deadline, mut delay) =
         (client.driver.read_clock() + client.request.timeout, FIRST_POLL_DELAY);
+    // The ledger transaction has taken effect, so no code that denies that may be used.
+    let describe_unusable = |cause: &str| {
+        let cause = protocol::Error::Unavailable(format!("the added keys are not usable: {cause}"));
+        Error::Incomplete { delegation, cause }
+    };
     loop {
-        let state = delegation.read().await?;
-        if state.key_table.get_addition_count() >= addition_count {
-            return Ok(state);
+        let state = handle.read().await;
+        let is_missing =
+            state.as_ref().is_ok_and(|it| it.key_table.get_addition_count() < addition);
+        if !is_missing {
+            if let Ok(state) = &state
+                && keys.iter().any(|key| state.key_table.find_key(key).is_some())
+            {
+                return Ok(state.clone());
+            }
+            let query = Query::Addition { delegation, addition };
+            match (client.query(query, ReadOptions::default()).await, state) {
+                (Ok((_, Answer::Addition(AdditionStatus::Returned(cause)))), _) => {
+                    return Err(protocol::Error::JoinRefunded { delegation, cause }.into());
+                }
+                (Ok((_, Answer::Addition(AdditionStatus::Applied))), state) => {
+                    let cause =
+                        state.map_or_else(|it| it.to_string(), |_| "they were released".into());
+                    return Err(describe_unusable(&format!(
+                        "they joined and paid, but then {cause}"
+                    )));
+                }
+                _ => delay = MAX_POLL_DELAY,
+            }
         }
         if client.driver.read_clock() >= deadline {
-            return Err(Error::Timeout(
-                "the executor has not read them from the ledger".to_owned(),
+            return Err(describe_unusable(
+                "no executor has taken them yet; they join if the delegation continues, and are \
+                 refunded if it ends first, so repeat the request to learn which",
             ));
         }
         client.driver.sleep_until(client.driver.read_clock() + delay).await;
         delay = MAX_POLL_DELAY.min(delay * 2);
     }
-}
-
-/// The ledger transaction has taken effect, so no code that denies that may be used.
-fn describe_unusable(delegation: DelegationNumber, cause: &str) -> Error {
-    let cause =
-        leasehold_protocol::Error::Unavailable(format!("the added keys are not usable: {cause}"));
-    Error::Incomplete { delegation, cause }
 }
 
 impl IntoFuture for AdditionBuilder {

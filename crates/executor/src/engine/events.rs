@@ -192,10 +192,8 @@ impl Engine {
                 self.remove_delegation(number, &CloseReason::Ended(end));
             }
             LeaseEvent::Allowances(allowances) => {
-                self.programs.set_owner_count(allowances.len());
-                for (owner, allowance) in allowances {
-                    self.delegations.capacity.set_allowance(owner, allowance);
-                }
+                self.programs.set_owner_count(allowances.owners.len());
+                self.delegations.capacity.set_allowances(&allowances);
             }
             LeaseEvent::GroupChanged(info) => self.change_group(info, now),
             LeaseEvent::Promoted { group, members } => {

@@ -54,7 +54,14 @@ fn measure_growth(cluster: &mut Cluster, block_count: u64) -> usize {
 fn add_key(cluster: &mut Cluster, assignment: Assignment) {
     let (keys, delegation) = (KeyList::new(["late"]).unwrap(), assignment.number);
     let (unlocked_keys, operations, refunds) = Default::default();
-    cluster.submit(Body::AddKeys(AddKeys { delegation, keys, unlocked_keys, operations, refunds }));
+    cluster.submit(Body::AddKeys(AddKeys {
+        delegation,
+        keys,
+        unlocked_keys,
+        operations,
+        refunds,
+        request_id: String::new(),
+    }));
 }
 
 fn expect_drain(cluster: &mut Cluster, executor: usize) {

@@ -378,7 +378,14 @@ impl KeyedMatch {
         if !self.is_locked(&key) {
             let (keys, delegation) = (KeyList::new([&key]).unwrap(), self.assignment.number);
             let (unlocked_keys, operations, refunds) = Default::default();
-            let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds };
+            let request = AddKeys {
+                delegation,
+                keys,
+                unlocked_keys,
+                operations,
+                refunds,
+                request_id: String::new(),
+            };
             // No time passes, so that a primary whose stream is held does not detach its standby.
             let transaction = self.cluster.executors[0].sign_as_owner(Body::AddKeys(request));
             self.cluster.seal_block(Some(&transaction)).unwrap().unwrap().result.unwrap();

@@ -51,7 +51,7 @@ impl Transfers {
             let encoding = match self.grant.take() {
                 Some((cached, encoding)) if cached == (number, addition) => encoding,
                 _ if addition == 0 => encode_value(&state.find_grant(lease, number)?).into(),
-                _ => encode_value(state.find_addition(lease, number, addition)?).into(),
+                _ => encode_value(&state.find_addition(lease, number, addition)?).into(),
             };
             let [start, end] = [start, end].map(|offset| encoding.len().min(offset as usize));
             let part = encoding.slice(start.min(end)..end);

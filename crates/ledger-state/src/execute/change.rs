@@ -9,6 +9,7 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
+use super::settlement::Prerequisites;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::records::{RecordView, RecordWrite, collect_values, unpack_version};
@@ -26,6 +27,8 @@ pub(super) struct Change<'a> {
     /// The transaction locks this many of the first keys, and stores their values itself.
     locked_count: RecordIndex,
     operations: &'a [u8],
+    /// The operations whose credits the ledger pays. They differ only for an `AddKeys`.
+    pub credits: &'a [u8],
     /// The distinct records that the operations write, in ascending order.
     pub written: Vec<RecordIndex>,
 }
@@ -46,7 +49,8 @@ impl<'a> Change<'a> {
         operations: &'a [u8],
     ) -> Result<Self, Error> {
         let written = list_written_records(operations, keys.len())?;
-        let change = Self { signer, keys, locked_count: locked_count as _, operations, written };
+        let locked_count = locked_count as RecordIndex;
+        let change = Self { signer, keys, locked_count, operations, credits: operations, written };
         let principal = state.get_principal(signer);
         let mut written_keys = change.list_unlocked_writes().iter().map(|&i| keys.get_key(i));
         check_permission(principal, written_keys.find(|key| !principal.may_write(key)))?;
@@ -63,14 +67,29 @@ impl<'a> Change<'a> {
         (0..self.locked_count).chain(self.list_unlocked_writes().iter().copied())
     }
 
-    pub fn find_conflicts(&self, views: &[RecordView<'_>]) -> Result<Conflicts, Error> {
+    pub fn list_taken_keys(&self) -> Vec<&'a str> {
+        self.iterate_taken().map(|index| self.keys.get_key(index)).collect()
+    }
+
+    /// Adds what the taken keys need to `prerequisites`. `views` are those of the keys in `state`.
+    pub fn collect_prerequisites(
+        &self,
+        state: &State,
+        views: &[RecordView<'_>],
+        prerequisites: &mut Prerequisites,
+    ) -> Result<(), Error> {
         let mut conflicts = Conflicts::new();
         for index in self.iterate_taken() {
-            if let Some(holder) = views[usize::from(index)].holder {
-                add_conflict(&mut conflicts, holder, self.keys.get_key(index))?;
+            let (key, view) = (self.keys.get_key(index), &views[usize::from(index)]);
+            if let Some(holder) = view.holder {
+                add_conflict(&mut conflicts, holder, key)?;
+            }
+            if state.is_unsettled(view) {
+                prerequisites.unsettled_keys.push(key.to_owned());
             }
         }
-        Ok(conflicts)
+        prerequisites.conflicts.append(&mut conflicts);
+        Ok(())
     }
 
     /// `views` are those of the keys in `state`.
@@ -106,8 +125,8 @@ impl PendingBlock {
     /// Abandons the resumable delegations whose keys `change` takes, if `prepare` and then `admit`
     /// succeed. They make all remaining checks, and `prepare` gets the views of the keys.
     ///
-    /// An abandonment can run refunds and land credits, and `change` must see their results. If it
-    /// fails only because of them, the abandonment stands, or else its guards could never hold.
+    /// `change` must see the results of the payments that an abandonment causes, and of the queued
+    /// ones. If it fails only because of them, they stand, or else its guards could never hold.
     pub(super) fn take_records<P, T>(
         &mut self,
         change: &Change<'_>,
@@ -115,20 +134,24 @@ impl PendingBlock {
         admit: impl Fn(&mut Self, P) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let views = self.state.read_views(change.keys.iter());
-        let conflicts = change.find_conflicts(&views)?;
+        let mut prerequisites = Prerequisites::default();
+        change.collect_prerequisites(&self.state, &views, &mut prerequisites)?;
         let result = prepare(&self.state, &views).and_then(|prepared| admit(self, prepared));
-        if !conflicts.keys().any(|&number| self.state.has_pending_payments(&self.get_row(number))) {
-            return result.inspect(|_| self.abandon_conflicts(conflicts));
+        let has_payments = |&number: &_| self.state.has_pending_payments(&self.get_row(number));
+        if prerequisites.unsettled_keys.is_empty()
+            && !prerequisites.conflicts.keys().any(has_payments)
+        {
+            return result.inspect(|_| self.abandon_conflicts(prerequisites.conflicts));
         }
-        let abandon_and_retry = |block: &mut Self| {
-            block.abandon_conflicts(conflicts.clone());
+        let settle_and_retry = |block: &mut Self| {
+            block.meet_prerequisites(&prerequisites, &change.list_taken_keys())?;
             let prepared = prepare(&block.state, &block.state.read_views(change.keys.iter()))?;
             admit(block, prepared)
         };
         if result.is_err() {
-            abandon_and_retry(&mut Self::new(self.state.clone(), 0))?;
+            settle_and_retry(&mut self.create_trial())?;
         }
-        abandon_and_retry(self)
+        settle_and_retry(self)
     }
 
     /// Stores the records that stay unlocked, and pays the credits. The others must be locked by now.
@@ -146,7 +169,7 @@ impl PendingBlock {
             self.log.writes.push((keys.clone(), written.to_vec()));
         }
         self.retry_credits(change.iterate_taken().map(|index| keys.get_key(index)));
-        for credit in iterate_credits(change.operations) {
+        for credit in iterate_credits(change.credits) {
             self.pay_credit(change.signer, credit.target, credit.amount);
         }
     }

@@ -22,6 +22,8 @@ use crate::usage::{ChargedMap, RowCharge};
 /// About 2 ms of work, and the keys of 200 matches a second.
 const BASE_QUOTA: usize = 4096;
 const UNIT_BYTES: usize = 1024;
+/// The entries that one task removes from a range.
+const ENTRIES_PER_TASK: usize = 64;
 /// A delegation causes at most one task of each kind other than `ForgetReceipt`.
 pub(super) const DELEGATION_WORK: usize = 4;
 
@@ -37,16 +39,24 @@ pub(crate) enum Task {
     ForgetDelegation,
     /// Removes the used names that a retired prefix covers.
     ForgetUsedNames,
+    /// Removes the history of an ended lineage's additions.
+    ForgetAdditions,
+    /// These two have their own quota: see `settlement`.
+    Settle,
+    ApplyCredits,
 }
 
 impl Task {
-    pub(crate) const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 9] = [
         Self::Abandon,
         Self::Archive,
         Self::ForgetReceipt,
         Self::ForgetOutcome,
         Self::ForgetDelegation,
         Self::ForgetUsedNames,
+        Self::ForgetAdditions,
+        Self::Settle,
+        Self::ApplyCredits,
     ];
 }
 
@@ -84,17 +94,22 @@ impl PendingBlock {
         self.state.maps.tasks.insert(&key, &[]);
     }
 
+    /// Removes the oldest task of this kind if it is due, and returns its subject.
+    pub(super) fn take_due_task(&mut self, task: Task) -> Option<Vec<u8>> {
+        let end = encode_tuple(&[task as u64, (self.get_height() + 1).0]);
+        let first = self.state.maps.tasks.iterate_from(&encode_tuple(&[task as u64])).next();
+        let mut key = first.filter(|&(key, _)| key < &end[..])?.0.to_vec();
+        self.state.maps.tasks.remove(&key);
+        Some(key.split_off(end.len()))
+    }
+
     pub(super) fn run_cleanup(&mut self) {
         let mut quota = BASE_QUOTA + self.created_work;
-        for task in Task::ALL {
-            let start = encode_tuple(&[task as u64]);
-            let end = encode_tuple(&[task as u64, (self.get_height() + 1).0]);
-            while quota > 0 {
-                let first = self.state.maps.tasks.iterate_from(&start).next();
-                let Some((key, _)) = first.filter(|&(key, _)| key < &end[..]) else { break };
-                let key = key.to_vec();
-                self.state.maps.tasks.remove(&key);
-                quota = quota.saturating_sub(1 + self.run_task(task, &key[end.len()..]));
+        for task in Task::ALL.into_iter().take_while(|task| !matches!(task, Task::Settle)) {
+            while quota > 0
+                && let Some(subject) = self.take_due_task(task)
+            {
+                quota = quota.saturating_sub(1 + self.run_task(task, &subject));
             }
         }
     }
@@ -114,13 +129,32 @@ impl PendingBlock {
                 // Those of its refunds and held credits.
                 return self.log.writes.len() - write_count;
             }
+            // Its refunds need the row.
+            Task::Archive if self.state.has_due_refunds(&self.get_row(get_number())) => {
+                self.schedule_task(task, self.get_height() + 1, subject);
+            }
             Task::Archive => return self.archive_delegation(get_number()),
             Task::ForgetReceipt => self.state.remove_charged(&ChargedMap::RECEIPTS, subject),
             Task::ForgetOutcome => self.forget_outcome(subject),
             Task::ForgetDelegation => self.forget_delegation(subject),
-            Task::ForgetUsedNames => return self.forget_used_names(subject),
+            Task::ForgetUsedNames => {
+                return self.forget_range(task, &ChargedMap::USED_NAMES, subject);
+            }
+            Task::ForgetAdditions => {
+                return self.forget_range(task, &ChargedMap::ADDITION_HISTORY, subject);
+            }
+            Task::Settle | Task::ApplyCredits => unreachable!("the cleanup skips settlements"),
         }
         0
+    }
+
+    /// Removes some of the entries whose key has `key_prefix`, and returns their number.
+    fn forget_range(&mut self, task: Task, map: &ChargedMap, key_prefix: &[u8]) -> usize {
+        let entry_count = self.state.remove_charged_range(map, key_prefix, ENTRIES_PER_TASK);
+        if entry_count == ENTRIES_PER_TASK {
+            self.schedule_task(task, self.get_height(), key_prefix);
+        }
+        entry_count
     }
 
     fn archive_delegation(&mut self, number: DelegationNumber) -> usize {

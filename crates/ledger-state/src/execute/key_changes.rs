@@ -28,6 +28,8 @@ pub(super) struct LockChanges {
     created: Vec<String>,
     /// The records that were released, declined, or deleted under a prefix.
     unlocked: Vec<(String, Option<Bytes>, PackedVersion)>,
+    /// The numbers of the additions that the executor declined.
+    declined: Vec<u32>,
 }
 
 pub(super) struct KeyedResult {
@@ -96,6 +98,9 @@ pub(super) fn apply_keyed_checkpoint(
         let old = old.ok_or_else(|| create_error(format!("cannot release key {key:?}")))?;
         locks.unlocked.push((key, value.clone(), choose_version(old, value.as_deref())));
     }
+    for (addition, number) in covered.iter().zip(old_table.get_addition_count() + 1..) {
+        locks.declined.extend(unplaced.contains_key(addition.keys.get_key(0)).then_some(number));
+    }
     for (key, old) in unplaced {
         let value = old.value.filter(|_| table.find_prefix(key).is_none());
         locks.unlocked.push((key.to_owned(), value.map(Bytes::copy_from_slice), old.version));
@@ -117,7 +122,7 @@ pub(super) fn apply_keyed_checkpoint(
 impl PendingBlock {
     /// `row` is the result of the checkpoint, and has been stored.
     pub(super) fn store_lock_changes(&mut self, row: &Delegation, locks: LockChanges) {
-        let LockChanges { created, unlocked } = locks;
+        let LockChanges { created, unlocked, declined } = locks;
         let (origin, payer) = (row.assignment.origin, Some(row.lineage.owner));
         self.created_work += count_record_work(created.len(), 0);
         self.state.store_named_locks(created.iter().map(String::as_str), origin);
@@ -130,7 +135,7 @@ impl PendingBlock {
         self.state.store_records(&writes.collect::<Vec<_>>());
         let keys: Vec<_> = unlocked.into_iter().map(|(key, ..)| key).collect();
         let released = keys.iter().filter(|key| row.lineage.table.find_prefix(key).is_none());
-        released.for_each(|key| self.settle_released_key(row, key));
+        self.settle_key_changes(row, &declined, &released.map(String::as_str).collect::<Vec<_>>());
         self.log.delegation_changes.push(DelegationChange::new(row, ChangedRecords::Keys(keys)));
     }
 }

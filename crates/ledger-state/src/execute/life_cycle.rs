@@ -220,6 +220,6 @@ impl PendingBlock {
         let due_height = height + OUTCOME_RETENTION_BLOCKS;
         self.schedule_task(Task::ForgetOutcome, due_height, &cursor.to_be_bytes());
         self.state.remove_prefixes(&row.lineage.table);
-        self.settle_delegation(row, outcome);
+        self.start_settlement(row, outcome);
     }
 }

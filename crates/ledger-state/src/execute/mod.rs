@@ -26,6 +26,7 @@ mod principal;
 mod programs;
 mod quota;
 mod reassignment;
+mod settlement;
 mod unreachable;
 mod write;
 
@@ -64,6 +65,10 @@ pub struct PendingBlock {
     announced_owners: BTreeSet<(LeaseId, PrincipalId)>,
     /// The cleanup work that this block has created: see [`cleanup`].
     created_work: usize,
+    /// The payments that this block may still make without a charge: see [`settlement`].
+    payment_quota: usize,
+    /// The keys under prefixes that this block has taken without a charge: see [`prefixes`].
+    prefix_key_count: usize,
     /// False while executing a block that a leader has built.
     checks_quotas: bool,
 }
@@ -140,6 +145,8 @@ impl PendingBlock {
                 parent_hash: None,
                 transactions: Vec::new(),
             },
+            payment_quota: state.get_payment_quota(),
+            prefix_key_count: 0,
             state,
             remaining_writes,
             log: EffectLog::default(),
@@ -148,6 +155,12 @@ impl PendingBlock {
             created_work: 0,
             checks_quotas: true,
         }
+    }
+
+    /// Returns a copy on which a transaction has the same result, and whose changes are discarded.
+    fn create_trial(&self) -> Self {
+        let Self { remaining_writes, payment_quota, prefix_key_count, .. } = *self;
+        Self { payment_quota, prefix_key_count, ..Self::new(self.state.clone(), remaining_writes) }
     }
 
     pub fn get_height(&self) -> Height {
@@ -184,6 +197,7 @@ impl PendingBlock {
     pub fn finish(mut self, sealed_unix_ms: u64) -> (State, Block, BlockEffects) {
         self.cancel_lapsed_reservations();
         self.continue_withdrawals();
+        self.continue_settlements();
         self.run_cleanup();
         if self.state.uses_rules_of(BlockVersion::Four) {
             let digest = &mut self.state.header.history_digest;

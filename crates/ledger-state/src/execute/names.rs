@@ -1,22 +1,57 @@
-//! The names that can never start a delegation again.
+//! Repeated `Delegate` requests, and the names that can never start a delegation again.
 //!
 //! A name identifies a `Delegate` request across retries, and is forgotten a day after its outcome.
 //! If the request wrote records, as an entry fee does, a later retry would write them again. Such a
 //! name stays in `Maps::used_names` until its owner retires a prefix of it, which refuses all names
 //! with that prefix in one entry.
 
-use leasehold_protocol::{BlockVersion, Effect, Error, PrincipalId};
+use leasehold_protocol::{BlockVersion, Delegate, Effect, Error, PrincipalId};
 
 use super::PendingBlock;
 use super::cleanup::Task;
 use crate::State;
 use crate::state::{NameEntry, encode_name};
+use crate::store::{Digest, compute_digest};
 use crate::usage::ChargedMap;
 
-/// The used names that one task removes.
-const NAMES_PER_TASK: usize = 64;
+/// Returns the digest of a `Delegate` in a block before version 4, which covers only its keys.
+fn compute_key_digest(owner: PrincipalId, request: &Delegate) -> Digest {
+    let Delegate { name, keys, prefixes, .. } = request;
+    match prefixes.is_empty() {
+        true => compute_digest(&(owner, name, keys)),
+        false => compute_digest(&(owner, name, keys, prefixes)),
+    }
+}
 
 impl State {
+    /// Covers all of `request` but its hints for the choice of an executor, which a retry may change.
+    pub(super) fn compute_request_digest(&self, owner: PrincipalId, request: &Delegate) -> Digest {
+        if !self.uses_rules_of(BlockVersion::Four) {
+            return compute_key_digest(owner, request);
+        }
+        let mut terms = Delegate { affinity: None, ..request.clone() };
+        terms.placement.avoid.clear();
+        terms.placement.executor.take_if(|_| !request.placement.is_required);
+        compute_digest(&(owner, terms))
+    }
+
+    /// Answers a `Delegate` whose name has `entry`.
+    pub(super) fn repeat_delegate(
+        &self,
+        owner: PrincipalId,
+        request: &Delegate,
+        entry: &NameEntry,
+    ) -> Result<Effect, Error> {
+        let delegation = self.find_latest_number(entry.origin);
+        let digests =
+            [self.compute_request_digest(owner, request), compute_key_digest(owner, request)];
+        if !digests.contains(&entry.lineage_digest) {
+            return Err(Error::NameConflict { name: request.name.clone(), delegation });
+        }
+        let info = self.find_info(delegation, false).expect("a name goes with its last row");
+        Ok(Effect::Delegated { assignment: info.assignment, is_new: false })
+    }
+
     /// Checks a name that has no delegation.
     pub(super) fn check_unused_name(&self, owner: PrincipalId, name: &str) -> Result<(), Error> {
         let reason = if self.maps.used_names.get_value(&encode_name(owner, name)).is_some() {
@@ -68,17 +103,5 @@ impl PendingBlock {
         {
             self.state.insert_charged(&ChargedMap::USED_NAMES, &key, &());
         }
-    }
-
-    /// Removes some of the used names whose key has `key_prefix`, and returns their number.
-    pub(super) fn forget_used_names(&mut self, key_prefix: &[u8]) -> usize {
-        let entries = self.state.maps.used_names.iterate_from(key_prefix);
-        let keys = entries.map_while(|(key, _)| key.starts_with(key_prefix).then(|| key.to_vec()));
-        let keys: Vec<_> = keys.take(NAMES_PER_TASK).collect();
-        keys.iter().for_each(|key| self.state.remove_charged(&ChargedMap::USED_NAMES, key));
-        if keys.len() == NAMES_PER_TASK {
-            self.schedule_task(Task::ForgetUsedNames, self.get_height(), key_prefix);
-        }
-        keys.len()
     }
 }

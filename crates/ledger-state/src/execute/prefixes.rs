@@ -1,52 +1,114 @@
 //! How a `Delegate` takes its prefixes.
 
-use leasehold_protocol::limits::MAX_RECORDS;
-use leasehold_protocol::{Delegate, Error, KeyIdentity, KeyTable, check_limit};
+use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_RECORDS};
+use leasehold_protocol::{BlockVersion, Delegate, Error, KeyIdentity, KeyTable, check_limit};
 
-use super::change::{Conflicts, add_conflict};
+use super::change::add_conflict;
+use super::settlement::Prerequisites;
+use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::records::RecordReader;
 
+/// A prefix is charged as one item, so a block locks or clears only about this many keys under
+/// prefixes, besides `ITEMS_PER_WRITE` for each request.
+const BLOCK_PREFIX_KEYS: usize = 32 * 1024;
+/// The absent keys of ended delegations that one request clears.
+const MAX_UNSETTLED_KEYS: usize = 8 * 1024;
+
+/// What is under the prefixes of a `Delegate`.
+pub(super) struct PrefixClaim {
+    /// Its first table: its keys, and those that exist under its prefixes.
+    pub table: KeyTable,
+    pub prerequisites: Prerequisites,
+    /// If false, the listing stopped at `MAX_UNSETTLED_KEYS`, and `table` lacks keys.
+    pub is_complete: bool,
+}
+
+impl PrefixClaim {
+    pub fn count_keys(&self) -> usize {
+        let Self { table, prerequisites, .. } = self;
+        let listed_count = table.get_keys().len() - table.get_original_keys().len();
+        listed_count + prerequisites.unsettled_keys.len() + prerequisites.conflicts.len()
+    }
+}
+
 impl State {
-    /// Returns the first table of `request`: its keys, and those that exist under its prefixes.
-    /// Also returns the resumable delegations that its prefixes overlap.
-    pub(super) fn claim_prefixes(
-        &self,
-        request: &Delegate,
-    ) -> Result<(KeyTable, Conflicts), Error> {
+    pub(super) fn claim_prefixes(&self, request: &Delegate) -> Result<PrefixClaim, Error> {
         let table = KeyTable::with_prefixes(request.keys.clone(), request.prefixes.clone());
-        let mut conflicts = Conflicts::new();
+        let mut prerequisites = Prerequisites::default();
         if request.prefixes.is_empty() {
-            return Ok((table, conflicts));
+            return Ok(PrefixClaim { table, prerequisites, is_complete: true });
         }
         if let Some(key) = request.unlocked_keys.iter().find(|key| table.find_prefix(key).is_some())
         {
             return Err(Error::Invalid(format!("key {key:?} is under a prefix, and so is locked")));
         }
+        let Prerequisites { conflicts, unsettled_keys } = &mut prerequisites;
         let mut original_keys: Vec<_> = request.keys.iter().collect();
         original_keys.sort_unstable();
+        let is_original = |key| original_keys.binary_search(&key).is_ok();
         let (mut existing, mut reader) = (Vec::new(), RecordReader::new(self));
+        let mut credited_count = 0;
         for prefix in request.prefixes.iter() {
             for owner in self.iterate_overlapping_owners(prefix) {
-                add_conflict(&mut conflicts, owner, prefix)?;
+                add_conflict(conflicts, owner, prefix)?;
                 let subject = format!("the number of delegations under the prefix {prefix:?}");
                 check_limit(&subject, conflicts.len(), MAX_RECORDS)?;
             }
             let subject = format!("the delegation's number of keys with the prefix {prefix:?}");
             for (key, entry) in self.maps.records.iterate_from(prefix.as_bytes()) {
                 let key = str::from_utf8(key).expect("a key is text");
-                if !key.starts_with(prefix) {
+                if !key.starts_with(prefix) || unsettled_keys.len() >= MAX_UNSETTLED_KEYS {
                     break;
                 }
-                if let Some(holder) = reader.read_entry(key.as_bytes(), entry).holder {
-                    add_conflict(&mut conflicts, holder, key)?;
+                let view = reader.read_entry(key.as_bytes(), entry);
+                if let Some(holder) = view.holder {
+                    add_conflict(conflicts, holder, key)?;
                 }
-                if original_keys.binary_search(&key).is_err() {
+                if is_original(key) {
+                    continue;
+                }
+                let is_live = view.value.is_some() || !self.uses_rules_of(BlockVersion::Four);
+                if !is_live || self.is_unsettled(&view) {
+                    unsettled_keys.push(key.to_owned());
+                }
+                if is_live {
                     existing.push(KeyIdentity::Named(key));
                     check_limit(&subject, original_keys.len() + existing.len(), MAX_RECORDS)?;
                 }
             }
+            // A held credit creates its record before the prefix locks it.
+            let credited = self.iterate_held_keys(prefix).take_while(|key| key.starts_with(prefix));
+            for key in credited.filter(|_| self.uses_rules_of(BlockVersion::Four)) {
+                if unsettled_keys.len() >= MAX_UNSETTLED_KEYS {
+                    break;
+                }
+                let view = reader.read_record(key);
+                if view.value.is_none() && view.held_credit > 0 && !is_original(key) {
+                    unsettled_keys.push(key.to_owned());
+                    credited_count += 1;
+                    let key_count = original_keys.len() + existing.len() + credited_count;
+                    check_limit(&subject, key_count, MAX_RECORDS)?;
+                }
+            }
         }
-        Ok((table.change_keys(&[], &existing)?.0, conflicts))
+        let is_complete = unsettled_keys.len() < MAX_UNSETTLED_KEYS;
+        Ok(PrefixClaim { table: table.change_keys(&[], &existing)?.0, prerequisites, is_complete })
+    }
+}
+
+impl PendingBlock {
+    /// Returns the keys of `claim` that its request is not charged for, if the block can take them.
+    pub(super) fn check_prefix_quota(&self, claim: &PrefixClaim) -> Result<usize, Error> {
+        let key_count = claim.count_keys().saturating_sub(ITEMS_PER_WRITE as usize);
+        if key_count > 0
+            && self.prefix_key_count >= BLOCK_PREFIX_KEYS
+            && self.state.uses_rules_of(BlockVersion::Four)
+        {
+            return Err(create_overload_error(format!(
+                "the block has taken its limit of {BLOCK_PREFIX_KEYS} keys under prefixes"
+            )));
+        }
+        Ok(key_count)
     }
 }

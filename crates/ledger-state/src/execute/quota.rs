@@ -38,7 +38,7 @@ impl PendingBlock {
         if before.iter().all(|quota| quota.get_free_bytes() >= TRIAL_FREE_BYTES) {
             return Ok(());
         }
-        let mut trial = Self::new(self.state.clone(), self.remaining_writes);
+        let mut trial = self.create_trial();
         trial.execute_transaction(signed, Some(signer), None)?;
         let after = [trial.state.get_quota(signer), trial.state.get_chain_quota()];
         let name = &self.state.get_principal(signer).name;

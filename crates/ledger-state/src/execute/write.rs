@@ -8,17 +8,19 @@ use leasehold_protocol::{
     RecordSet, Sequence, Terms, check_limit,
 };
 
-use super::PendingBlock;
 use super::change::{Change, Evaluation, check_permission, join_keys};
 use super::cleanup::count_release_work;
 use super::placement::{PlacementRequest, Size};
+use super::prefixes::PrefixClaim;
+use super::settlement::decode_refunds;
+use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::contents::Contents;
 use crate::delegation::Delegation;
-use crate::lineage::{Lineage, compute_request_digest};
+use crate::lineage::Lineage;
+use crate::payments::LineageKey;
 use crate::records::{PackedVersion, RecordView, get_version_height};
 use crate::state::{NameEntry, encode_name};
-use crate::store::Digest;
 use crate::usage::ChargedMap;
 
 /// The records of a `Delegate` after its operations.
@@ -103,9 +105,8 @@ impl PendingBlock {
             principal,
             keys.iter().chain(prefixes.iter()).find(|key| !principal.may_write(key)),
         )?;
-        let request_digest = compute_request_digest(owner, name, keys, prefixes);
         if let Some(entry) = self.state.find_name(owner, name) {
-            return self.repeat_delegate(name, request_digest, &entry);
+            return self.state.repeat_delegate(owner, request, &entry);
         }
         if let Some(program) = request.program {
             self.state.read_module_part(owner, program.hash, 0)?;
@@ -113,25 +114,17 @@ impl PendingBlock {
         self.state.check_unused_name(owner, name)?;
         let all_keys = join_keys(keys, &request.unlocked_keys)?;
         let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
-        let refunds = self.state.check_refunds(owner, None, keys, &request.refunds)?;
-        let (table, mut conflicts) = self.state.claim_prefixes(request)?;
+        let refunds = decode_refunds(principal, keys, &request.refunds)?;
+        let mut claim = self.state.claim_prefixes(request)?;
+        let uncharged_count = self.check_prefix_quota(&claim)?;
         if !prefixes.is_empty() {
-            conflicts.append(&mut change.find_conflicts(&self.state.read_views(all_keys.iter()))?);
-        }
-        // An abandonment can create records under a prefix, so those are listed again after it.
-        if !conflicts.is_empty() {
-            let mut trial = Self::new(self.state.clone(), 0);
-            trial.abandon_conflicts(conflicts.clone());
-            // As in `take_records`, operations that only the abandonment breaks do not prevent it.
             let views = self.state.read_views(all_keys.iter());
-            match trial.apply_delegate(owner, request) {
-                Err(Error::OperationFailed { .. })
-                    if change.run_operations(&self.state, &views).is_ok() => {}
-                result => drop(result?),
-            }
-            self.abandon_conflicts(conflicts);
-            return self.apply_delegate(owner, request);
+            change.collect_prerequisites(&self.state, &views, &mut claim.prerequisites)?;
         }
+        if !claim.prerequisites.is_empty() {
+            return self.settle_and_delegate(owner, (request, &change), &claim, uncharged_count);
+        }
+        let table = claim.table;
         let (placement, version) = (PlacementRequest::new(&request.placement), self.get_version());
         let (lease, InitialRecords { evaluation, contents, transfers, .. }) = self.take_records(
             &change,
@@ -152,8 +145,8 @@ impl PendingBlock {
         self.state.insert_prefixes(&table, assignment.origin);
         let has_writes =
             !change.written.is_empty() || !self.state.uses_rules_of(BlockVersion::Three);
-        let entry =
-            NameEntry { origin: assignment.origin, lineage_digest: request_digest, has_writes };
+        let lineage_digest = self.state.compute_request_digest(owner, request);
+        let entry = NameEntry { origin: assignment.origin, lineage_digest, has_writes };
         self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, &request.name), &entry);
         let row = Delegation {
             lineage: Arc::new(Lineage::new(owner, name.clone(), table.clone())),
@@ -182,25 +175,39 @@ impl PendingBlock {
             reassignment_count: 0,
         };
         self.created_work += count_release_work(&row) + 1;
+        self.prefix_key_count += uncharged_count;
         self.start_delegation(row);
-        self.declare_refunds(owner, assignment.origin, refunds);
+        self.declare_refunds(LineageKey { owner, origin: assignment.origin }, refunds);
         self.retry_credits(table.get_keys().iter().skip(keys.len()));
         self.store_change(&change, &evaluation);
         Ok(Effect::Delegated { assignment, is_new: true })
     }
 
-    fn repeat_delegate(
-        &self,
-        name: &str,
-        request_digest: Digest,
-        entry: &NameEntry,
+    /// An abandonment or a queued payment can create records under a prefix, so the request starts
+    /// again after them.
+    fn settle_and_delegate(
+        &mut self,
+        owner: PrincipalId,
+        (request, change): (&Delegate, &Change<'_>),
+        claim: &PrefixClaim,
+        uncharged_count: usize,
     ) -> Result<Effect, Error> {
-        let delegation = self.state.find_latest_number(entry.origin);
-        if entry.lineage_digest != request_digest {
-            return Err(Error::NameConflict { name: name.to_owned(), delegation });
+        let settle = |block: &mut Self| {
+            block.meet_prerequisites(&claim.prerequisites, &change.list_taken_keys())?;
+            block.prefix_key_count += uncharged_count;
+            let reason = "the locks of ended delegations under the prefixes are being removed";
+            claim.is_complete.then_some(()).ok_or_else(|| create_overload_error(reason.to_owned()))
+        };
+        // As in `take_records`, what only the prerequisites break does not prevent them.
+        let views = self.state.read_views(change.keys.iter());
+        let mut trial = self.create_trial();
+        match settle(&mut trial).map(|()| trial.apply_delegate(owner, request)) {
+            Err(_) | Ok(Err(Error::OperationFailed { .. }))
+                if change.run_operations(&self.state, &views).is_ok() => {}
+            result => drop(result??),
         }
-        let info = self.state.find_info(delegation, false).expect("a name goes with its last row");
-        Ok(Effect::Delegated { assignment: info.assignment, is_new: false })
+        settle(self)?;
+        self.apply_delegate(owner, request)
     }
 }
 

@@ -42,6 +42,9 @@ fn state_format_is_pinned() {
         .add_type::<DelegationInfo>("archive")
         .add_type::<leasehold_protocol::GroupInfo>("groups")
         .add_type::<NameEntry>("names")
+        .add_type::<crate::payments::HeldCredit>("held_credits")
+        .add_type::<Vec<crate::payments::PendingPayments>>("pending_payments")
+        .add_type::<crate::payments::AdditionRequest>("addition_history")
         .add_type::<OutcomeEntry>("outcomes")
         .add_type::<StoredReceipt>("receipts")
         .assert_pinned();

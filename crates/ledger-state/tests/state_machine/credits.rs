@@ -2,20 +2,24 @@
 
 use crate::fixture::*;
 
-fn create_credit(record: RecordIndex, target: &str, amount: u64) -> Operation<'_> {
+pub fn create_credit(record: RecordIndex, target: &str, amount: u64) -> Operation<'_> {
     Operation::Credit { record, target, amount }
 }
 
-fn create_transfer(record: RecordIndex, target: RecordIndex, amount: u64) -> Operation<'static> {
+pub fn create_transfer(
+    record: RecordIndex,
+    target: RecordIndex,
+    amount: u64,
+) -> Operation<'static> {
     Operation::Transfer { record, offset: 0, target, target_offset: 0, amount }
 }
 
-fn create_deposit(key: &str, delta: i64) -> Body {
+pub fn create_deposit(key: &str, delta: i64) -> Body {
     create_write(&[key], &[Operation::Add { record: 0, offset: 0, delta }])
 }
 
 /// `ann` and `bank` hold 100 each.
-fn create_ledger() -> Ledger {
+pub fn create_ledger() -> Ledger {
     let mut ledger = Ledger::new();
     ledger.register_lease("first");
     ledger.submit_all(["ann", "bank"].map(|key| (OWNER, create_deposit(key, 100))).to_vec());
@@ -23,7 +27,7 @@ fn create_ledger() -> Ledger {
 }
 
 /// Locks `pool`, into which `ann` pays a refundable fee.
-fn create_match(pool: &str, fee: u64) -> Delegate {
+pub fn create_match(pool: &str, fee: u64) -> Delegate {
     Delegate {
         unlocked_keys: KeyList::new(["ann"]).unwrap(),
         operations: encode_operations(&[create_transfer(1, 0, fee)]),
@@ -32,12 +36,12 @@ fn create_match(pool: &str, fee: u64) -> Delegate {
     }
 }
 
-fn pay_credit(ledger: &mut Ledger, target: &str, amount: u64) {
+pub fn pay_credit(ledger: &mut Ledger, target: &str, amount: u64) {
     ledger.submit(OWNER, create_write(&["bank"], &[create_credit(0, target, amount)])).unwrap();
 }
 
 /// Commits `balance` as the first record's value.
-fn commit_balance(ledger: &mut Ledger, game: Assignment, balance: u64, ending: Option<Ending>) {
+pub fn commit_balance(ledger: &mut Ledger, game: Assignment, balance: u64, ending: Option<Ending>) {
     let committed = ledger.find_checkpoint(game.number).unwrap();
     let mut records = RecordSet::clone(&committed.records);
     records.set_value(0, Some(&balance.to_le_bytes()));
@@ -47,13 +51,17 @@ fn commit_balance(ledger: &mut Ledger, game: Assignment, balance: u64, ending: O
 }
 
 /// Returns the balance and the held credit.
-fn read_balance(ledger: &Ledger, key: &str) -> (u64, u64) {
+pub fn read_balance(ledger: &Ledger, key: &str) -> (u64, u64) {
     let Records { values, metadata } = ledger.read_records(&[key]);
     let balance = values.get_value(0).and_then(<[u8]>::first_chunk).copied().unwrap_or_default();
     (u64::from_le_bytes(balance), metadata[0].held_credit)
 }
 
-fn revert_delegations(ledger: &mut Ledger, lease: LeaseId) {
+pub fn get_hold_reason(ledger: &Ledger, key: &str) -> Option<CreditHold> {
+    ledger.read_records(&[key]).metadata[0].hold_reason
+}
+
+pub fn revert_delegations(ledger: &mut Ledger, lease: LeaseId) {
     ledger.expire_lease(lease);
     ledger.register_lease("second");
 }
@@ -248,4 +256,58 @@ fn guard_that_a_held_credit_breaks_does_not_keep_a_prefix_from_being_delegated()
     assert_matches!(delegate_zone(&mut ledger), Err(Error::OperationFailed { .. }));
     delegate_zone(&mut ledger).unwrap();
     assert_eq!(read_balance(&ledger, "ann"), (105, 0));
+}
+
+#[test]
+fn read_says_why_a_credit_is_held() {
+    let mut ledger = create_ledger();
+    let put = |key, value: &[u8]| create_write(&[key], &[Operation::Put { record: 0, value }]);
+    ledger.submit(OWNER, put("text", b"abc")).unwrap();
+    ledger.submit(OWNER, put("full", &u64::MAX.to_le_bytes())).unwrap();
+    let game = ledger.delegate_keys("match", &["ann"]);
+    ["text", "full", "ann"].into_iter().for_each(|key| pay_credit(&mut ledger, key, 5));
+    let (delegation, until) = (game.number, game.start_height + 10_000);
+    assert_eq!(
+        ["bank", "text", "full", "ann"].map(|key| get_hold_reason(&ledger, key)),
+        [
+            None,
+            Some(CreditHold::TooShort),
+            Some(CreditHold::Overflow),
+            Some(CreditHold::Locked { delegation, until })
+        ]
+    );
+
+    ledger.expire_lease(game.lease);
+    ledger.skip_blocks(RESUMABLE_BLOCKS - 1);
+    let until = ledger.get_height() + 1;
+    assert_eq!(get_hold_reason(&ledger, "ann"), Some(CreditHold::Resumable { delegation, until }));
+    ledger.skip_blocks(1);
+    assert_eq!((read_balance(&ledger, "ann"), get_hold_reason(&ledger, "ann")), ((105, 0), None));
+}
+
+#[test]
+fn repeated_name_with_any_other_term_is_a_conflict() {
+    let mut ledger = create_ledger();
+    let request = create_match("pool", 10);
+    let assignment = ledger.submit_delegate(request.clone()).unwrap();
+    let changes: [fn(&mut Delegate); 8] = [
+        |it| it.operations = create_match("pool", 11).operations,
+        |it| it.refunds.clear(),
+        |it| it.duration_blocks += 1,
+        |it| it.checkpoint_interval_ms += 1,
+        |it| it.weight += 1,
+        |it| it.has_standby = true,
+        |it| it.reassigns = true,
+        |it| (it.placement.executor, it.placement.is_required) = (Some("first".to_owned()), true),
+    ];
+    for change in changes {
+        let mut changed = request.clone();
+        change(&mut changed);
+        assert_matches!(ledger.submit_delegate(changed), Err(Error::NameConflict { .. }));
+    }
+    let mut retry = request;
+    (retry.placement.executor, retry.placement.avoid) =
+        (Some("other".to_owned()), vec![assignment.lease]);
+    let effect = ledger.submit(OWNER, Body::Delegate(retry));
+    assert_eq!(effect, Ok(Effect::Delegated { assignment, is_new: false }));
 }

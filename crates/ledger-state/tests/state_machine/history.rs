@@ -166,6 +166,7 @@ fn forgotten_name_never_charges_its_fee_again() {
     let late = ledger.delegate_keys("late fee", &["other/score"]);
     let last_checkpoint = ledger.create_update(late.number, "1", create_finish(""));
     let addition = AddKeys {
+        request_id: String::new(),
         delegation: late.number,
         keys: KeyList::new(["late/pool"]).unwrap(),
         unlocked_keys: KeyList::default(),

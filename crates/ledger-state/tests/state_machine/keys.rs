@@ -13,15 +13,15 @@ use crate::fixture::*;
 use crate::snapshots::write_snapshot;
 
 /// An executor's side of one delegation, without its scheduling.
-struct Match {
-    assignment: Assignment,
-    machine: DelegationMachine,
+pub struct Match {
+    pub assignment: Assignment,
+    pub machine: DelegationMachine,
     /// Follows `machine` by its log, as a standby does.
     replica: DelegationMachine,
 }
 
 impl Match {
-    fn load(ledger: &Ledger, assignment: Assignment) -> Self {
+    pub fn load(ledger: &Ledger, assignment: Assignment) -> Self {
         let grant = ledger.state.find_grant(assignment.lease, assignment.number).unwrap();
         let mut machine = DelegationMachine::new(&grant);
         let claim = wire::SlotClaim { slot: 0, holder_id: 1, attempt: 0, rank: None };
@@ -29,7 +29,7 @@ impl Match {
         Self { assignment, replica: machine.clone(), machine }
     }
 
-    fn load_additions(&mut self, ledger: &Ledger) {
+    pub fn load_additions(&mut self, ledger: &Ledger) {
         let Assignment { lease, number, .. } = self.assignment;
         let get_next = |machine: &DelegationMachine| machine.get_keys().get_addition_count() + 1;
         while let Some(addition) =
@@ -37,7 +37,7 @@ impl Match {
         {
             let buffer = &mut Vec::new();
             let entry =
-                self.machine.apply_addition(addition, MAX_DELEGATION_BYTES, buffer).unwrap();
+                self.machine.apply_addition(&addition, MAX_DELEGATION_BYTES, buffer).unwrap();
             self.replica
                 .replay_entry(&mut Transition::default(), &LogEntry::Addition(entry))
                 .unwrap();
@@ -45,7 +45,11 @@ impl Match {
     }
 
     /// Sets each key to its value, or deletes it, and then releases `released`.
-    fn apply(&mut self, values: &[(&str, Option<&str>)], released: &[&str]) -> Result<(), Error> {
+    pub fn apply(
+        &mut self,
+        values: &[(&str, Option<&str>)],
+        released: &[&str],
+    ) -> Result<(), Error> {
         let (mut preamble, mut encoding) = (KeyPreamble::default(), Vec::new());
         for (key, value) in values {
             let record = preamble.push_name(key)?;
@@ -75,7 +79,7 @@ impl Match {
         result
     }
 
-    fn create_checkpoint(&self, ledger: &Ledger, ending: Option<Ending>) -> Checkpoint {
+    pub fn create_checkpoint(&self, ledger: &Ledger, ending: Option<Ending>) -> Checkpoint {
         let Assignment { lease, number, .. } = self.assignment;
         let base = ledger.state.find_grant(lease, number).unwrap();
         let (key_changes, sources) = self.machine.compare_keys(&base.keys, base.sequence).unzip();
@@ -87,7 +91,7 @@ impl Match {
         Checkpoint { key_changes, transaction_count, ..checkpoint }
     }
 
-    fn commit(&mut self, ledger: &mut Ledger, ending: Option<Ending>) {
+    pub fn commit(&mut self, ledger: &mut Ledger, ending: Option<Ending>) {
         let checkpoint = self.create_checkpoint(ledger, ending);
         ledger.commit_checkpoint(self.assignment.lease, checkpoint).unwrap();
         if let Some(entry) = self.machine.complete_releases(self.machine.get_sequence()) {
@@ -105,6 +109,7 @@ pub fn create_addition(number: DelegationNumber, keys: &[impl AsRef<str>]) -> Ad
         unlocked_keys,
         operations: Bytes::new(),
         refunds: Bytes::new(),
+        request_id: String::new(),
     }
 }
 
@@ -116,12 +121,12 @@ fn add_keys(
     ledger.submit(OWNER, Body::AddKeys(create_addition(number, keys))).map(drop)
 }
 
-fn delegate_prefix(ledger: &mut Ledger, name: &str, prefix: &str) -> Result<Assignment, Error> {
+pub fn delegate_prefix(ledger: &mut Ledger, name: &str, prefix: &str) -> Result<Assignment, Error> {
     let prefixes = KeyList::new([prefix]).unwrap();
     ledger.submit_delegate(Delegate { prefixes, ..create_delegate(name, &[] as &[&str]) })
 }
 
-fn list_keys(ledger: &Ledger, number: DelegationNumber) -> Vec<String> {
+pub fn list_keys(ledger: &Ledger, number: DelegationNumber) -> Vec<String> {
     let keys = ledger.find_checkpoint(number).unwrap().keys;
     keys.get_keys().iter().map(str::to_owned).collect()
 }
@@ -265,6 +270,62 @@ fn prefix_locks_present_and_absent_keys_until_the_hand_back() {
         list_keys(&ledger, next.number),
         ["m/1", "m/1/absent", "m/1/kept", "m/1/new", "m/10"]
     );
+}
+
+#[test]
+fn prefix_counts_only_live_records() {
+    // The second count exceeds what one request clears.
+    for (match_count, expected_refusals) in [(1, 0), (9, 1)] {
+        let mut ledger = Ledger::new();
+        let lease = ledger.register_lease("first");
+        ledger.submit(OWNER, create_put("a/0/0", "live")).unwrap();
+        for name in 0..match_count {
+            let keys: Vec<_> = (0..1000).map(|index| format!("a/{name}/{index}")).collect();
+            ledger.submit_delegate(create_delegate(&name.to_string(), &keys)).unwrap();
+            ledger.advance_blocks(1);
+        }
+        ledger.expire_lease(lease);
+        ledger.register_lease("second");
+        ledger.submit_batch(OWNER, Body::Close(vec![DelegationNumber(1)])).unwrap();
+
+        for _ in 0..expected_refusals {
+            assert_matches!(
+                delegate_prefix(&mut ledger, "zone", "a/"),
+                Err(Error::Overloaded { .. })
+            );
+        }
+        let assignment = delegate_prefix(&mut ledger, "zone", "a/").unwrap();
+        assert_eq!(list_keys(&ledger, assignment.number), ["a/0/0"]);
+        assert_locked(ledger.submit(OWNER, create_put("a/0/1", "")), "a/0/1");
+        let keys: Vec<_> = (1..MAX_RECORDS).map(|index| format!("a/0/{index}")).collect();
+        let mut game = Match::load(&ledger, assignment);
+        game.apply(&Vec::from_iter(keys.iter().map(|key| (key.as_str(), Some("unit")))), &[])
+            .unwrap();
+        game.commit(&mut ledger, create_finish(""));
+        ledger.skip_blocks(2 * RESUMABLE_BLOCKS);
+        assert_eq!(ledger.state.get_key_count(), MAX_RECORDS);
+    }
+}
+
+#[test]
+fn block_takes_a_bounded_number_of_records_under_prefixes() {
+    let mut ledger = Ledger::new();
+    let prefixes: Vec<_> = (0..40).map(|index| format!("{index}/")).collect();
+    let puts: Vec<_> = (0..1000).map(|record| Operation::Put { record, value: b"" }).collect();
+    for prefix in &prefixes {
+        let keys = KeyList::new((0..1000).map(|index| format!("{prefix}{index}"))).unwrap();
+        ledger.submit(OWNER, Body::Write { keys, operations: encode_operations(&puts) }).unwrap();
+    }
+    ledger.register_lease("first");
+    let delegate = |prefix: &str| {
+        let prefixes = KeyList::new([prefix]).unwrap();
+        (OWNER, Body::Delegate(Delegate { prefixes, ..create_delegate(prefix, &[] as &[&str]) }))
+    };
+    let requests: Vec<_> =
+        prefixes.iter().map(|it| delegate(it)).chain([delegate("empty/")]).collect();
+    let results = ledger.submit_all(requests.clone());
+    assert_matches!(&results[39..], [Err(Error::Overloaded { .. }), Ok(_)]);
+    assert!(ledger.submit_all(requests).iter().all(Result::is_ok));
 }
 
 #[test]

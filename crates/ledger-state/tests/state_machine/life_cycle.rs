@@ -209,6 +209,7 @@ fn resume_after_an_expiry_starts_from_the_last_checkpoint() {
         version,
         delegation: Some((successor.number, Sequence(1))),
         held_credit: 0,
+        hold_reason: None,
     };
     assert_eq!(ledger.read_records(&["a"]).metadata, [expected]);
     ledger.commit_value(successor, "later", None);

@@ -48,6 +48,7 @@ impl Model {
             version: record.map(|&(_, version)| version),
             delegation: self.find_lock(key),
             held_credit: 0,
+            hold_reason: None,
         });
         let values = records.clone().map(|record| record.map(|(value, _)| value)).collect();
         Records { values, metadata: metadata.collect() }

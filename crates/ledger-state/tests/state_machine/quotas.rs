@@ -22,7 +22,7 @@ fn fill_quota(ledger: &mut Ledger) -> Error {
     }
 }
 
-fn get_allowances(ledger: &Ledger, lease: LeaseId) -> Vec<(PrincipalId, u64)> {
+fn get_allowances(ledger: &Ledger, lease: LeaseId) -> Allowances {
     match ledger.get_effects().to_feed_block(lease).events.pop() {
         Some(LeaseEvent::Allowances(allowances)) => allowances,
         other => panic!("{other:?}"),
@@ -51,7 +51,7 @@ fn full_quota_refuses_only_the_growth_of_its_principal() {
     ledger.submit(OWNER, create_put("large", &"y".repeat(50_000))).unwrap();
     ledger.submit(OWNER, create_put("other/a", &"y".repeat(60_000))).unwrap();
     let second = ledger.resume_delegation(first.number).unwrap();
-    assert_eq!(get_allowances(&ledger, second.lease), [(OWNER_ID, 0)]);
+    assert_eq!(get_allowances(&ledger, second.lease).owners, [(OWNER_ID, 0)]);
     ledger.commit_value(second, "applied before the quota was full", None);
     ledger.submit_batch(OWNER, Body::Revoke(vec![second.number])).unwrap();
     ledger.commit_value(second, "final", Some(Ending::Revoked));
@@ -113,6 +113,36 @@ fn receipts_of_failing_batches_are_bounded() {
     ledger.submit(OWNER, Body::Revoke(vec![DelegationNumber(1)])).unwrap();
 }
 
+/// Returns the growth of `owner` while no other owner grows.
+fn count_allowed_bytes(allowances: &Allowances, owner: PrincipalId) -> u64 {
+    let (_, own_bytes) = allowances.owners.iter().find(|entry| entry.0 == owner).unwrap();
+    allowances.shared_bytes.max(allowances.reserved_bytes).min(*own_bytes)
+}
+
+#[test]
+fn idle_matches_and_leases_leave_any_match_its_whole_size_limit() {
+    let mut ledger = Ledger::new();
+    let lease = ledger.register_lease("first");
+    for first in (0..10_000).step_by(500) {
+        let delegate =
+            |index| Body::Delegate(create_delegate(&format!("{index}"), &[format!("{index}")]));
+        ledger.advance_blocks(1);
+        ledger.submit_all((first..first + 500).map(|index| (OWNER, delegate(index))).collect());
+    }
+    ledger.submit(OTHER_OWNER, Body::Delegate(create_delegate("only", &["other/a"]))).unwrap();
+    assert_eq!(ledger.state.get_active_delegation_count(), 10_001);
+    set_quota(&mut ledger, "other", Some(100 << 20));
+    ledger.submit_all(
+        (0..200).map(|i| (EXECUTOR, create_register(&format!("idle-{i}"), 1))).collect(),
+    );
+    ledger.advance_blocks(1);
+
+    let allowances = get_allowances(&ledger, lease);
+    let max_bytes = MAX_DELEGATION_BYTES as u64;
+    assert!(count_allowed_bytes(&allowances, OTHER_OWNER_ID) >= max_bytes, "{allowances:?}");
+    assert_eq!(allowances.reserved_bytes, max_bytes);
+}
+
 #[test]
 fn allowances_of_all_leases_fit_the_free_bytes() {
     let mut ledger = Ledger::new();
@@ -122,7 +152,7 @@ fn allowances_of_all_leases_fit_the_free_bytes() {
     }
     let renew_leases = |ledger: &mut Ledger| {
         ledger.advance_blocks(1);
-        leases.map(|lease| get_allowances(ledger, lease)[0].1)
+        leases.map(|lease| count_allowed_bytes(&get_allowances(ledger, lease), OWNER_ID))
     };
     let unconstrained = renew_leases(&mut ledger);
     assert!(unconstrained.iter().all(|&bytes| bytes > 100 << 20), "{unconstrained:?}");

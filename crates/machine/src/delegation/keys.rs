@@ -2,13 +2,16 @@
 //!
 //! This part of [`DelegationMachine`] has its own file because most transactions never reach it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::wire::{append_value, decode_value};
 use leasehold_protocol::{
-    AdditionEntry, AdditionId, EncodedKey, Error, FIRST_NAMED_ID, KeyAddition, KeyBinding,
-    KeyChanges, KeyDifference, KeyPreamble, KeyTable, LogEntry, Operation, RecordIndex, RecordSet,
-    Sequence, TransactionEntry, apply_write_set, check_limit, iterate_credits,
+    AdditionEntry, AdditionGrant, AdditionId, EncodedKey, Error, FIRST_NAMED_ID, KeyBinding,
+    KeyChanges, KeyDifference, KeyIdentity, KeyPreamble, KeyTable, LogEntry, Operation,
+    RecordIndex, RecordSet, Sequence, TransactionEntry, apply_write_set, check_limit,
+    decode_balance, iterate_credits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -82,28 +85,20 @@ impl DelegationMachine {
         self.key_state.as_ref().map_or(&[], |state| &state.releases)
     }
 
-    /// Adds the name's next addition, or declines it if it exceeds `max_bytes` or the number of
-    /// records. Returns `None` once the delegation is ending: the addition then stays on the ledger.
-    /// `buffer` is scratch space.
+    /// Adds the name's next addition, or declines it: see `encode_addition`. Returns `None` once the
+    /// delegation is ending, and the addition then stays on the ledger. `buffer` is scratch space.
     pub fn apply_addition<'a>(
         &mut self,
-        addition: &KeyAddition,
+        grant: &AdditionGrant,
         max_bytes: usize,
         buffer: &'a mut Vec<u8>,
     ) -> Option<AdditionEntry<'a>> {
         if self.ending.is_some() {
             return None;
         }
-        let fits = self.count_records() + addition.keys.len() <= MAX_RECORDS
-            && self.get_byte_count() + addition.count_bytes(&self.keys) <= max_bytes;
         buffer.clear();
-        if fits {
-            let names = addition.keys.iter().collect();
-            KeyPreamble { names, ..KeyPreamble::default() }.encode(buffer);
-            for (record, value) in (FIRST_NAMED_ID..).zip(addition.records.iter()) {
-                value.inspect(|value| Operation::Put { record, value }.encode(buffer));
-            }
-        }
+        let (addition, fits) =
+            (&grant.addition, self.encode_addition(grant, max_bytes, buffer).is_some());
         let write_length = buffer.len();
         append_value(buffer, &if fits { &addition.refund_sources[..] } else { &[] });
         let ((writes, refund_sources), (height, index)) =
@@ -112,6 +107,54 @@ impl DelegationMachine {
         let entry = AdditionEntry { id, writes, refund_sources };
         self.replay_addition(&entry).expect("the ledger adds only keys that are not held");
         Some(entry)
+    }
+
+    /// Appends the write set of an addition to `buffer`. Appends nothing and returns `None` if it
+    /// exceeds `max_bytes` or the number of records, if the target of a deposit cannot take it, or
+    /// if such a target or the source of a refund has been released.
+    fn encode_addition(
+        &self,
+        AdditionGrant { addition, deposits }: &AdditionGrant,
+        max_bytes: usize,
+        buffer: &mut Vec<u8>,
+    ) -> Option<()> {
+        let is_held =
+            |key: &str| self.keys.find_key(key).is_some() || self.keys.find_prefix(key).is_some();
+        let mut record_count = self.count_records() + addition.keys.len();
+        let mut byte_count = self.get_byte_count() + addition.count_bytes(&self.keys);
+        let mut totals = BTreeMap::new();
+        for (key, amount) in deposits {
+            let total: &mut u64 = totals.entry(key.as_str()).or_default();
+            *total = total.checked_add(*amount).filter(|_| is_held(key))?;
+        }
+        let mut balances = Vec::new();
+        for (&key, &amount) in &totals {
+            let index = self.keys.find_key(key);
+            let value = index.and_then(|index| self.records.get_value(index));
+            balances
+                .push((value.is_some(), decode_balance(value)?.checked_add(amount)?.to_le_bytes()));
+            record_count += usize::from(index.is_none());
+            byte_count += index.map_or(KeyIdentity::Named(key).count_bytes(), |_| 0)
+                + value.map_or(size_of::<u64>(), |_| 0);
+        }
+        let has_source =
+            |source: &String| addition.keys.iter().any(|key| key == source) || is_held(source);
+        let has_sources = addition.refund_sources.iter().all(has_source);
+        (has_sources && record_count <= MAX_RECORDS && byte_count <= max_bytes).then_some(())?;
+
+        let names = addition.keys.iter().chain(totals.into_keys()).collect();
+        KeyPreamble { names, ..KeyPreamble::default() }.encode(buffer);
+        let mut ids = FIRST_NAMED_ID..;
+        for (value, record) in addition.records.iter().zip(&mut ids) {
+            value.inspect(|value| Operation::Put { record, value }.encode(buffer));
+        }
+        for ((is_present, bytes), record) in balances.iter().zip(ids) {
+            match is_present {
+                true => Operation::Patch { record, offset: 0, bytes }.encode(buffer),
+                false => Operation::Put { record, value: bytes }.encode(buffer),
+            }
+        }
+        Some(())
     }
 
     /// Forgets the releases that a checkpoint at `sequence` has committed, if there are any.

@@ -131,7 +131,8 @@ pub struct Delegate {
 }
 
 /// Locks more keys for the latest delegation with this one's name. The other fields are as in
-/// [`Delegate`].
+/// [`Delegate`], except that a transfer's target and a refund's source may also be a key in
+/// `unlocked_keys` that the delegation holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddKeys {
     pub delegation: DelegationNumber,
@@ -139,6 +140,9 @@ pub struct AddKeys {
     pub unlocked_keys: KeyList,
     pub operations: Bytes,
     pub refunds: Bytes,
+    /// A name runs the request with one ID once. If this is empty and the operations change a
+    /// balance, the other fields identify the request.
+    pub request_id: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -153,6 +153,7 @@ impl From<Body> for super::Body {
                     unlocked_keys,
                     operations,
                     refunds,
+                    request_id: String::new(),
                 })
             }
             Body::Extend(extensions) => Self::Extend(extensions),

@@ -6,17 +6,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use leasehold_ledger_core::BlockRecord;
 use leasehold_ledger_state::State;
 use leasehold_protocol::{
-    AddKeys, Answer, Body, Checkpoint, Commit, Delegate, DelegationNumber, Effect, Error, KeyList,
-    LeaseEvent, Query, SignedTransaction, TransactionId,
+    AddKeys, Answer, Body, Checkpoint, Commit, Continuation, Delegate, DelegationNumber, Effect,
+    Error, KeyList, LeaseEvent, Operation, Query, SignedTransaction, TransactionId,
+    decode_operations,
 };
 
 use super::find_delegation;
 use super::model::read_records;
 
+pub struct Deposit {
+    pub source: String,
+    pub target: String,
+    pub amount: u64,
+}
+
 #[derive(Default)]
 pub struct KeyHistory {
     /// The additions that no checkpoint covers yet, by their delegation's origin and their number.
     pending_additions: BTreeMap<(DelegationNumber, u32), KeyList>,
+    /// The transfers of those additions to keys that their delegation held already.
+    pending_deposits: BTreeMap<(DelegationNumber, u32), Vec<Deposit>>,
+    /// Those whose addition was declined or overtaken by the outcome. The model drains them.
+    pub returned_deposits: Vec<Deposit>,
     /// The added keys that an executor accepted, or declined, in a committed checkpoint.
     pub accepted_keys: BTreeSet<String>,
     pub declined_keys: BTreeSet<String>,
@@ -55,19 +66,22 @@ impl KeyHistory {
             let Ok(effect) = &included.receipt.result else { continue };
             let signed = SignedTransaction::decode(record.encoding.clone());
             let body = signed.expect("an included transaction decodes").transaction.body;
+            let unpaid_keys;
             let written = match (&body, effect) {
                 (Body::Write { keys, .. }, _) => vec![keys],
                 (
                     Body::Delegate(Delegate { keys, unlocked_keys, .. }),
                     Effect::Delegated { is_new: true, .. },
                 ) => vec![keys, unlocked_keys],
-                (
-                    Body::AddKeys(AddKeys { keys, unlocked_keys, .. }),
-                    &Effect::KeysAdded { delegation, addition_count },
-                ) => {
+                (Body::AddKeys(request), &Effect::KeysAdded { delegation, addition_count }) => {
                     let id = (get_origin(state, delegation), addition_count);
-                    self.pending_additions.insert(id, keys.clone());
-                    vec![keys, unlocked_keys]
+                    let deposits = self.list_deposits(previous_state, request, id.0, &unlocked);
+                    let is_unpaid = |key: &&str| deposits.iter().all(|it| it.target != *key);
+                    unpaid_keys = KeyList::new(request.unlocked_keys.iter().filter(is_unpaid))
+                        .expect("the keys are valid");
+                    self.pending_deposits.insert(id, deposits);
+                    self.pending_additions.insert(id, request.keys.clone());
+                    vec![&request.keys, &unpaid_keys]
                 }
                 (Body::Commit(commit), _) if !commit.checkpoints.is_empty() => {
                     for checkpoint in iterate_committed(block, record.id, commit) {
@@ -82,6 +96,47 @@ impl KeyHistory {
                 .into_iter()
                 .for_each(|keys| check_locks([previous_state, state], keys, &unlocked));
         }
+        let has_outcome = |&(origin, _): &_, _: &mut _| {
+            let answer = state.answer_query(&Query::DelegationByOrigin(origin));
+            let Ok(Answer::Delegations(mut found)) = answer else { unreachable!("{answer:?}") };
+            let end = found.pop().flatten().and_then(|info| info.end);
+            end.is_some_and(|end| matches!(end.continuation, Continuation::Terminal(_)))
+        };
+        let overtaken = self.pending_deposits.extract_if(.., has_outcome);
+        self.returned_deposits.extend(overtaken.flat_map(|(_, deposits)| deposits));
+    }
+
+    pub fn has_pending_deposit(&self, key: &str) -> bool {
+        self.pending_deposits.values().flatten().any(|deposit| deposit.target == key)
+    }
+
+    /// `unlocked` are the keys that earlier checkpoints of this block have unlocked.
+    fn list_deposits(
+        &self,
+        previous_state: &State,
+        request: &AddKeys,
+        origin: DelegationNumber,
+        unlocked: &BTreeSet<(DelegationNumber, String)>,
+    ) -> Vec<Deposit> {
+        let is_held = |key: &str| {
+            let query = Query::Records(KeyList::new([key]).expect("the key is valid"));
+            let holder = read_records(previous_state, &query).metadata[0].delegation;
+            let mut added = self.pending_additions.range((origin, 0)..(origin, u32::MAX));
+            added.any(|(_, keys)| keys.iter().any(|it| it == key))
+                || holder.is_some_and(|(number, _)| {
+                    get_origin(previous_state, number) == origin
+                        && !unlocked.contains(&(number, key.to_owned()))
+                })
+        };
+        let keys: Vec<_> = request.keys.iter().chain(request.unlocked_keys.iter()).collect();
+        let to_deposit = |operation| {
+            let Ok(Operation::Transfer { record, target, amount, .. }) = operation else {
+                return None;
+            };
+            let [source, target] = [record, target].map(|it| keys[usize::from(it)].to_owned());
+            is_held(&target).then_some(Deposit { source, target, amount })
+        };
+        decode_operations(&request.operations).filter_map(to_deposit).collect()
     }
 
     /// Returns the keys that the checkpoint releases or declines.
@@ -100,11 +155,13 @@ impl KeyHistory {
         let inserted: Vec<_> = changes.inserted.iter().map(to_text).collect();
         let origin = get_origin(previous_state, checkpoint.delegation);
         let covered = (origin, 0)..=(origin, changes.addition_count);
-        for (_, keys) in self.pending_additions.extract_if(covered, |_, _| true) {
+        for (id, keys) in self.pending_additions.extract_if(covered, |_, _| true) {
+            let mut deposits = self.pending_deposits.remove(&id);
             for key in keys.iter().map(str::to_owned) {
                 if inserted.contains(&key) || unlocked.contains(&key) {
                     self.accepted_keys.insert(key);
                 } else {
+                    self.returned_deposits.extend(deposits.take().into_iter().flatten());
                     self.declined_keys.insert(key.clone());
                     unlocked.push(key);
                 }

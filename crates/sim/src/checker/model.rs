@@ -11,7 +11,7 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::{Answer, KeyList, Query, Records, WatchFilter};
 
 use super::fees::Fees;
-use super::keys::KeyHistory;
+use super::keys::{Deposit, KeyHistory};
 use crate::cluster::CLIENTS;
 use crate::context::Counters;
 use crate::genesis::{
@@ -85,7 +85,12 @@ pub(super) fn read_records(state: &State, query: &Query) -> Records {
 }
 
 /// A credit is held only for an account of an active or a resumable delegation.
-fn check_held_credits(state: &State, accounts: &Records, counters: &mut Counters) {
+fn check_held_credits(
+    state: &State,
+    accounts: &Records,
+    keys: &KeyHistory,
+    counters: &mut Counters,
+) {
     let metadata = accounts.metadata.iter().enumerate();
     for (account, record) in metadata.filter(|(_, record)| record.held_credit > 0) {
         *counters.entry("ledger.held_credit").or_default() += 1;
@@ -101,7 +106,9 @@ fn check_held_credits(state: &State, accounts: &Records, counters: &mut Counters
             })
         };
         assert!(
-            record.delegation.is_some() || CLIENTS.map(get_principal_id).any(has_account),
+            record.delegation.is_some()
+                || keys.has_pending_deposit(&get_balance_key(account))
+                || CLIENTS.map(get_principal_id).any(has_account),
             "conservation: at height {}, free account {account} has a held credit",
             state.get_height()
         );
@@ -179,7 +186,15 @@ impl Model {
         for (payer, amount) in self.fees.check_block(states, &pools.keys, &self.keys, counters) {
             self.balances[payer] += amount;
         }
-        check_held_credits(block.effects.get_state(), &accounts, counters);
+        for Deposit { source, target, amount } in self.keys.returned_deposits.drain(..) {
+            *counters.entry("fee.deposit_returned").or_default() += 1;
+            for (key, sign) in [(source, 1), (target, -1)] {
+                let account = (0..ACCOUNT_COUNT).find(|&it| get_balance_key(it) == key);
+                self.balances[account.expect("a trade is between accounts")] +=
+                    sign * amount as i64;
+            }
+        }
+        check_held_credits(block.effects.get_state(), &accounts, &self.keys, counters);
         let values: Vec<_> = accounts.values.iter().collect();
         for account in 0..ACCOUNT_COUNT {
             let (balance, item_count) = (self.balances[account], self.item_counts[account]);

@@ -76,7 +76,14 @@ impl Workload {
             .expect("the marks record is new");
         let Admission { keys, unlocked_keys, operations, refunds } =
             draw_admission(context, (&target.name, true), keys, trade);
-        let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds };
+        let request = AddKeys {
+            delegation,
+            keys,
+            unlocked_keys,
+            operations,
+            refunds,
+            request_id: String::new(),
+        };
         self.submit_body(context, now, Body::AddKeys(request), Request::DirectWrite(id));
     }
 }

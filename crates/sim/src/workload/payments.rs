@@ -27,7 +27,7 @@ pub fn draw_admission(
     mut transaction: Transaction,
 ) -> Admission {
     let mut refunds = Transaction::new();
-    if !is_join && context.rng.random() {
+    if context.rng.random() {
         let payer = context.rng.random_range(0..ACCOUNT_COUNT);
         let (wallet, pool) = (get_balance_key(payer), format!("pool/{}", context.allocate_id()));
         let fee = Fee { match_name: match_name.to_owned(), payer, is_join };

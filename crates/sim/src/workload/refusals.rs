@@ -73,7 +73,14 @@ fn draw_invalid_owner_body(context: &mut Context) -> Body {
             let resolved = draw_overdraft(context).resolve_with_unlocked_keys(&keys);
             let (unlocked_keys, operations) = resolved.expect("the keys are valid");
             let (operations, refunds) = (operations.as_bytes().to_vec().into(), Bytes::new());
-            Body::AddKeys(AddKeys { delegation, keys, unlocked_keys, operations, refunds })
+            Body::AddKeys(AddKeys {
+                delegation,
+                keys,
+                unlocked_keys,
+                operations,
+                refunds,
+                request_id: String::new(),
+            })
         }
         3 => Body::Extend(vec![(UNKNOWN_NUMBER, context.checker.get_height() + 100)]),
         4 => Body::Extend(vec![(delegation, Height(u64::MAX))]),

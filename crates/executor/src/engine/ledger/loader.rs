@@ -10,7 +10,7 @@ use bytes::Bytes;
 use leasehold_protocol::limits::{INITIAL_INTAKE_BYTES, MAX_GRANT_READ_BYTES};
 use leasehold_protocol::wire::{RequestId, decode_value};
 use leasehold_protocol::{
-    AdditionNotice, DelegationNumber, Error, Grant, GrantNotice, GrantRange, Height, KeyAddition,
+    AdditionGrant, AdditionNotice, DelegationNumber, Error, Grant, GrantNotice, GrantRange, Height,
     Terms, Time,
 };
 
@@ -44,7 +44,7 @@ struct Load {
     /// Where the next range starts, or `GrantRange::END` if the last one has been requested.
     next_offset: u32,
     grant: Option<Grant>,
-    additions: Vec<(u32, KeyAddition)>,
+    additions: Vec<(u32, AdditionGrant)>,
 }
 
 impl Load {
@@ -80,7 +80,7 @@ pub(in crate::engine) struct Loaded {
     pub grant: Option<(Grant, GrantNotice)>,
     pub is_revoked: bool,
     /// With their numbers, which ascend.
-    pub additions: Vec<(u32, KeyAddition)>,
+    pub additions: Vec<(u32, AdditionGrant)>,
 }
 
 /// Lives as long as one lease.

@@ -1,7 +1,7 @@
 //! Limits the growth of records: per executor by its capacity, and per owner by the ledger's
 //! allowance. Applied state must be committable, so growth is refused before it is applied.
 
-use leasehold_protocol::{Error, PrincipalId};
+use leasehold_protocol::{Allowances, Error, PrincipalId};
 use rustc_hash::FxHashMap;
 
 /// A delegation can grow this far beyond its grant on a full executor. So one that another owner
@@ -30,6 +30,7 @@ struct OwnerGrowth {
     allowance: Option<u64>,
 }
 
+#[derive(Default)]
 pub(in crate::engine) struct Capacity {
     max_bytes: u64,
     /// May exceed `max_bytes`: a grant is never refused.
@@ -38,20 +39,28 @@ pub(in crate::engine) struct Capacity {
     /// failover leaves the executor as much room for growth as it had.
     pub promoted_bytes: u64,
     owners: FxHashMap<PrincipalId, OwnerGrowth>,
+    /// The sum over all owners.
+    uncommitted_bytes: u64,
+    /// As in [`Allowances`].
+    shared_bytes: u64,
+    reserved_bytes: u64,
 }
 
 impl Capacity {
     pub fn new(max_bytes: u64) -> Self {
-        Self { max_bytes, used_bytes: 0, promoted_bytes: 0, owners: FxHashMap::default() }
+        Self { max_bytes, ..Self::default() }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes
     }
 
-    /// Limits the sum of the uncommitted growth of `owner`'s delegations.
-    pub fn set_allowance(&mut self, owner: PrincipalId, allowance: u64) {
-        self.owners.entry(owner).or_default().allowance = Some(allowance);
+    pub fn set_allowances(&mut self, allowances: &Allowances) {
+        (self.shared_bytes, self.reserved_bytes) =
+            (allowances.shared_bytes, allowances.reserved_bytes);
+        for &(owner, allowance) in &allowances.owners {
+            self.owners.entry(owner).or_default().allowance = Some(allowance);
+        }
     }
 
     /// To be called when no delegation is left.
@@ -79,14 +88,23 @@ impl Capacity {
         }
         let grown = Usage { applied_bytes: new_bytes, ..usage };
         let added_bytes = grown.get_uncommitted_growth() - usage.get_uncommitted_growth();
-        match self.owners.get(&owner) {
-            Some(&OwnerGrowth { uncommitted_bytes, allowance: Some(allowance) })
-                if added_bytes > 0 && uncommitted_bytes + added_bytes > allowance =>
-            {
-                let subject = "the owner's uncommitted growth on the executor";
-                create_error(subject, uncommitted_bytes + added_bytes, allowance)
-            }
-            _ => Ok(()),
+        let Some(&OwnerGrowth { uncommitted_bytes, allowance: Some(allowance) }) =
+            self.owners.get(&owner).filter(|_| added_bytes > 0)
+        else {
+            return Ok(());
+        };
+        let (own_bytes, total_bytes) =
+            (uncommitted_bytes + added_bytes, self.uncommitted_bytes + added_bytes);
+        if own_bytes > allowance {
+            create_error("the owner's uncommitted growth on the executor", own_bytes, allowance)
+        } else if own_bytes > self.reserved_bytes && total_bytes > self.shared_bytes {
+            create_error(
+                "the chain's uncommitted growth on the executor",
+                total_bytes,
+                self.shared_bytes,
+            )
+        } else {
+            Ok(())
         }
     }
 
@@ -95,8 +113,10 @@ impl Capacity {
     pub fn update_usage(&mut self, owner: PrincipalId, old: Usage, new: Usage) {
         if old != new {
             self.used_bytes = self.used_bytes + new.applied_bytes as u64 - old.applied_bytes as u64;
-            let growth = &mut self.owners.entry(owner).or_default().uncommitted_bytes;
-            *growth = *growth + new.get_uncommitted_growth() - old.get_uncommitted_growth();
+            let own_growth = &mut self.owners.entry(owner).or_default().uncommitted_bytes;
+            for growth in [own_growth, &mut self.uncommitted_bytes] {
+                *growth = *growth + new.get_uncommitted_growth() - old.get_uncommitted_growth();
+            }
         }
     }
 }
@@ -111,10 +131,26 @@ mod tests {
         Usage { applied_bytes, committed_bytes }
     }
 
+    fn create_allowances(owner_bytes: u64) -> Allowances {
+        Allowances { owners: vec![(OWNER, owner_bytes)], shared_bytes: 1000, reserved_bytes: 50 }
+    }
+
+    #[test]
+    fn owner_keeps_its_reserved_growth_when_another_has_used_the_shared_bytes() {
+        let mut capacity = Capacity::new(u64::MAX);
+        capacity.set_allowances(&create_allowances(2000));
+        let can_grow = |capacity: &Capacity, bytes| {
+            capacity.check_growth(OWNER, 0, Usage::default(), bytes).is_ok()
+        };
+        assert_eq!([1000, 1001].map(|bytes| can_grow(&capacity, bytes)), [true, false]);
+        capacity.update_usage(PrincipalId(2), Usage::default(), create_usage(1000, 0));
+        assert_eq!([50, 51].map(|bytes| can_grow(&capacity, bytes)), [true, false]);
+    }
+
     #[test]
     fn limits_an_owners_uncommitted_growth_to_its_allowance() {
         let mut capacity = Capacity::new(u64::MAX);
-        capacity.set_allowance(OWNER, 100);
+        capacity.set_allowances(&create_allowances(100));
         let (grown, shrunk) = (create_usage(70, 10), create_usage(0, 500));
         capacity.update_usage(OWNER, Usage::default(), grown);
         capacity.update_usage(OWNER, Usage::default(), shrunk);
@@ -122,9 +158,9 @@ mod tests {
         assert!(capacity.check_growth(OWNER, 10, grown, 111).is_err());
         assert!(capacity.check_growth(PrincipalId(2), 10, grown, 111).is_ok());
 
-        capacity.set_allowance(OWNER, 0);
+        capacity.set_allowances(&create_allowances(0));
         assert!(capacity.check_growth(OWNER, 500, shrunk, 500).is_ok());
-        capacity.set_allowance(OWNER, 100);
+        capacity.set_allowances(&create_allowances(100));
         capacity.update_usage(OWNER, grown, create_usage(70, 70));
         assert!(capacity.check_growth(OWNER, 10, create_usage(70, 70), 170).is_ok());
     }

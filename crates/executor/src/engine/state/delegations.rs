@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use leasehold_machine::{Applied, DelegationMachine, Submission, Transition, Writer};
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_PROGRAM_ERROR_BYTES};
 use leasehold_protocol::{
-    AdditionEntry, Budget, DelegationNumber, Ending, Error, Grant, Height, KeyAddition,
+    AdditionEntry, AdditionGrant, Budget, DelegationNumber, Ending, Error, Grant, Height,
     KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, Terms, Time,
     check_credits, check_limit, count_grant_bytes, iterate_credits,
 };
@@ -223,11 +223,11 @@ impl Delegations {
     }
 
     /// Applies the delegation's next addition. The ledger has its records, so it needs a checkpoint
-    /// only to unlock them if they do not fit.
+    /// only to unlock them if it is declined, or to commit its deposits.
     pub fn apply_addition<'a>(
         &mut self,
         index: DelegationIndex,
-        addition: &KeyAddition,
+        addition: &AdditionGrant,
         buffer: &'a mut Vec<u8>,
         now: Time,
     ) -> Option<AdditionEntry<'a>> {
@@ -235,7 +235,7 @@ impl Delegations {
         let (usage, max_bytes) = (delegation.get_usage(), self.budget.get_max_delegation_bytes());
         let entry = delegation.machine.apply_addition(addition, max_bytes, buffer)?;
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
-        if entry.writes.is_empty() {
+        if entry.writes.is_empty() || !addition.deposits.is_empty() {
             self.schedule.request_unlock(index, now);
         }
         Some(entry)

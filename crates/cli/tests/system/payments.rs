@@ -1,0 +1,107 @@
+//! Fees that must not be stranded or paid twice.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use leasehold_client::{Client, Error, Transaction};
+use leasehold_cluster::NodeId;
+use leasehold_protocol::limits::RESUMABLE_BLOCKS;
+use serde_json::json;
+
+use crate::command_line::Cli;
+use crate::support::*;
+
+async fn read_balances<const N: usize>(client: &Client, keys: [&str; N]) -> Result<[u64; N]> {
+    let records = client.read(keys).await?;
+    Ok(keys.map(|key| records.get_integer(key).unwrap_or(0)))
+}
+
+#[test]
+fn late_joiner_pays_into_the_pool_once_and_is_refunded_if_declined() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        cli.run_json("put --integer ann 100 bob 100");
+        let delegate = "delegate pool note --name match --standby --fee ann pool 10";
+        let number = cli.run_json(delegate)["number"].clone();
+        assert_eq!(cli.run_json(delegate)["number"], number);
+        cli.assert_fails(&delegate.replace("10", "11"), "name_conflict", "terms");
+        cli.assert_fails(&delegate.replace(" --standby", ""), "name_conflict", "terms");
+
+        let join = format!("add-keys {number} seat --fee bob pool 10");
+        cli.run_json(&join);
+        cli.run_json(&join);
+        cli.run_json(&format!("release-keys {number} seat"));
+        cli.assert_fails(&join, "already_added", "request_id");
+        assert_eq!(read_balances(&system.client, ["bob", "pool"]).await?, [90, 20]);
+        cli.run_json(&format!("{join} --request-id again"));
+
+        cli.run_json(&format!("apply {number} --put note=short"));
+        let declined = format!("add-keys {number} stake --fee bob stake 5 --fee bob note 1");
+        cli.assert_fails(&declined, "join_refunded", "refunded");
+        assert_eq!(read_balances(&system.client, ["bob", "pool", "stake"]).await?, [80, 30, 0]);
+
+        cli.run_json("put --credit ann pool 1");
+        let revoked = cli.run_json(&format!("revoke {number}"));
+        let (_, end) = system.wait_for_end(serde_json::from_value(number.clone())?).await?;
+        let http = system.create_http(NodeId::Ledger(0));
+        let record = &http.get_json("/v1/records?key=pool")?["records"][0];
+        assert_eq!(
+            json!([record["held_reason"], record["held_by"], record["held_until_height"]]),
+            json!(["resumable", number, end.height + RESUMABLE_BLOCKS]),
+            "{revoked}"
+        );
+        assert!(cli.run_text("get pool").contains("can be resumed"));
+        cli.run_json(&format!("close {number}"));
+        assert_eq!(read_balances(&system.client, ["ann", "bob", "pool"]).await?, [99, 100, 1]);
+        Ok(())
+    });
+}
+
+#[test]
+fn join_that_a_finish_overtakes_is_refunded() {
+    run_system(keep_defaults, async |system| {
+        let client = &system.client;
+        client.write(Transaction::new().add("bob", 100)).await?;
+        // Both requests reach one block, in which the ledger runs the join before the checkpoint.
+        for attempt in 0.. {
+            let (pool, seat) = (format!("pool/{attempt}"), format!("seat/{attempt}"));
+            let game = client.delegate(&pool).keys([&pool]).await?;
+            let join = game.add_keys([&seat]).fee("bob", &pool, 10).fee("bob", &seat, 1);
+            let (joined, finished) =
+                tokio::join!(join.into_future(), game.finish(Transaction::new()));
+            finished?;
+            let code = get_error_code(joined);
+            assert_eq!(read_balances(client, ["bob", &pool, &seat]).await?, [100, 0, 0]);
+            if code == "join_refunded" {
+                break;
+            }
+            assert!(code == "stale_delegation" && attempt < 20, "{code}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn delegate_whose_executor_dies_before_the_open_resumes_or_refunds() {
+    run_system(keep_defaults, async |system| {
+        let client = &system.client;
+        client.write(Transaction::new().add("ann", 100)).await?;
+        let delegate = |client: &Client, name: &str, executor| {
+            let builder = client.delegate(name).keys([name]).fee("ann", name, 10);
+            builder.placement(require_executor(executor))
+        };
+        system.wait_for_blocks(1).await?;
+        system.kill_node(EXECUTORS[0])?;
+        let game = delegate(client, "first", EXECUTORS[0]).await?;
+        assert_eq!(game.get_placement().executor, EXECUTORS[1].to_string());
+        game.finish(Transaction::new().credit("first", "ann", 9)).await?;
+
+        // No other executor is left.
+        system.kill_node(EXECUTORS[1])?;
+        let result =
+            delegate(&client.with_timeout(Duration::from_secs(12)), "second", EXECUTORS[1]).await;
+        assert!(matches!(result, Err(Error::Ended(_))), "{result:?}");
+        assert_eq!(read_balances(client, ["ann", "second"]).await?, [99, 0]);
+        Ok(())
+    });
+}

@@ -1,0 +1,239 @@
+//! The payments that follow a delegation's outcome: its refunds, and the credits held for its keys.
+//!
+//! The transaction that ends a delegation is not charged for them, so a block makes at most
+//! `BLOCK_PAYMENTS`, and queues the rest. Meanwhile every amount stays in its source or is held, so
+//! reads keep their total. A transaction that writes or locks a record first makes the queued
+//! payments that would change it.
+
+use std::collections::BTreeSet;
+
+use leasehold_protocol::limits::{MAX_RECORDS, MAX_REFUNDS, RESUMABLE_BLOCKS};
+use leasehold_protocol::{
+    BlockVersion, CreditHold, DelegationNumber, Error, KeyList, Operation, Outcome, Principal,
+    check_credits, check_limit, decode_operations,
+};
+
+use super::change::Conflicts;
+use super::cleanup::Task;
+use super::{PendingBlock, create_overload_error};
+use crate::State;
+use crate::delegation::Delegation;
+use crate::payments::{LineageKey, Payment};
+use crate::records::{RecordReader, RecordView, RecordWrite};
+
+/// A payment takes 2 to 5 µs.
+const BLOCK_PAYMENTS: usize = 8192;
+/// The refunds that one transaction may run before its own operations. It covers the refunds and
+/// the deposits of two delegations, and bounds the work of a transaction that is then refused.
+const TRANSACTION_PAYMENTS: usize = 4 * MAX_REFUNDS;
+/// The cleanup work of a refund: it logs its debit, its credit and the change of its target.
+const WRITES_PER_REFUND: usize = 3;
+
+/// What must happen before a transaction can take its records.
+#[derive(Clone, Default)]
+pub(super) struct Prerequisites {
+    pub conflicts: Conflicts,
+    /// The keys that have a queued payment, or are absent and have the lock of an ended delegation.
+    pub unsettled_keys: Vec<String>,
+}
+
+impl Prerequisites {
+    pub fn is_empty(&self) -> bool {
+        self.conflicts.is_empty() && self.unsettled_keys.is_empty()
+    }
+}
+
+/// Decodes refunds whose sources are among `keys`.
+pub(super) fn decode_refunds(
+    owner: &Principal,
+    keys: &KeyList,
+    encoding: &[u8],
+) -> Result<Vec<Payment>, Error> {
+    let refund_count = check_credits(encoding, |key| owner.may_write(key))?;
+    check_limit("the number of refunds", refund_count, MAX_REFUNDS)?;
+    let to_refund = |operation| match operation? {
+        Operation::Credit { record, target, amount } if usize::from(record) < keys.len() => {
+            Ok(Payment { source: keys.get_key(record).into(), target: target.into(), amount })
+        }
+        _ => Err(Error::Invalid("a refund must be a credit from a locked key".to_owned())),
+    };
+    decode_operations(encoding).map(to_refund).collect()
+}
+
+impl State {
+    /// Returns the payments that the next block may make without a charge.
+    pub(super) fn get_payment_quota(&self) -> usize {
+        if self.uses_rules_of(BlockVersion::Four) { BLOCK_PAYMENTS } else { usize::MAX }
+    }
+
+    /// Whether abandoning the delegation would change any record.
+    pub(super) fn has_pending_payments(&self, row: &Delegation) -> bool {
+        self.has_refunds(row.into())
+            || self.iterate_waiting_keys(row.assignment.origin).next().is_some()
+    }
+
+    /// Whether a queued payment may change the record.
+    pub(super) fn is_unsettled(&self, view: &RecordView<'_>) -> bool {
+        view.holder.is_some_and(|row| self.has_due_refunds(row))
+            || (view.held_credit > 0 && self.find_hold_reason(view) == CreditHold::Queued)
+    }
+}
+
+impl PendingBlock {
+    pub(super) fn declare_refunds(&mut self, lineage: LineageKey, refunds: Vec<Payment>) {
+        self.created_work += WRITES_PER_REFUND * refunds.len();
+        self.state.append_refunds(lineage, refunds);
+    }
+
+    /// Follows the outcome of `row`.
+    pub(super) fn start_settlement(&mut self, row: &Delegation, outcome: &Outcome) {
+        let has_current_rules = self.state.uses_rules_of(BlockVersion::Four);
+        if matches!(outcome, Outcome::Finished { .. }) {
+            // A finish refunds only the additions that its executor never applied.
+            let pending = row.lineage.additions.iter().filter(|_| has_current_rules);
+            let added: BTreeSet<_> = pending.flat_map(|addition| addition.keys.iter()).collect();
+            self.state.take_refunds(row.into(), |refund| !added.contains(&*refund.source));
+        }
+        if has_current_rules
+            && row.lineage.count_additions() > 0
+            && self.state.close_addition_history(row)
+        {
+            let due_height = self.get_height() + RESUMABLE_BLOCKS;
+            self.schedule_task(Task::ForgetAdditions, due_height, &LineageKey::from(row).encode());
+        }
+        if self.state.has_pending_payments(row) {
+            match self.payment_quota {
+                0 => self.schedule_settlement(Task::Settle, row.assignment.origin),
+                _ => self.run_refunds(row),
+            }
+        }
+    }
+
+    /// Makes queued payments until the block's quota is used up. One delegation's long waiting list
+    /// comes last, so that it delays no other delegation.
+    pub(super) fn continue_settlements(&mut self) {
+        for task in [Task::Settle, Task::ApplyCredits] {
+            while self.payment_quota > 0
+                && let Some(subject) = self.take_due_task(task)
+            {
+                let origin = DelegationNumber(u64::from_be_bytes(
+                    subject.try_into().expect("the subject is a u64"),
+                ));
+                let row = self.state.delegations.get_row(self.state.find_latest_number(origin).0);
+                self.payment_quota -= 1;
+                match row.filter(|row| self.state.has_due_refunds(row)).cloned() {
+                    Some(row) => self.run_refunds(&row),
+                    None => self.apply_waiting_credits(origin),
+                }
+            }
+        }
+    }
+
+    /// Abandons the conflicting delegations, and makes the payments that change `keys`. An error
+    /// means that some are still queued.
+    pub(super) fn meet_prerequisites<'k>(
+        &mut self,
+        prerequisites: &'k Prerequisites,
+        keys: &[&'k str],
+    ) -> Result<(), Error> {
+        if !self.state.uses_rules_of(BlockVersion::Four) {
+            self.abandon_conflicts(prerequisites.conflicts.clone());
+            return Ok(());
+        }
+        let reserved_quota = self.payment_quota.saturating_sub(TRANSACTION_PAYMENTS);
+        self.payment_quota -= reserved_quota;
+        self.abandon_conflicts(prerequisites.conflicts.clone());
+        let keys =
+            prerequisites.unsettled_keys.iter().map(String::as_str).chain(keys.iter().copied());
+        let views = self.state.read_views(keys.clone());
+        let holders = views.iter().filter_map(|view| view.holder.map(Delegation::get_number));
+        let numbers: BTreeSet<_> = holders.chain(prerequisites.conflicts.keys().copied()).collect();
+        let result = numbers.into_iter().try_for_each(|number| self.require_refunds(number));
+        self.payment_quota += reserved_quota;
+        result?;
+        keys.for_each(|key| self.settle_record(key));
+        Ok(())
+    }
+
+    fn require_refunds(&mut self, number: DelegationNumber) -> Result<(), Error> {
+        let row = self.get_row(number);
+        if self.state.has_due_refunds(&row) {
+            if self.payment_quota == 0 {
+                let reason = format!("the refunds of delegation {number} have yet to run");
+                return Err(create_overload_error(reason));
+            }
+            self.run_refunds(&row);
+        }
+        Ok(())
+    }
+
+    /// The record's holder, if it has one, has no due refunds.
+    fn settle_record(&mut self, key: &str) {
+        let view = RecordReader::new(&self.state).read_record(key);
+        if self.state.is_unsettled(&view) {
+            self.retry_credits([key]);
+        } else if view.value.is_none() && view.holder.is_some_and(|it| it.get_outcome().is_some()) {
+            let version = view.version;
+            self.state.store_records(&[RecordWrite { key, value: None, version, payer: None }]);
+        }
+    }
+
+    /// Runs all refunds of `row`, which has its outcome, and starts on its waiting list.
+    fn run_refunds(&mut self, row: &Delegation) {
+        let lineage = LineageKey::from(row);
+        let refunds = self.state.take_refunds(lineage, |_| true);
+        let pending = self.state.take_pending_payments(lineage, u32::MAX);
+        let deposits = pending.into_iter().flat_map(|payments| payments.deposits).collect();
+        self.pay_refunds(lineage, refunds, deposits, |block| {
+            block.apply_waiting_credits(lineage.origin);
+        });
+    }
+
+    /// Pays `refunds` from their unlocked sources, and returns `deposits`. `apply_credits` runs after
+    /// the debits, so that only committed balances fund a refund.
+    pub(super) fn pay_refunds(
+        &mut self,
+        lineage: LineageKey,
+        mut refunds: Vec<Payment>,
+        deposits: Vec<Payment>,
+        apply_credits: impl FnOnce(&mut Self),
+    ) {
+        self.payment_quota = self.payment_quota.saturating_sub(refunds.len() + deposits.len());
+        for Payment { source, amount, .. } in &mut refunds {
+            *amount = self.debit_record(lineage.owner, source, *amount);
+        }
+        apply_credits(self);
+        for Payment { target, amount, .. } in refunds {
+            self.pay_credit(lineage.owner, &target, amount);
+        }
+        for Payment { source, target, amount } in deposits {
+            self.log.push_write(&target);
+            self.pay_credit(lineage.owner, &source, amount);
+        }
+    }
+
+    fn apply_waiting_credits(&mut self, origin: DelegationNumber) {
+        // Only a prefix makes a list longer than `MAX_RECORDS`.
+        let max_count = match self.state.uses_rules_of(BlockVersion::Four) {
+            true => self.payment_quota.min(MAX_RECORDS),
+            false => usize::MAX,
+        };
+        let mut waiting = self.state.iterate_waiting_keys(origin);
+        let keys: Vec<_> = waiting.by_ref().take(max_count).map(str::to_owned).collect();
+        let has_more = waiting.next().is_some();
+        drop(waiting);
+        if has_more {
+            let task = if keys.len() < MAX_RECORDS { Task::Settle } else { Task::ApplyCredits };
+            self.schedule_settlement(task, origin);
+        }
+        self.payment_quota -= keys.len();
+        for key in keys {
+            self.state.remove_waiting_key(origin, &key);
+            self.retry_credits([key.as_str()]);
+        }
+    }
+
+    fn schedule_settlement(&mut self, task: Task, origin: DelegationNumber) {
+        self.schedule_task(task, self.get_height(), &origin.0.to_be_bytes());
+    }
+}

@@ -1,0 +1,111 @@
+//! What became of a lineage's additions, and the requests that must not run twice.
+//!
+//! All entries of a lineage have its key as their prefix. They are kept until `RESUMABLE_BLOCKS`
+//! after its outcome. An addition that was applied and paid nothing has none.
+
+use leasehold_protocol::limits::RESUMABLE_BLOCKS;
+use leasehold_protocol::wire::encode_value;
+use leasehold_protocol::{AdditionStatus, DelegationNumber, Error, ReturnCause};
+use serde::{Deserialize, Serialize};
+
+use super::LineageKey;
+use crate::State;
+use crate::delegation::Delegation;
+use crate::store::Digest;
+use crate::usage::ChargedMap;
+
+/// Follows the lineage in an entry's key.
+#[derive(Serialize)]
+enum Subject {
+    /// The identity of a request, to [`AdditionRequest`].
+    Request([u8; 16]),
+    /// The set of the additions that the executor declined.
+    Declined(u32),
+    /// To the first addition that the lineage's last checkpoint did not cover.
+    FirstUncovered,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AdditionRequest {
+    /// The number of the addition that it made.
+    pub addition: u32,
+    /// Of its keys, operations and refunds.
+    pub checksum: u32,
+    /// Whether returning the addition undoes all of its operations, so that it may run again.
+    pub is_refundable: bool,
+}
+
+fn encode_key(lineage: LineageKey, subject: &Subject) -> Vec<u8> {
+    [lineage.encode(), encode_value(subject)].concat()
+}
+
+impl State {
+    pub(crate) fn find_addition_request(
+        &self,
+        lineage: LineageKey,
+        identity: Digest,
+    ) -> Option<AdditionRequest> {
+        let key = encode_key(lineage, &Subject::Request(identity.to_le_bytes()));
+        self.maps.addition_history.get_decoded(&key)
+    }
+
+    pub(crate) fn record_addition_request(
+        &mut self,
+        lineage: LineageKey,
+        identity: Digest,
+        request: &AdditionRequest,
+    ) {
+        let key = encode_key(lineage, &Subject::Request(identity.to_le_bytes()));
+        self.insert_charged(&ChargedMap::ADDITION_HISTORY, &key, request);
+    }
+
+    pub(crate) fn record_declined_addition(&mut self, lineage: LineageKey, addition: u32) {
+        let key = encode_key(lineage, &Subject::Declined(addition));
+        self.insert_charged(&ChargedMap::ADDITION_HISTORY, &key, &());
+    }
+
+    /// Follows the outcome of `row`. Returns whether its lineage has any entry.
+    pub(crate) fn close_addition_history(&mut self, row: &Delegation) -> bool {
+        let lineage = LineageKey::from(row);
+        if !row.lineage.additions.is_empty() {
+            let first = row.lineage.table.get_addition_count() + 1;
+            let key = encode_key(lineage, &Subject::FirstUncovered);
+            self.insert_charged(&ChargedMap::ADDITION_HISTORY, &key, &first);
+        }
+        let prefix = lineage.encode();
+        let first = self.maps.addition_history.iterate_from(&prefix).next();
+        first.is_some_and(|(key, _)| key.starts_with(&prefix))
+    }
+
+    /// `number` is that of any delegation of the lineage, which has made `addition`.
+    pub(crate) fn get_addition_status(
+        &self,
+        number: DelegationNumber,
+        addition: u32,
+    ) -> Result<AdditionStatus, Error> {
+        let origin = self.find_origin(number);
+        let latest = self.find_latest_number(origin);
+        let info = self.find_info(latest, false).filter(|info| {
+            info.end.as_ref().is_none_or(|end| self.get_height() < end.height + RESUMABLE_BLOCKS)
+        });
+        let info = info.ok_or_else(|| {
+            Error::NotFound(format!("the status of addition {addition} of delegation {number}"))
+        })?;
+        if let Some(row) = self.find_delegation(latest)
+            && addition > row.lineage.table.get_addition_count()
+            && (row.get_outcome().is_none() || self.has_due_refunds(row))
+        {
+            return Ok(AdditionStatus::Pending);
+        }
+        let history = &self.maps.addition_history;
+        let get_key = |subject| encode_key(LineageKey { owner: info.owner, origin }, &subject);
+        let first_uncovered: Option<u32> = history.get_decoded(&get_key(Subject::FirstUncovered));
+        Ok(if history.get_value(&get_key(Subject::Declined(addition))).is_some() {
+            AdditionStatus::Returned(ReturnCause::Declined)
+        } else if first_uncovered.is_some_and(|first| addition >= first) {
+            AdditionStatus::Returned(ReturnCause::Ended)
+        } else {
+            AdditionStatus::Applied
+        })
+    }
+}

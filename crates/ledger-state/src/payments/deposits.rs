@@ -1,0 +1,99 @@
+//! The payments of an addition that involve a record which its delegation held already.
+//!
+//! Only the executor can change such a record. So the ledger keeps the amount, and reports it as
+//! held, until a checkpoint either includes it or declines the addition. `Maps::deposit_totals` is
+//! the sum of these deposits by target.
+
+use std::sync::Arc;
+
+use leasehold_protocol::{CommittedState, add_to_balance};
+use serde::{Deserialize, Serialize};
+
+use super::{HeldCredit, LineageKey, Payment};
+use crate::State;
+use crate::delegation::Delegation;
+use crate::usage::ChargedMap;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PendingPayments {
+    /// The number of an addition that no checkpoint covers.
+    pub addition: u32,
+    /// Their sources are debited.
+    pub deposits: Vec<Payment>,
+    /// They are declared only if the executor applies the addition.
+    pub refunds: Vec<Payment>,
+}
+
+impl State {
+    /// By ascending addition.
+    pub(crate) fn list_pending_payments(&self, lineage: LineageKey) -> Vec<PendingPayments> {
+        self.maps.pending_payments.get_decoded(&lineage.encode()).unwrap_or_default()
+    }
+
+    pub(crate) fn append_pending_payments(&mut self, lineage: LineageKey, new: PendingPayments) {
+        if new.deposits.is_empty() && new.refunds.is_empty() {
+            return;
+        }
+        self.update_deposit_totals(lineage, &new, 1);
+        let mut all = self.list_pending_payments(lineage);
+        all.push(new);
+        self.insert_charged(&ChargedMap::PENDING_PAYMENTS, &lineage.encode(), &all);
+    }
+
+    /// Removes and returns those of the additions up to `last_addition`. The caller accounts for
+    /// the amounts of their deposits.
+    pub(crate) fn take_pending_payments(
+        &mut self,
+        lineage: LineageKey,
+        last_addition: u32,
+    ) -> Vec<PendingPayments> {
+        let mut taken = self.list_pending_payments(lineage);
+        let kept = taken.split_off(taken.partition_point(|it| it.addition <= last_addition));
+        match (taken.is_empty(), kept.is_empty()) {
+            (true, _) => {}
+            (false, true) => self.remove_charged(&ChargedMap::PENDING_PAYMENTS, &lineage.encode()),
+            (false, false) => {
+                self.insert_charged(&ChargedMap::PENDING_PAYMENTS, &lineage.encode(), &kept);
+            }
+        }
+        taken.iter().for_each(|payments| self.update_deposit_totals(lineage, payments, -1));
+        taken
+    }
+
+    /// Returns `committed`, the state of `row`, as its next executor will have it: with the pending
+    /// deposits.
+    pub(crate) fn add_deposits(
+        &self,
+        row: &Delegation,
+        mut committed: CommittedState,
+    ) -> CommittedState {
+        let pending = self.list_pending_payments(row.into()).into_iter();
+        let additions = pending.filter(|it| it.addition <= row.lineage.count_additions());
+        for Payment { target, amount, .. } in additions.flat_map(|it| it.deposits) {
+            let Some(index) = committed.keys.find_key(&target) else { continue };
+            if let Some(value) = add_to_balance(committed.records.get_value(index), amount) {
+                Arc::make_mut(&mut committed.records).set_value(index, Some(&value));
+            }
+        }
+        committed
+    }
+
+    fn update_deposit_totals(
+        &mut self,
+        lineage: LineageKey,
+        payments: &PendingPayments,
+        sign: i128,
+    ) {
+        for Payment { target, amount, .. } in &payments.deposits {
+            let (key, map) = (target.as_bytes(), &ChargedMap::DEPOSIT_TOTALS);
+            let old =
+                self.maps.deposit_totals.get_decoded(key).map_or(0, |it: HeldCredit| it.amount);
+            match old.strict_add_signed(sign * i128::from(*amount)) {
+                0 => self.remove_charged(map, key),
+                amount => {
+                    self.insert_charged(map, key, &HeldCredit { payer: lineage.owner, amount })
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The credits that have left their source and have not been added to their target.
+//!
+//! Each target has one entry. While a delegation is the reason, the target is also in that
+//! delegation's waiting list, so that its end finds the credits without a scan of its keys.
+
+use leasehold_protocol::limits::RESUMABLE_BLOCKS;
+use leasehold_protocol::{CreditHold, DelegationNumber, PrincipalId, decode_balance};
+use serde::{Deserialize, Serialize};
+
+use crate::State;
+use crate::records::RecordView;
+use crate::store::{ByteMap, Cursor, encode_tuple};
+use crate::usage::ChargedMap;
+
+/// The sum of the held credits of one record.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeldCredit {
+    /// The principal that is charged for the entry, and for the record if the credit creates it.
+    pub payer: PrincipalId,
+    pub amount: u128,
+}
+
+/// Reads the amounts that are on their way to records.
+pub(crate) struct HeldAmounts<'a> {
+    /// Each is `None` while its map is empty.
+    credits: Option<Cursor<'a>>,
+    deposits: Option<Cursor<'a>>,
+}
+
+impl<'a> HeldAmounts<'a> {
+    pub fn new(state: &'a State) -> Self {
+        let create_cursor = |map: &'a ByteMap| (map.len() > 0).then(|| map.create_cursor());
+        Self {
+            credits: create_cursor(&state.maps.held_credits),
+            deposits: create_cursor(&state.maps.deposit_totals),
+        }
+    }
+
+    /// Returns the held credit and the pending deposits of `key`, each up to `u64::MAX`.
+    pub fn read_amounts(&mut self, key: &[u8]) -> (u64, u64) {
+        let read_amount = |cursor: &mut Option<Cursor<'_>>| {
+            let entry = cursor.as_mut().and_then(|cursor| cursor.get_value(key));
+            let amount = entry.map_or(0, |it| ByteMap::decode_stored::<HeldCredit>(it).amount);
+            amount.try_into().unwrap_or(u64::MAX)
+        };
+        (read_amount(&mut self.credits), read_amount(&mut self.deposits))
+    }
+}
+
+fn encode_waiting_entry(origin: DelegationNumber, key: &str) -> Vec<u8> {
+    [&origin.0.to_be_bytes(), key.as_bytes()].concat()
+}
+
+impl State {
+    pub(crate) fn has_held_credits(&self) -> bool {
+        self.maps.held_credits.len() > 0
+    }
+
+    pub(crate) fn find_held_credit(&self, key: &str) -> Option<HeldCredit> {
+        self.maps.held_credits.get_decoded(key.as_bytes())
+    }
+
+    /// Replaces the held credit of `key`. `awaited` is the delegation whose end or release of the
+    /// key must apply it.
+    pub(crate) fn store_held_credit(
+        &mut self,
+        key: &str,
+        held: &HeldCredit,
+        awaited: Option<DelegationNumber>,
+    ) {
+        if let Some(origin) = awaited {
+            self.maps.waiting_credits.insert(&encode_waiting_entry(origin, key), &[]);
+        }
+        if held.amount > 0 {
+            self.insert_charged(&ChargedMap::HELD_CREDITS, key.as_bytes(), held);
+        } else if self.maps.held_credits.get_value(key.as_bytes()).is_some() {
+            self.remove_charged(&ChargedMap::HELD_CREDITS, key.as_bytes());
+        }
+    }
+
+    /// May also yield keys whose credit a later transaction has applied.
+    pub(crate) fn iterate_waiting_keys(
+        &self,
+        origin: DelegationNumber,
+    ) -> impl Iterator<Item = &str> {
+        let prefix = encode_tuple(&[origin.0]);
+        let entries = self.maps.waiting_credits.iterate_from(&prefix);
+        entries.map_while(move |(entry, _)| entry.strip_prefix(&prefix[..]).map(decode_key))
+    }
+
+    pub(crate) fn remove_waiting_key(&mut self, origin: DelegationNumber, key: &str) {
+        self.maps.waiting_credits.remove(&encode_waiting_entry(origin, key));
+    }
+
+    /// Yields the keys from `start` on that have a held credit or a pending deposit, in order.
+    pub(crate) fn iterate_held_keys(&self, start: &str) -> impl Iterator<Item = &str> + use<'_> {
+        let [mut credits, mut deposits] = [&self.maps.held_credits, &self.maps.deposit_totals]
+            .map(|map| map.iterate_from(start.as_bytes()).map(|(key, _)| key).peekable());
+        std::iter::from_fn(move || {
+            let key = *credits.peek().into_iter().chain(deposits.peek()).min()?;
+            credits.next_if_eq(&key);
+            deposits.next_if_eq(&key);
+            Some(decode_key(key))
+        })
+    }
+
+    /// Returns why the ledger would hold a credit to the record, or `Queued` if nothing but the
+    /// order of its own work prevents it from applying one.
+    pub(crate) fn find_hold_reason(&self, view: &RecordView<'_>) -> CreditHold {
+        if let Some(holder) = view.holder {
+            let delegation = holder.get_number();
+            match &holder.end {
+                None if view.held_credit == 0 && view.pending_deposit > 0 => {
+                    return CreditHold::Joining { delegation };
+                }
+                None => return CreditHold::Locked { delegation, until: holder.terms.end_height },
+                Some(end) if holder.is_resumable() => {
+                    let until = end.height + RESUMABLE_BLOCKS;
+                    return CreditHold::Resumable { delegation, until };
+                }
+                Some(_) if self.has_due_refunds(holder) => return CreditHold::Queued,
+                Some(_) => {}
+            }
+        }
+        match decode_balance(view.value) {
+            // A pending deposit of a key that has been released is about to be returned.
+            _ if view.held_credit == 0 => CreditHold::Queued,
+            None => CreditHold::TooShort,
+            Some(u64::MAX) => CreditHold::Overflow,
+            Some(_) => CreditHold::Queued,
+        }
+    }
+}
+
+fn decode_key(key: &[u8]) -> &str {
+    str::from_utf8(key).expect("a key is text")
+}

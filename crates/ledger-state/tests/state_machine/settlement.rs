@@ -1,0 +1,160 @@
+//! The payments that follow an outcome are spread over blocks, and change no total or order.
+
+use crate::credits::*;
+use crate::fixture::*;
+use crate::keys::{Match, delegate_prefix, list_keys};
+
+const TOTAL: u64 = 1_000_000;
+/// A block makes 8,192 payments, and each changes up to two records.
+const MAX_CHANGED_RECORDS: usize = 2 * (8192 + 2 * MAX_REFUNDS);
+
+fn create_funded_ledger() -> Ledger {
+    let mut ledger = Ledger::new();
+    ledger.register_lease("first");
+    ledger.submit(OWNER, create_deposit("bank", TOTAL as i64)).unwrap();
+    ledger
+}
+
+/// Checks the total and the last block's work, and returns the sum of the held credits.
+#[track_caller]
+fn audit_block(ledger: &Ledger) -> u64 {
+    let changes = ledger.get_effects().to_watch_block(&WatchFilter::Prefix(String::new()));
+    assert!(changes.keys.len() <= MAX_CHANGED_RECORDS, "{} records changed", changes.keys.len());
+    let (mut after, mut total, mut held) = (None, 0, 0);
+    loop {
+        let query = Query::ListRecords { prefix: String::new(), after, limit: u32::MAX };
+        let Answer::Listing { keys, records, has_more } = ledger.answer_query(query) else {
+            panic!()
+        };
+        total += records.values.iter().filter_map(decode_balance).sum::<u64>();
+        held += records.metadata.iter().map(|record| record.held_credit).sum::<u64>();
+        if !has_more {
+            assert_eq!(total + held, TOTAL);
+            return held;
+        }
+        after = keys.iter().last().map(str::to_owned);
+    }
+}
+
+#[test]
+fn credits_under_a_prefix_are_applied_over_several_blocks_and_before_a_write_or_a_lock() {
+    let mut ledger = create_funded_ledger();
+    let zone = delegate_prefix(&mut ledger, "zone", "p/").unwrap();
+    let small = ledger.delegate_keys("small", &["winner"]);
+    for batch in 0..40 {
+        let targets: Vec<_> = (0..1000).map(|index| format!("p/{batch:02}/{index}")).collect();
+        let credits: Vec<_> = targets.iter().map(|target| create_credit(0, target, 2)).collect();
+        ledger.submit(OWNER, create_write(&["bank"], &credits)).unwrap();
+        ledger.advance_blocks(1);
+    }
+    pay_credit(&mut ledger, "winner", 7);
+    Match::load(&ledger, zone).commit(&mut ledger, create_finish(""));
+    assert!(audit_block(&ledger) > 60_000);
+    assert_eq!(read_balance(&ledger, "p/39/1"), (0, 2));
+    assert_eq!(get_hold_reason(&ledger, "p/39/1"), Some(CreditHold::Queued));
+
+    let withdrawal = create_write(&["p/39/1", "bank"], &[create_transfer(0, 1, 2)]);
+    let guarded = create_write(
+        &["p/39/2"],
+        &[Operation::ExpectAbsent { record: 0 }, Operation::Delete { record: 0 }],
+    );
+    let create_zone = |prefix| {
+        let prefixes = KeyList::new([prefix]).unwrap();
+        Body::Delegate(Delegate { prefixes, ..create_delegate(prefix, &["p/39/3"]) })
+    };
+    let finish = Match::load(&ledger, small).create_checkpoint(&ledger, create_finish(""));
+    let results = ledger.submit_all(vec![
+        (OWNER, withdrawal),
+        (OWNER, guarded),
+        (OWNER, create_zone("p/3")),
+        (OWNER, create_zone("p/38/99")),
+        (EXECUTOR, ledger.create_commit(small.lease, vec![finish])),
+    ]);
+    assert_matches!(
+        &results[..],
+        [Ok(_), Err(Error::OperationFailed { .. }), Err(Error::TooLarge { .. }), Ok(_), Ok(_)]
+    );
+    let keys = ["p/39/1", "p/39/2", "p/39/3", "p/38/990", "winner"];
+    assert_eq!(
+        keys.map(|key| read_balance(&ledger, key)),
+        [(0, 0), (2, 0), (2, 0), (2, 0), (7, 0)]
+    );
+    assert_eq!(list_keys(&ledger, DelegationNumber(3)).len(), 12);
+
+    for _ in 0..4 {
+        audit_block(&ledger);
+        ledger.advance_blocks(1);
+    }
+    assert_eq!(audit_block(&ledger), 0);
+}
+
+/// Returns resumable matches. Each has `MAX_REFUNDS` in its pool, and as many refunds of 1.
+fn revert_matches(ledger: &mut Ledger, match_count: usize) -> Vec<DelegationNumber> {
+    let delegate = |index| {
+        let targets: Vec<_> =
+            (0..MAX_REFUNDS).map(|player| format!("wallet/{index}/{player}")).collect();
+        let refunds: Vec<_> = targets.iter().map(|target| create_credit(0, target, 1)).collect();
+        let request = Delegate {
+            unlocked_keys: KeyList::new(["bank"]).unwrap(),
+            refunds: encode_operations(&refunds),
+            ..create_match(&format!("pool/{index}"), MAX_REFUNDS as u64)
+        };
+        (OWNER, Body::Delegate(request))
+    };
+    assert!(ledger.submit_all((1..=match_count).map(delegate).collect()).iter().all(Result::is_ok));
+    revert_delegations(ledger, ledger.healthy_leases[0]);
+    (1..=match_count as u64).map(DelegationNumber).collect()
+}
+
+#[test]
+fn refunds_of_a_batch_run_over_several_blocks_and_before_their_source_changes() {
+    let mut ledger = create_funded_ledger();
+    let numbers = revert_matches(&mut ledger, 250);
+    let results = ledger.submit_all(vec![
+        (OWNER, Body::Close(numbers)),
+        (OWNER, create_write(&["pool/250", "bank"], &[create_transfer(0, 1, 1)])),
+        (OWNER, create_write(&["bank"], &[create_credit(0, "pool/249", 5)])),
+    ]);
+    assert_matches!(&results[..], [Ok(_), Err(Error::Overloaded { .. }), Ok(_)]);
+    assert_eq!(audit_block(&ledger), 5);
+    assert_eq!(read_balance(&ledger, "pool/249"), (128, 5));
+
+    let withdrawal = create_write(&["pool/250", "bank"], &[create_transfer(0, 1, 1)]);
+    assert_matches!(ledger.submit(OWNER, withdrawal), Err(Error::OperationFailed { .. }));
+    assert_eq!(read_balance(&ledger, "wallet/250/127"), (1, 0));
+    for _ in 0..2 {
+        audit_block(&ledger);
+        ledger.advance_blocks(1);
+    }
+    assert_eq!(audit_block(&ledger), 0);
+    for index in 1..=250 {
+        let balances = [format!("pool/{index}"), format!("wallet/{index}/127")]
+            .map(|key| read_balance(&ledger, &key).0);
+        assert_eq!(balances, [if index == 249 { 5 } else { 0 }, 1], "match {index}");
+    }
+}
+
+#[test]
+fn refunds_of_matches_that_are_not_resumed_run_before_their_rows_are_archived() {
+    let mut ledger = create_funded_ledger();
+    revert_matches(&mut ledger, 250);
+    ledger.skip_blocks(RESUMABLE_BLOCKS + 100);
+    ledger.submit_all(Vec::new());
+    assert_eq!(audit_block(&ledger), 0);
+    assert!((1..=250).all(|index| read_balance(&ledger, &format!("pool/{index}")) == (0, 0)));
+}
+
+#[test]
+fn request_that_abandons_more_refunds_than_it_may_run_succeeds_on_its_retry() {
+    let pools: Vec<_> = (1..=10).map(|index| format!("pool/{index}")).collect();
+    let prefixes = KeyList::new(["pool/"]).unwrap();
+    let by_prefix = Delegate { prefixes, ..create_delegate("all", &[] as &[&str]) };
+    for request in [create_delegate("all", &pools), by_prefix] {
+        let mut ledger = create_funded_ledger();
+        revert_matches(&mut ledger, pools.len());
+        assert_matches!(ledger.submit_delegate(request.clone()), Err(Error::Overloaded { .. }));
+        ledger.submit_delegate(request).unwrap();
+        assert_eq!(audit_block(&ledger), 0);
+        assert!(pools.iter().all(|pool| read_balance(&ledger, pool) == (0, 0)));
+    }
+}
