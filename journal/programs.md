@@ -24,7 +24,7 @@ reused instance with a new instance of the original module. Marks have two level
 
 ## What the log holds
 
-A call is a pure function that returns operations, which the ordinary apply path then takes. The random seed derives from the sequence, so the only new state is the last tick's number.
+A call is a pure function that returns operations, which the ordinary apply path then takes. The only new state is the timer's.
 
 | A standby receives | Bytes per tick | Its time per tick, per input | Also needs |
 |---|---|---|---|

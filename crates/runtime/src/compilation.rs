@@ -34,7 +34,7 @@ impl CompileError {
 /// How compiled code is kept inside its memory. Both give the same results and use the same fuel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemoryProtection {
-    /// Is faster, but reserves 8 GiB of address space per program: see `journal/programs.md`.
+    /// Is faster, but reserves 8 GiB of address space per program: see `journal/program-limits.md`.
     GuardRegions,
     /// Reserves 8.3 MiB per program.
     BoundsChecks,

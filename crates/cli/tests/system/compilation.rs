@@ -2,7 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use anyhow::Result;
-use leasehold_client::{Client, Delegation};
+use leasehold_client::{Client, Delegation, Transaction};
 use leasehold_cluster::ClusterOptions;
 use leasehold_protocol::{AbandonCause, Continuation, Outcome, Permission};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
@@ -136,6 +136,18 @@ fn compiles_for_another_owner_while_one_occupies_every_slot() {
         game.call(b"").await?;
         queued.call(b"").await?;
         Ok(())
+    });
+}
+
+#[test]
+fn ends_the_compilation_of_a_match_that_has_finished() {
+    run_system(use_one_executor, async |system| {
+        let (game, _) = signal_compiler(system, 0, Signal::STOP).await?;
+        game.finish(Transaction::new()).await?;
+        wait_until("the compiler to end", async || {
+            Ok(list_compilers(system).is_empty().then_some(()))
+        })
+        .await
     });
 }
 
