@@ -134,8 +134,8 @@ It read the changes that their authors named, and compared the lists of test nam
 | `first-state-hash` | An inverted bit in the version byte may now be refused instead of recomputed. | **Weaker** for 8 bits, because a later version must not be overwritten. Such a voter needs the file deleted. |
 | `sim/src/checker/model.rs`, `check_locks` | Exempts an account that an addition wrote in the same block. | **Weaker**: it does not require that the account was released in that block, and matches keys by suffix. |
 | `sim`, a drained standby | Its lease gets the allowance of a suspended one, so a delegation without `applied` may revert on it. | **Weaker** for standbys only, which are new. No applied transaction may be lost. |
-| `clients/typescript/test` | Tests that rewrote wire messages were deleted with the TypeScript codec. `client-core` has the forgotten origin, the displaced holder, the expired checkpoint and the paused replay. | **Loses coverage**: no test was found for a granted delegation whose open is refused, a handle that closes after a rejected replay, linear resending when all is rejected, splitting a batch beyond the budget, or TypeScript's `CheckpointExpiredError`. |
-| `replay.test.js` | The reset follows the first response instead of the snapshot. | **Slightly weaker**: it no longer asserts that the reset interrupted the rollback's read. |
+| `clients/typescript/test` | Tests that rewrote wire messages were deleted with the TypeScript codec. `client-core` has the forgotten origin, the displaced holder, the expired checkpoint and the paused replay. | Five cases were lost, and are restored. `client-core` has the granted delegation whose open is refused, linear resending and the split batch. The TypeScript tests have the handle that closes after a rejected replay, and `CheckpointExpiredError`. |
+| `replay.test.js` | The reset follows the first response instead of the snapshot. | It was weaker, and again resets on the snapshot and asserts that a second one was read. |
 
 ## The bound on locked time could not fail
 
@@ -160,8 +160,8 @@ at most 8.4 s until writable.
 
 Seed 11 was **invalid**: the host withheld 28% of the machine's CPU time, and the generator fell 123 s behind. It reported 3 `second_writer` violations
 and 2,341 healthy reverts. The ledger's own data refutes the violations: the three successors ran from height 1,007 to 1,083, and the writes are
-at 1,143 and 1,144. The starved generator received the writes' receipts before the successors' starts, and `handle_successor` takes any later
-change for one before the resume. That rule is not corrected yet. Reverts are attributed by the time at which the generator sees them, and each lease that ended
+at 1,143 and 1,144. The starved generator received the writes' receipts before the successors' starts, and `handle_successor` took any later
+change for one before the resume. It now compares heights, and a change that lies after the resume must also follow the successor's end. Reverts are attributed by the time at which the generator sees them, and each lease that ended
 after the generator fell behind did so during a fault of an executor.
 
 `random` with seeds 2 and 3 ended after about 18 and 15 of its 30 minutes, because five ledger nodes shared one 8 GiB disk, which was an error of the

@@ -156,7 +156,8 @@ impl Checker {
                 self.holdings.add_undecided_write(record, write_id);
             }
             Event::DelegationUndecided { records } => self.undecided_records.extend(records),
-            Event::Refused { record } if self.holdings.was_recently_delegated(record) => {}
+            Event::Refused { record }
+                if self.holdings.iterate_lineages(record).next().is_some() => {}
             Event::Refused { record } => {
                 let message = format!("record {record} was refused as delegated at {at} ns");
                 self.violations.add(ViolationKind::WrongRefusal, message);
@@ -189,7 +190,11 @@ impl Checker {
     }
 
     fn insert_holding(&mut self, record: RecordId, position: Position, source: Source, at: Nanos) {
-        let watermark = if self.pinned_records.contains(&record) { 0 } else { self.watermark };
+        // A lineage that may still report a successor needs every change that followed it.
+        let is_open = |id| self.lineages.get(&id).is_some_and(|lineage| !lineage.is_closed);
+        let is_kept = self.pinned_records.contains(&record)
+            || self.holdings.iterate_lineages(record).any(is_open);
+        let watermark = if is_kept { 0 } else { self.watermark };
         self.holdings.insert(record, position, source, at, watermark);
     }
 
@@ -240,22 +245,25 @@ impl Checker {
         self.start_check(at, Check::Grant(grant));
     }
 
-    /// A change to any record, before or after the resume, rules out a successor.
+    /// A change to a record rules out every later successor. One that arrived first, but lies after
+    /// the resume, was checked against the predecessor's end, so it must also follow the successor's.
     fn handle_successor(&mut self, at: Nanos, id: LineageId, delegation: u64, height: u64) {
         self.heights.observe_height(height, at);
         let records = self.lineages.get(&id).map_or(&[][..], |lineage| &lineage.records);
-        let taken = records.iter().copied().find(|&record| {
-            let latest = self.holdings.find_source_before(record, Position::after_block(u64::MAX));
-            !matches!(latest, Some(Source::Lineage { lineage, .. }) if *lineage == id)
-        });
+        let (earlier, later): (Vec<_>, Vec<_>) = (records.iter())
+            .filter_map(|&record| Some((record, self.holdings.find_change_after(record, id)?)))
+            .partition(|&(_, position)| position < Position::at_delegation_start(height));
         self.update_lineage(at, id, |lineage, _| {
             let result = lineage.start_successor(delegation, height).and_then(|()| {
-                taken.map_or(Ok(()), |record| {
+                earlier.first().map_or(Ok(()), |(record, _)| {
                     Err(format!("delegation {delegation} resumed after record {record} changed"))
                 })
             });
             result.map_err(|problem| (ViolationKind::SecondWriter, problem))
         });
+        for (record, position) in later {
+            self.start_check(at, Check::Write { record, position });
+        }
     }
 
     fn handle_read(&mut self, at: Nanos, read: Box<Read>) {

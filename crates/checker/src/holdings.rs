@@ -42,6 +42,12 @@ struct Holding {
     source: Source,
 }
 
+impl Holding {
+    fn get_lineage(&self) -> Option<LineageId> {
+        if let Source::Lineage { lineage, .. } = self.source { Some(lineage) } else { None }
+    }
+}
+
 /// A record without an entry has its initial value.
 #[derive(Default)]
 pub(crate) struct Holdings {
@@ -98,9 +104,15 @@ impl Holdings {
         Some(buffer)
     }
 
-    pub fn was_recently_delegated(&self, record: RecordId) -> bool {
-        let is_lineage = |holding: &Holding| matches!(holding.source, Source::Lineage { .. });
-        self.by_record.get(&record).is_some_and(|holdings| holdings.iter().any(is_lineage))
+    /// Returns the lineages that have recently held the record.
+    pub fn iterate_lineages(&self, record: RecordId) -> impl Iterator<Item = LineageId> {
+        self.by_record.get(&record).into_iter().flatten().filter_map(Holding::get_lineage)
+    }
+
+    /// Returns the position of the first write or grant that followed `lineage` on the record.
+    pub fn find_change_after(&self, record: RecordId, lineage: LineageId) -> Option<Position> {
+        let holdings = self.by_record.get(&record)?.iter();
+        Some(holdings.skip_while(|holding| holding.get_lineage() != Some(lineage)).nth(1)?.position)
     }
 
     /// Replaces `source`, if the record still has it, with `value`.

@@ -556,3 +556,27 @@ fn counts_a_lock_of_an_undecided_delegation_as_unjudged() {
         }
     }
 }
+
+/// The write's receipt arrives before the start of a successor that runs from height 10 to 20.
+fn write_before_a_late_successor(write_height: u64) -> Fixture {
+    let mut fixture = create_committed_match();
+    fixture.end_delegation(3);
+    for height in [write_height, 30, 31] {
+        fixture.height = height - 1;
+        fixture.write_first_record();
+        fixture.advance_watermark();
+    }
+    fixture.height = 9;
+    fixture.resume();
+    fixture.height = 19;
+    fixture.end_delegation(3);
+    fixture
+}
+
+#[test]
+fn orders_a_write_and_a_successor_by_height_and_not_by_arrival() {
+    write_before_a_late_successor(21).expect_violations(&[]);
+    for write_height in [9, 10, 11, 19] {
+        write_before_a_late_successor(write_height).expect_violations(&[SecondWriter]);
+    }
+}
