@@ -22,7 +22,7 @@ pub fn save_signing_key(path: &Path, key: &SigningKey) -> io::Result<()> {
 
 pub fn load_signing_key(path: &Path) -> io::Result<SigningKey> {
     let text = leasehold_net::read_private_file(path)?;
-    let digits = text.trim_start_matches('\u{feff}').trim();
+    let digits = text.trim();
     // The decoder's error would quote a character of the secret.
     FromHex::from_hex(digits).map(SigningKey::from_seed).map_err(|_| {
         let message = format!("{}: expected a key of 64 hexadecimal digits", path.display());

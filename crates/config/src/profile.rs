@@ -31,6 +31,11 @@ pub struct Profile {
 impl Profile {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         load_versioned_toml(path, |profile: &mut Self| {
+            for (name, file) in [("key", &profile.key), ("ca", &profile.ca)] {
+                if file.as_ref().is_some_and(|file| file.as_os_str().is_empty()) {
+                    return Err(crate::InvalidKey::new(name, "the path is empty; remove the line"));
+                }
+            }
             profile.key.iter_mut().chain(&mut profile.ca).for_each(|file| resolve_path(path, file));
             check_voters("voters", &profile.voters)?;
             check_addresses("replicas", &profile.replicas)

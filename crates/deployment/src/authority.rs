@@ -65,7 +65,8 @@ pub fn open_authorities(
     let (mut authorities, mut trusted_pem) = (Vec::new(), String::new());
     for path in find_authorities(directory)? {
         authorities.push(CertificateAuthority::open(&path, &hosts.list_hosts())?);
-        trusted_pem += &fs::read_to_string(path.join(CERTIFICATE_FILE))?;
+        trusted_pem += leasehold_net::read_pem_file(&path.join(CERTIFICATE_FILE))?.trim_end();
+        trusted_pem.push('\n');
     }
     Ok((authorities.swap_remove(0), trusted_pem))
 }

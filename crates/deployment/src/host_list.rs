@@ -138,7 +138,8 @@ impl HostList {
     /// Returns only the certificates of `public_ca`, because the text goes to every client.
     pub(crate) fn read_public_ca(&self) -> std::io::Result<String> {
         let Some(path) = &self.public_ca else { return Ok(String::new()) };
-        let blocks = pem::parse_many(std::fs::read(path)?).map_err(std::io::Error::other)?;
+        let blocks =
+            pem::parse_many(leasehold_net::read_pem_file(path)?).map_err(std::io::Error::other)?;
         let certificates = blocks.iter().filter(|block| block.tag() == "CERTIFICATE");
         let format = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
         Ok(certificates.map(|block| pem::encode_config(block, format)).collect())

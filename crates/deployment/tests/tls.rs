@@ -154,3 +154,19 @@ fn keeps_its_key_when_a_new_host_needs_other_constraints() {
         .unwrap();
     verify_certificate(&files).unwrap();
 }
+
+#[test]
+fn loads_pem_files_with_byte_order_marks() {
+    let directory = tempfile::tempdir().unwrap();
+    let authority = CertificateAuthority::create(directory.path(), &["localhost"]).unwrap();
+    let identity = leasehold_net::NodeIdentity::Executor;
+    let files =
+        authority.issue_certificate(identity, "localhost", directory.path(), "tls").unwrap();
+    // The authority's file is also concatenated with itself.
+    for (path, count) in [(&files.ca, 2), (&files.certificate, 1), (&files.key, 1)] {
+        let text = format!("\u{feff}{}", std::fs::read_to_string(path).unwrap());
+        std::fs::write(path, text.repeat(count)).unwrap();
+    }
+    assert_eq!(leasehold_net::load_roots(&files.ca).unwrap().len(), 2);
+    files.load_peer_server_config().unwrap();
+}

@@ -11,6 +11,8 @@ use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
 use crate::identity::check_certificate_name;
+use crate::resolver::Resolver;
+use crate::socket::SignalFreeSocket;
 use crate::{NodeIdentity, Stream, add_context, configure_socket};
 
 /// Covers name resolution, the TCP handshake and the TLS handshake together.
@@ -20,11 +22,12 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Default)]
 pub struct Connector {
     tls: Option<Arc<ClientConfig>>,
+    resolver: Arc<Resolver>,
 }
 
 impl Connector {
     pub fn new(tls: Option<Arc<ClientConfig>>) -> Self {
-        Self { tls }
+        Self { tls, resolver: Arc::default() }
     }
 
     /// Connects to `HOST:PORT`. Every call resolves the host, so a node may change its address.
@@ -57,8 +60,10 @@ impl Connector {
         address: &str,
         identity: Option<NodeIdentity>,
     ) -> io::Result<Stream> {
-        let socket = TcpStream::connect(address).await?;
-        configure_socket(&socket)?;
+        let socket = SignalFreeSocket(
+            TcpStream::connect(&*self.resolver.resolve_address(address).await?).await?,
+        );
+        configure_socket(&socket.0)?;
         let Some(tls) = &self.tls else { return Ok(Stream::new(Either::Left(socket), None)) };
         let host = parse_server_name(address)?;
         let server_name = identity.map_or_else(|| host.clone(), NodeIdentity::to_server_name);

@@ -11,6 +11,8 @@ mod identity;
 mod limiter;
 mod listener;
 mod public_certificate;
+mod resolver;
+mod socket;
 mod stream;
 mod tls;
 pub mod websocket;

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
+use crate::socket::SignalFreeSocket;
 use crate::{
     ConnectionLimiter, ConnectionPermit, ListenerLimits, Stream, add_context, configure_socket,
     report_eviction,
@@ -108,7 +109,10 @@ impl Listener {
         };
         configure_socket(&socket).ok()?;
         let Some(acceptor) = self.acceptor.clone() else {
-            return Some((Stream::new(Either::Left(socket), Some(permit)), address));
+            return Some((
+                Stream::new(Either::Left(SignalFreeSocket(socket)), Some(permit)),
+                address,
+            ));
         };
         self.handshakes.spawn(async move {
             accept_tls(acceptor, socket, permit)
@@ -127,7 +131,7 @@ async fn accept_tls(
     permit: ConnectionPermit,
 ) -> io::Result<Stream> {
     let stream = tokio::select! {
-        result = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)) => result??,
+        result = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(SignalFreeSocket(socket))) => result??,
         () = permit.wait_for_eviction() => return Err(report_eviction()),
     };
     Ok(Stream::new(Either::Right(Box::new(stream.into())), Some(permit)))

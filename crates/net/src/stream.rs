@@ -8,12 +8,12 @@ use std::time::Duration;
 use rustls::pki_types::CertificateDer;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
 use crate::ConnectionPermit;
+use crate::socket::SignalFreeSocket;
 
 /// TLS buffers what is written, so a writer calls `flush` when it has nothing more to send.
 #[derive(Debug)]
@@ -25,7 +25,7 @@ pub struct Stream {
     eviction: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
 }
 
-pub(crate) type Transport = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(crate) type Transport = Either<SignalFreeSocket, Box<TlsStream<SignalFreeSocket>>>;
 
 impl Stream {
     pub(crate) fn new(transport: Transport, permit: Option<ConnectionPermit>) -> Self {
@@ -35,7 +35,7 @@ impl Stream {
 
     /// Makes closing the stream reset it, so that neither end keeps sending what is buffered.
     pub fn reset_on_close(&self) -> io::Result<()> {
-        let socket = match &self.transport {
+        let SignalFreeSocket(socket) = match &self.transport {
             Either::Left(socket) => socket,
             Either::Right(stream) => stream.get_ref().0,
         };

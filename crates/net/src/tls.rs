@@ -122,9 +122,20 @@ pub fn read_private_file(path: &Path) -> io::Result<String> {
         }
         let mut text = String::new();
         file.read_to_string(&mut text)?;
-        Ok(text)
+        Ok(remove_byte_order_marks(&text))
     };
     read().map_err(|error| add_context(error, path.display()))
+}
+
+/// Text outside the PEM blocks may have any encoding.
+pub fn read_pem_file(path: &Path) -> io::Result<String> {
+    let bytes = std::fs::read(path).map_err(|error| add_context(error, path.display()))?;
+    Ok(remove_byte_order_marks(&String::from_utf8_lossy(&bytes)))
+}
+
+/// A file that was concatenated from several has one at the start of each.
+fn remove_byte_order_marks(text: &str) -> String {
+    text.replace('\u{feff}', "")
 }
 
 /// Prefers AES-128, which is the fastest suite on processors with AES instructions.
@@ -155,8 +166,8 @@ pub fn load_roots(path: &Path) -> io::Result<RootCertStore> {
 }
 
 fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(read_pem_file(path)?.as_bytes())
+        .collect::<Result<_, _>>()
         .map_err(|error| describe_file_error(path, error))?;
     if certificates.is_empty() {
         return Err(describe_file_error(path, "the file holds no PEM certificate"));
