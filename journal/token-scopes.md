@@ -49,3 +49,10 @@ checks the permission anyway, and an operator who withdrew the wrong prefix can 
 
 Executor names by first registration alone would let a host take a name before its owner starts. Names derived from principals alone would
 refuse existing configurations in which executors share a principal. The ledger uses the derived owner first, and the first registration for other names.
+
+## Hidden records outside snapshots
+
+`readable` filtered only what the executor sends on a channel. After a revert the SDK read the checkpoint from the ledger, and gave a player all of
+it. Two more paths did the same: the records of a conflict, and the error of an overdraft, which named the hidden balance. One `ReadFilter` now serves all of them.
+
+The short form's `add` had been narrowed to offset 0, which broke programs of `a4b9bbc` for no gain against minting: an `add` in both directions mints anyway.

@@ -116,6 +116,7 @@ const HANDLE_COMMANDS = {
     if (type === "connection") return [event.connectionState];
     if (type === "rolled_back") return formatState(event.state);
     if (type === "standby") return [event.standby ?? "-"];
+    if (type === "failed_over") return [event.previousExecutor, event.executor];
     if (type === "ended") return [event.delegation.end.reason];
     if (type === "closed") return [event.reason.code];
   },

@@ -3,7 +3,8 @@
 // A pointer to an object must come from this library and not have been freed, a pointer with a length
 // must have that many readable bytes, and a string without a length must end with a zero. A function
 // that reads a value accepts NULL as the null value, and returns 0 or NULL for a value of another kind,
-// so calls can be nested. A client may be used from any thread.
+// so calls can be nested. A client may be used from any thread. With a NULL client, a function fails
+// with the error `invalid`, or does nothing.
 
 #pragma once
 
@@ -140,12 +141,12 @@ extern "C" {
 const struct LeaseholdValue *leasehold_get_last_error(void);
 
 // Releases the slots of the client's handles and closes its connections. Its delegations stay
-// active. No other thread may be using it.
+// active. No other thread may be using it. It does not wait for the network.
 void leasehold_free_client(struct LeaseholdClient *client);
 
 // Starts `method` on `target`, which is a handle, a stream, or 0 for the client. It takes
 // ownership of `input`, a map of the arguments or null. Returns the call's ID, which also names the
-// handle or the stream that the call creates. The result is an event.
+// handle or the stream that the call creates. The result is an event. Returns 0 if `client` is null.
 uint64_t leasehold_start_call(const struct LeaseholdClient *client,
                               uint64_t target,
                               const char *method,

@@ -142,6 +142,7 @@ public sealed class Delegation : IDisposable
             "update" => new UpdateEvent(State = new State(State, notice), notice.GetList<string>("changed_keys"), (int?)notice.Get<ulong?>("writer")),
             "connection" => new ConnectionEvent(ConnectionState = Enum.Parse<ConnectionState>(notice.Get<string>("connection_state"), ignoreCase: true)),
             "standby" => new StandbyEvent(notice.Get<string?>("standby")),
+            "failed_over" => new FailedOverEvent(notice.Get<string>("previous_executor"), notice.Get<string>("executor")),
             "replayed" => new ReplayedEvent(notice.Get<ulong>("delegation")),
             "ended" => new EndedEvent(new DelegationInfo(notice.Get<Fields>("delegation"))),
             _ => null,

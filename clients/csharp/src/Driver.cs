@@ -23,6 +23,8 @@ internal sealed class Driver : IDisposable
     private readonly Thread eventThread;
     private readonly IntPtr client;
     private volatile bool isDisposed;
+    /// <summary>Why the event thread has stopped.</summary>
+    private LeaseholdException? failure;
 
     public Driver(Fields options)
     {
@@ -116,10 +118,16 @@ internal sealed class Driver : IDisposable
         }
         eventThread.Join();
         leasehold_free_client(client);
+        FailPendingWork(LeaseholdException.Create("invalid", "the client is disposed"));
+    }
+
+    private void FailPendingWork(LeaseholdException reason)
+    {
         lock (Gate)
         {
-            foreach (var handle in handles.Values) handle.MarkClosed(LeaseholdException.Create("invalid", "the client is disposed"));
-            foreach (var call in calls.Values) call.TrySetException(LeaseholdException.Create("outcome_unknown", "the client was disposed before the answer"));
+            failure = reason;
+            foreach (var handle in handles.Values) handle.MarkClosed(reason);
+            foreach (var call in calls.Values) call.TrySetException(LeaseholdException.Create("outcome_unknown", $"there was no answer, because {reason.Message}"));
         }
     }
 
@@ -128,16 +136,25 @@ internal sealed class Driver : IDisposable
     private void CheckOpen()
     {
         if (isDisposed) throw new ObjectDisposedException(nameof(Client));
+        if (failure != null) throw failure;
     }
 
     private unsafe void DispatchEvents()
     {
-        while (!isDisposed)
+        try
         {
-            var nativeEvent = leasehold_poll_event(client, PollTimeoutMs);
-            if (nativeEvent == null) continue;
-            var value = Values.ReadValue(nativeEvent->Value);
-            lock (Gate) DispatchEvent(*nativeEvent, value);
+            while (!isDisposed)
+            {
+                var nativeEvent = leasehold_poll_event(client, PollTimeoutMs);
+                if (nativeEvent == null) continue;
+                var value = Values.ReadValue(nativeEvent->Value);
+                lock (Gate) DispatchEvent(*nativeEvent, value);
+            }
+        }
+        // An exception that leaves a thread ends the process.
+        catch (Exception error)
+        {
+            FailPendingWork(LeaseholdException.Create("outcome_unknown", $"the client failed with an internal error: {error}"));
         }
     }
 

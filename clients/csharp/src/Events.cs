@@ -37,6 +37,14 @@ public sealed class StandbyEvent(string? standby) : HandleEvent
     public string? Standby { get; } = standby;
 }
 
+/// <summary>The standby has taken over, and nothing was rolled back. An <see cref="OpenedEvent"/> follows.</summary>
+public sealed class FailedOverEvent(string previousExecutor, string executor) : HandleEvent
+{
+    public string PreviousExecutor { get; } = previousExecutor;
+
+    public string Executor { get; } = executor;
+}
+
 /// <summary>The handle refuses transactions until <see cref="Delegation.AcknowledgeRollback"/>.</summary>
 public sealed class RolledBackEvent(State state) : HandleEvent
 {

@@ -14,6 +14,8 @@ import type { DelegationInfo, LeaseInfo, OutcomeEntry, Receipt } from "./types.j
 const MAX_UPDATE_BACKOFF_MS = 400;
 /** What the promises of an uncommitted transaction cost against `bufferBytes`. */
 const TRANSACTION_OVERHEAD_BYTES = 512;
+/** The core's address space, which `Infinity` stands for. */
+const MAX_BUFFER_BYTES = 2 ** 32 - 1;
 
 /** What one block changed within a watch's filter. */
 export interface WatchBlock {
@@ -202,6 +204,8 @@ export class Client {
     const input = {
       ...options,
       ...target,
+      bufferBytes:
+        options.bufferBytes && Math.min(Math.ceil(options.bufferBytes), MAX_BUFFER_BYTES),
       readOnly: options.slot === null,
       transactionOverheadBytes: TRANSACTION_OVERHEAD_BYTES,
     };

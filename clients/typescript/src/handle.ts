@@ -14,6 +14,8 @@ export type ConnectionState = "connected" | "reconnecting" | "suspended" | "disc
 
 export type HandleEvent =
   | { type: "connection"; connectionState: ConnectionState }
+  /** The standby has taken over, and nothing was rolled back. `opened` follows. */
+  | { type: "failed_over"; previousExecutor: string; executor: string }
   /** The executor granted a channel: the first, on a successor, or after a lost connection. */
   | { type: "opened"; state: State }
   /** A transaction of any writer, for a subscribed handle. `writer` is its slot, or null for a tick or added keys. */

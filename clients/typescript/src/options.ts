@@ -26,7 +26,7 @@ export interface HandleOptions {
   replay?: boolean;
   /** Without a successor after this long, 60 s by default, a replay becomes a rollback. */
   replayTimeoutMs?: number;
-  /** `apply` is refused with `overloaded` while this much, 4 MiB by default, is uncommitted. */
+  /** `apply` is refused with `overloaded` while this much, 4 MiB by default, is uncommitted. It may be `Infinity`. */
   bufferBytes?: number;
 }
 

@@ -47,6 +47,8 @@ export type OperationFailure = Variants<{
   insufficient_balance: { balance: bigint; amount: bigint };
   overflow: { balance: bigint; amount: bigint };
   overlap: { offset: number; targetOffset: number };
+  /** The caller may not read the record, so its balance or length is withheld. */
+  hidden: null;
 }>;
 
 export interface Assignment {

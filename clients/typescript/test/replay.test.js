@@ -20,17 +20,21 @@ function delaySends(socket) {
 /**
  * Kills the executor of a handle with four uncommitted transactions. On the successor, another
  * writer puts `item` before the replay arrives, so the guard of the second transaction fails.
+ * From then on, the handle receives only the executor's messages that `filter` accepts.
  */
-async function startRejectedReplay(context, { subscribe = false, resetsConnection = false }) {
+async function startRejectedReplay(context, { subscribe = false, filter = () => true }) {
   const { cluster, client: otherClient, createClient, stop } = await startFixture();
   context.after(stop);
   const { createSocket } = await loadProfile(cluster.profilePath);
-  let [isKilled, executorSocket, releaseSends] = [false];
+  let [isKilled, isReleased, releaseSends] = [false, false];
   const client = await createClient({
     createSocket(url) {
       const socket = createSocket(url);
       if (!isKilled || url.endsWith("/v1/socket")) return socket;
-      executorSocket = socket;
+      const emit = socket.emit.bind(socket);
+      socket.emit = (name, ...values) =>
+        (name !== "message" || !isReleased || filter(Buffer.from(values[0]), socket)) &&
+        emit(name, ...values);
       // Only a transaction has this value, so everything up to the replay passes.
       const send = socket.send.bind(socket);
       socket.send = (payload) => {
@@ -61,9 +65,9 @@ async function startRejectedReplay(context, { subscribe = false, resetsConnectio
   assert.equal((await replay).count, 3);
   const player = await otherClient.attach("match", { slot: 1 });
   await player.apply(new Transaction().put("item", "player"));
-  if (resetsConnection) executorSocket.once("message", () => executorSocket.terminate());
+  isReleased = true;
   releaseSends();
-  return { client, game, replayed, errors };
+  return { client, game, player, replayed, errors };
 }
 
 /** The rollback has the successor's state, and only the transaction before the guard commits. */
@@ -88,6 +92,36 @@ describe("a replay that the successor rejects", { concurrency: 2, timeout: 300_0
   });
 
   test("rolls back once if the connection fails after the rejection", async (context) => {
-    await checkPartialRollback(await startRejectedReplay(context, { resetsConnection: true }));
+    let snapshotCount = 0;
+    // Without a subscription, only a snapshot has the other writer's value.
+    const filter = (message, socket) => {
+      if (!message.includes("player") || snapshotCount++ > 0) return true;
+      socket.terminate();
+      return false;
+    };
+    await checkPartialRollback(await startRejectedReplay(context, { filter }));
+    assert.equal(snapshotCount, 2);
+  });
+
+  test("rolls back if the handle closes after the rejection", async (context) => {
+    // The rejection names the key of the failed guard, and precedes any snapshot.
+    let isClosing = false;
+    const filter = (message) => {
+      if (message.includes("item") && !isClosing) {
+        isClosing = true;
+        queueMicrotask(() => {
+          game.close();
+          player.requestCheckpoint();
+        });
+      }
+      return true;
+    };
+    const { game, player, replayed, errors } = await startRejectedReplay(context, { filter });
+    const [guarded, later, unacknowledged] = await errors;
+    for (const { code, state } of [guarded, later]) {
+      assert.deepEqual([code, state.sequence, state.getInteger("count")], ["rolled_back", 2, 1n]);
+    }
+    assert.equal(unacknowledged.code, "rolled_back");
+    assert.equal((await replayed.committed).sequence, 2);
   });
 });

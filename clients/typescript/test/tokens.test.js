@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Transaction } from "../dist/index.js";
 import { startFixture, waitForEvent } from "./fixture.js";
 
-const { client, createClient, stop } = await startFixture();
+const { cluster, client, createClient, stop } = await startFixture();
 after(stop);
 const keyless = await createClient({ key: undefined });
 
@@ -65,6 +65,16 @@ describe("a token", { concurrency: true, timeout: 120_000 }, () => {
     );
   });
 
+  test("allows `add` at every offset of its keys", async () => {
+    const transaction = new Transaction().put("offsets", new Uint8Array(16));
+    const game = await client.delegate("offsets", { keys: ["offsets"], transaction });
+    const player = await keyless.join(
+      game.issueToken(1, { keys: ["offsets"], operations: ["add"] }),
+    );
+    await player.apply(new Transaction().add("offsets", 7, 8));
+    assert.equal((await game.read()).getInteger("offsets", 8), 7n);
+  });
+
   test("is refused at issue if its scope is missing or misspelt", async () => {
     const game = await client.delegate("scope", { keys: ["scope"] });
     assert.throws(() => game.issueToken(1), /lists nothing/);
@@ -82,4 +92,38 @@ describe("a token", { concurrency: true, timeout: 120_000 }, () => {
     assert.deepEqual([changedKeys, writer, state.getText("update/c")], [["update/c"], 5, "moved"]);
     assert.equal(before.getText("update/c"), null);
   });
+});
+
+test("no error, rollback or conflict shows a token's holder a hidden record", async () => {
+  const [own, hidden, unit] = ["fog/own", "fog/hidden", "fog/unit/1"];
+  const game = await client.delegate("fog", {
+    keys: [own, hidden],
+    prefixes: ["fog/unit/"],
+    executor: "executor-1",
+    transaction: new Transaction().put(own, "mine").add(hidden, 987_654_321),
+  });
+  await (
+    await game.apply(new Transaction().put(unit, "scout"))
+  ).committed;
+  const rules = [{ allow: "decrease", keys: [hidden] }];
+  const player = await keyless.join(game.issueToken(1, { rules, readable: [own] }));
+  const overdraft = await player
+    .apply(new Transaction().add(hidden, -1e12))
+    .catch((error) => error);
+  assert.equal(overdraft.refusal.value.cause.type, "hidden");
+
+  const rollback = waitForEvent(player, "rolled_back");
+  cluster.signalNode("executor-1", "SIGKILL");
+  const { state } = await rollback;
+  assert.deepEqual(
+    [state.keys, state.getText(own), state.getText(hidden)],
+    [[own, hidden], "mine", null],
+  );
+
+  await client.write(new Transaction().add(hidden, 1).put(own, "changed"));
+  const { code, changedKeys, records } = await player.closed;
+  assert.deepEqual(
+    [code, changedKeys, records.getText(own), records.getText(hidden)],
+    ["resume_conflict", [own], "changed", null],
+  );
 });

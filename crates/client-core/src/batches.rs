@@ -338,7 +338,7 @@ fn add_member<T: Eq + std::hash::Hash>(
 /// Several handles may share a delegation, and a transaction must not repeat one.
 fn list_numbers(members: &[Member]) -> Vec<DelegationNumber> {
     let mut numbers: Vec<_> = members.iter().map(|&(_, number)| number).collect();
-    numbers.sort_unstable();
+    protocol::sort_items(&mut numbers);
     numbers.dedup();
     numbers
 }

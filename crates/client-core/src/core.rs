@@ -23,7 +23,8 @@ use crate::{
 
 /// The resolution of all timeouts. Normal progress never waits for a tick.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// A tick that is this late shows that the process was paused or starved.
+/// A tick that is this late shows that the process was paused or starved, or that its host delays
+/// timers.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
 
 slotmap::new_key_type! {
@@ -105,9 +106,6 @@ impl Core {
             return;
         }
         let lateness = now - std::mem::replace(&mut self.next_tick, now + TICK_INTERVAL);
-        if lateness >= PAUSE_THRESHOLD {
-            self.context.executors.restart_timers(now);
-        }
         let elapsed = TICK_INTERVAL + lateness;
         self.run_at(now, |core| {
             for &id in &core.unsettled {
@@ -118,7 +116,8 @@ impl Core {
             let Context { environment, ledger, executors, .. } = &mut core.context;
             ledger.handle_tick(environment, elapsed);
             environment.ready.extend(&core.unsettled);
-            executors.handle_tick(environment).into_iter().for_each(|id| core.close_link(id));
+            let closing = executors.handle_tick(environment, lateness >= PAUSE_THRESHOLD);
+            closing.into_iter().for_each(|id| core.close_link(id));
         });
     }
 

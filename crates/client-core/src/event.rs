@@ -20,6 +20,9 @@ pub enum Event {
     /// The handle follows this delegation: its first, or a successor. After a failover it is the
     /// same delegation on another executor.
     Started(Arc<Started>),
+    /// The delegation's standby has taken over, after a failure or a planned switch, and nothing
+    /// was rolled back. `Opened` follows. Neither a reconnect nor a successor causes it.
+    FailedOver { previous_executor: String, executor: String },
     /// The executor granted a channel, for the first time or after a lost connection. The state
     /// precedes any replay on that channel.
     Opened(Arc<State>),
@@ -118,7 +121,7 @@ impl Update {
                 Some((id.min(FIRST_NAMED_ID), preamble.find_key(&self.original_keys, id)?))
             })
             .collect();
-        keys.sort_unstable();
+        leasehold_protocol::sort_items(&mut keys);
         keys.dedup();
         keys.into_iter().map(|(_, key)| key).collect()
     }

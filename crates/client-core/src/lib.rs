@@ -1,5 +1,8 @@
 //! The protocol logic of every Leasehold SDK. It has no I/O, clock or entropy of its own, so it
 //! also builds for WebAssembly and runs in the simulator. [`Core`] describes how a driver calls it.
+//!
+//! Ordered maps have boxed values, because maps of one layout share their code. That and
+//! `sort_items` keep the browser bundle within its limit.
 
 mod backoff;
 mod batches;

@@ -94,6 +94,9 @@ impl Handle {
             client::Event::Started(started) => {
                 map! { type: "started", assignment: started.assignment, executor: started.executor }
             }
+            client::Event::FailedOver { previous_executor, executor } => {
+                map! { type: "failed_over", previous_executor, executor }
+            }
             client::Event::Opened(state) => {
                 map! { type: "opened", state: &*self.state.insert(state) }
             }

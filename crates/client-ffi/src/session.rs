@@ -1,20 +1,21 @@
 //! One client behind the ABI: its calls in progress, its objects, and the order of its events.
 
 use std::collections::VecDeque;
+use std::mem::ManuallyDrop;
 use std::task::{Context, Poll, Waker};
 
 use futures_util::StreamExt;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use leasehold_client::{
-    Client, EventStream, Result, TaggedEvent, TransactionBuffer, TransactionNumber,
+    Client, Error, EventStream, Result, TaggedEvent, TransactionBuffer, TransactionNumber,
 };
 use rustc_hash::FxHashMap;
 
 use crate::arguments::Arguments;
 use crate::calls::{self, Call, ItemStream, Output};
 use crate::create_invalid_error;
-use crate::event::Event;
+use crate::event::{Event, EventKind};
 use crate::handle::Handle;
 use crate::value::Value;
 
@@ -41,6 +42,8 @@ pub struct Session {
     reserved_calls: Vec<u64>,
     events: VecDeque<Event>,
     buffer: TransactionBuffer,
+    /// A panic has left the client in an unknown state, so nothing uses it again.
+    failure: Option<Error>,
 }
 
 impl Session {
@@ -60,7 +63,32 @@ impl Session {
             reserved_calls: Vec::new(),
             events: VecDeque::new(),
             buffer: TransactionBuffer::new(),
+            failure: None,
         }
+    }
+
+    /// Closes every handle and fails every present and future call with `error`.
+    pub fn fail(&mut self, error: Error) {
+        // Their destructors would run the code that has panicked.
+        let handles = ManuallyDrop::new(std::mem::take(&mut self.handles));
+        std::mem::forget((std::mem::take(&mut self.calls), std::mem::take(&mut self.streams)));
+        for &id in handles.keys() {
+            let notice = map! { type: "closed", reason: error };
+            self.events.push_back(Event::with_value(EventKind::Notice, id, notice));
+        }
+        for (id, _) in std::mem::take(&mut self.cancellers) {
+            self.complete_call(id, Err(error.clone()));
+        }
+        self.failure.get_or_insert(error);
+        self.waker.wake_by_ref();
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    fn check_failure(&self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)
     }
 
     /// Runs the call up to its first wait, so calls and transactions take effect in order.
@@ -80,6 +108,7 @@ impl Session {
     }
 
     fn create_call(&mut self, id: u64, target: u64, method: &str, input: Value) -> Result<Call> {
+        self.check_failure()?;
         let arguments = &mut Arguments::new(input)?;
         let call = if target == CLIENT_TARGET {
             match calls::create_open_call(&self.client, method, arguments, &self.event_stream, id)?
@@ -125,6 +154,7 @@ impl Session {
         encoding: &[u8],
         result: Option<&[u8]>,
     ) -> Result<TransactionNumber> {
+        self.check_failure()?;
         let handle = self.handles.get_mut(&id).ok_or_else(|| create_target_error(id))?;
         handle.submit_transaction(encoding, result, &mut self.buffer)
     }
@@ -134,7 +164,9 @@ impl Session {
     pub fn poll_event(&mut self) -> Option<Event> {
         if self.events.is_empty() {
             self.poll_calls();
-            self.translate_events();
+            if !self.has_failed() {
+                self.translate_events();
+            }
             let is_public = |result: &mut Event| !self.reserved_calls.contains(&result.id);
             self.events.extend(self.results.extract_if(.., is_public));
         }
@@ -194,7 +226,7 @@ impl Session {
             if let Some(delegation) = handle.take_read_request() {
                 // The handle gets the state as an event, so nobody needs the result.
                 self.calls.push(Box::pin(async move {
-                    while let Err(leasehold_client::Error::Timeout(_)) = delegation.read().await {}
+                    while let Err(Error::Timeout(_)) = delegation.read().await {}
                     (CLIENT_TARGET, None)
                 }));
             }
@@ -203,6 +235,6 @@ impl Session {
 }
 
 #[cold]
-fn create_target_error(target: u64) -> leasehold_client::Error {
+fn create_target_error(target: u64) -> Error {
     create_invalid_error(format!("{target} is not the ID of an open handle or stream"))
 }

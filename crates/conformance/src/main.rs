@@ -215,6 +215,9 @@ fn describe_event(event_type: &str, event: Event) -> Option<String> {
             reason => format!("{reason:?}").to_lowercase(),
         },
         ("standby", Event::Standby(name)) => name.as_deref().unwrap_or("-").to_owned(),
+        ("failed_over", Event::FailedOver { previous_executor, executor }) => {
+            format!("{previous_executor} {executor}")
+        }
         ("closed", Event::Closed(reason)) => reason.get_code().to_owned(),
         ("opened", Event::Opened(_)) | ("replayed", Event::Replayed { .. }) => String::new(),
         _ => return None,

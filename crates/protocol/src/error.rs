@@ -107,6 +107,8 @@ pub enum OperationFailure {
     Overflow { balance: u64, amount: u64 },
     #[error("the transfer's integers at offsets {offset} and {target_offset} overlap")]
     Overlap { offset: u32, target_offset: u32 },
+    #[error("the cause is withheld, because the caller may not read the record")]
+    Hidden,
 }
 
 impl Error {

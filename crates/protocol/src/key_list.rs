@@ -100,7 +100,7 @@ impl KeyList {
     /// A read may repeat a key. A transaction may not, or two indexes would alias one record.
     pub fn check_distinct(&self) -> Result<(), Error> {
         let mut keys: Vec<&str> = self.iter().collect();
-        keys.sort_unstable();
+        crate::sort_items(&mut keys);
         match keys.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => Err(Error::Invalid(format!("key {:?} is listed twice", pair[0]))),
             None => Ok(()),

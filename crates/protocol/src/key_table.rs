@@ -235,7 +235,7 @@ impl KeyTable {
             let KeyIdentity::Named(key) = identity else { return None };
             entries.push((key, source));
         }
-        entries.sort();
+        crate::sort_items(&mut entries);
         let texts: SmallVec<[_; 16]> = entries.iter().map(|&(key, _)| key).collect();
         if texts.is_empty() || texts.windows(2).any(|pair| pair[0] == pair[1]) {
             return None;
@@ -260,7 +260,7 @@ impl KeyTable {
         let mut entries: Vec<_> =
             entries.filter(|(_, index)| removed.binary_search(index).is_err()).collect();
         // This sort merges the ascending runs.
-        entries.sort();
+        crate::sort_items(&mut entries);
         let (identities, sources): (Vec<_>, _) = entries.into_iter().unzip();
         let prefixes = self.layout.as_ref().map(|layout| layout.prefixes.clone());
         let table =

@@ -11,7 +11,9 @@ use crate::{
     SigningKey, SlotIndex, check_limit,
 };
 
-const TOKEN_VERSION: u8 = 2;
+const TOKEN_VERSION: u8 = 3;
+/// Later versions only add variants, so a live match's tokens stay valid across an upgrade.
+const MIN_TOKEN_VERSION: u8 = 2;
 
 /// Unless its scope limits that, a token allows reading all records of its delegation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,10 +77,10 @@ impl Token {
     pub fn decode_unverified(encoding: &[u8]) -> Result<Self, Error> {
         check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
         match split_signature(encoding)?.0 {
-            [TOKEN_VERSION, fields @ ..] => decode_value(fields),
+            [MIN_TOKEN_VERSION..=TOKEN_VERSION, fields @ ..] => decode_value(fields),
             _ => Err(Error::Malformed(format!(
-                "the token does not have format version {TOKEN_VERSION}; issue a new one with an \
-                 SDK of this release"
+                "the token does not have format version {MIN_TOKEN_VERSION} to {TOKEN_VERSION}; issue a \
+                 new one with an SDK of this release"
             ))),
         }
     }

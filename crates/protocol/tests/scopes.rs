@@ -119,7 +119,16 @@ fn refuses_options_that_leave_anything_open_and_says_what_to_write() {
         assert!(message.contains(expected), "{message}");
     }
     let scope = create_options(true, Some(&[OperationKind::Add])).to_scope();
-    assert_eq!(scope.unwrap().rules, [Rule::increase("wallet"), Rule::decrease("wallet")]);
+    let (scope, table) =
+        (scope.unwrap(), KeyTable::new(KeyList::new(["wallet", "other"]).unwrap()));
+    let resolved = scope.resolve_keys(table.get_keys());
+    let records: RecordSet = [Some([0; 16]); 2].into_iter().collect();
+    for (record, offset, delta) in [(0, 0, 1), (0, 8, 1), (0, 8, -1), (1, 0, 1)] {
+        let mut transaction = Vec::new();
+        Operation::Add { record, offset, delta }.encode(&mut transaction);
+        let result = resolved.check_transaction(&transaction, &records, &table, usize::MAX);
+        assert_eq!(result.is_ok(), record == 0, "{record} {offset} {delta}");
+    }
 }
 
 #[test]

@@ -121,6 +121,7 @@ static string? DescribeEvent(string type, HandleEvent handleEvent) => (type, han
     ("connection", ConnectionEvent connection) => connection.State.ToString().ToLowerInvariant(),
     ("rolled_back", RolledBackEvent rollback) => FormatState(rollback.State),
     ("standby", StandbyEvent standby) => standby.Standby ?? "-",
+    ("failed_over", FailedOverEvent failover) => $"{failover.PreviousExecutor} {failover.Executor}",
     ("ended", EndedEvent ended) => ended.Delegation.EndReason,
     ("closed", ClosedEvent closed) => closed.Reason.Code,
     ("opened", OpenedEvent) or ("replayed", ReplayedEvent) => "",

@@ -216,6 +216,8 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
         await run(`apply game add:${key}:1`);
         await waitForKill();
         assert.equal(await guest(`apply player put:${board}:moved`), "2");
+        assert.equal(await run("event game failed_over"), "executor-1 executor-2");
+        assert.equal(await guest("event player failed_over"), "executor-1 executor-2");
         await run("commit game");
         assert.equal(await run("state game"), `2 ${toInteger(1)} ${toHex("moved")}`);
         assert.equal(await run(`placement ${key}`), `${number} executor-2 -`);

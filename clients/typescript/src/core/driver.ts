@@ -5,6 +5,7 @@ import { createError, createInvalidError, LeaseholdError, type ErrorFields } fro
 import { encodeText } from "../text.js";
 import {
   copyToBuffer,
+  discardCore,
   getCore,
   readCounter,
   readUint32,
@@ -45,18 +46,6 @@ function readEventKind(event: Pointer): EventKind {
   return readUint32(event + EventField.Kind);
 }
 
-/** A panic of the core arrives as a trap without a message. */
-function runWithPanicMessage(run: () => void): void {
-  try {
-    run();
-  } catch (error) {
-    const message = getCore().leasehold_get_panic_message();
-    throw message
-      ? new Error(`the SDK core ${readTerminatedText(message)}`, { cause: error })
-      : error;
-  }
-}
-
 /** Receives the events of one handle. `first` and `last` are transaction numbers. */
 export interface HandleListener {
   handleApplied(
@@ -80,8 +69,12 @@ export interface DriverOptions {
 /** The target of the calls that address no handle or stream. */
 export const CLIENT_TARGET = 0;
 const CLOSED_MESSAGE = "the client is closed";
+/** A timer that fires this much too late shows that the browser throttles the page. */
+const THROTTLING_THRESHOLD_MS = 500;
 
 export class Driver {
+  /** They share one instance of the core, so a trap ends all of them. */
+  static readonly #openDrivers = new Set<Driver>();
   readonly listeners = new Map<number, HandleListener>();
   readonly #core: CoreExports = getCore();
   readonly #options: DriverOptions;
@@ -90,6 +83,7 @@ export class Driver {
   /** 0 once the client is closed. */
   #client: Pointer;
   #timer?: ReturnType<typeof setTimeout>;
+  #timerDeadline = Infinity;
   #isFlushQueued = false;
 
   constructor(options: DriverOptions, coreOptions: object) {
@@ -102,6 +96,7 @@ export class Driver {
     });
     this.#client = this.#core.leasehold_create_hosted_client(input, performance.now());
     if (!this.#client) throw this.#readLastError();
+    Driver.#openDrivers.add(this);
   }
 
   get isOpen(): boolean {
@@ -110,7 +105,9 @@ export class Driver {
 
   /** Starts a call. If it creates a handle or a stream, `id` names that too. */
   startCall<T>(target: number, method: string, input?: object): { id: number; result: Promise<T> } {
-    const id = Number(this.#core.leasehold_start_call(...this.#prepareCall(target, method, input)));
+    const id = this.#callCore(() =>
+      Number(this.#core.leasehold_start_call(...this.#prepareCall(target, method, input))),
+    );
     const call = createDeferred<unknown>();
     this.#calls.set(id, call);
     this.#timer ??= setTimeout(this.#handleTimeout);
@@ -123,7 +120,9 @@ export class Driver {
 
   /** Calls a method that needs no I/O. */
   callSync(target: number, method: string, input?: object): unknown {
-    const event = this.#core.leasehold_call(...this.#prepareCall(target, method, input), 0);
+    const event = this.#callCore(() =>
+      this.#core.leasehold_call(...this.#prepareCall(target, method, input), 0),
+    );
     const value = readValue(readUint32(event + EventField.Value));
     const kind = readEventKind(event);
     if (kind === EventKind.Error) throw createError(value as ErrorFields);
@@ -151,13 +150,15 @@ export class Driver {
       input.set(result, operations.length);
     }
     const address = copyToBuffer(input);
-    const number = this.#core.leasehold_submit(
-      this.#client,
-      BigInt(handle),
-      address,
-      operations.length,
-      result ? address + operations.length : 0,
-      result?.length ?? 0,
+    const number = this.#callCore(() =>
+      this.#core.leasehold_submit(
+        this.#client,
+        BigInt(handle),
+        address,
+        operations.length,
+        result ? address + operations.length : 0,
+        result?.length ?? 0,
+      ),
     );
     if (number === 0n) throw this.#readLastError();
     this.#queueFlush();
@@ -166,27 +167,61 @@ export class Driver {
 
   /** Frees a handle or a stream. */
   release(id: number): void {
-    if (!this.#client) return;
-    this.#core.leasehold_release(this.#client, BigInt(id));
+    this.#runCore(() => {
+      this.#core.leasehold_release(this.#client, BigInt(id));
+    });
     this.#queueFlush();
   }
 
   close(): void {
-    if (!this.#client) return;
     // The executors need the releases of the slots, which are part of the last output.
     for (const id of this.listeners.keys()) this.release(id);
-    for (const [id, socket] of this.#sockets) {
-      this.#transmitOutput(id);
-      socket.close();
-    }
-    clearTimeout(this.#timer);
-    this.#core.leasehold_free_client(this.#client);
+    this.#runCore(() => {
+      for (const id of this.#sockets.keys()) this.#transmitOutput(id);
+      this.#core.leasehold_free_client(this.#client);
+      this.#stopWork(createInvalidError(CLOSED_MESSAGE));
+    });
+  }
+
+  #stopWork(reason: Error): void {
+    Driver.#openDrivers.delete(this);
     this.#client = 0;
-    for (const listener of this.listeners.values())
-      listener.handleClientClosed(createInvalidError(CLOSED_MESSAGE));
+    clearTimeout(this.#timer);
+    for (const socket of this.#sockets.values()) socket.close();
+    for (const listener of this.listeners.values()) listener.handleClientClosed(reason);
     for (const call of this.#calls.values())
-      call.reject(new LeaseholdError("outcome_unknown", `${CLOSED_MESSAGE}, without an answer`));
+      call.reject(new LeaseholdError("outcome_unknown", `${reason.message}, without an answer`));
     for (const table of [this.listeners, this.#calls, this.#sockets]) table.clear();
+  }
+
+  /** Closes every client if `error` is a trap, which is how a panic arrives. Rethrows any other. */
+  #handleTrap(error: unknown): Error {
+    if (!(error instanceof WebAssembly.RuntimeError)) throw error;
+    const message = this.#core.leasehold_get_panic_message();
+    const cause = message ? readTerminatedText(message) : error.message;
+    const text = `the client failed with an internal error, so create another: ${cause}`;
+    const reason = new LeaseholdError("outcome_unknown", text);
+    discardCore();
+    for (const driver of Driver.#openDrivers) driver.#stopWork(reason);
+    return reason;
+  }
+
+  /** For a call of the application, which gets the error. */
+  #callCore<T>(call: () => T): T {
+    try {
+      return call();
+    } catch (error) {
+      throw this.#handleTrap(error);
+    }
+  }
+
+  /** For a timer or a socket's event, in which an exception would end a Node process. */
+  #runCore(run: () => void): void {
+    try {
+      if (this.#client) run();
+    } catch (error) {
+      this.#handleTrap(error);
+    }
   }
 
   #checkOpen(): void {
@@ -215,28 +250,54 @@ export class Driver {
   #queueFlush(): void {
     if (this.#isFlushQueued) return;
     this.#isFlushQueued = true;
-    queueMicrotask(this.#flushEvents);
+    queueMicrotask(() => {
+      this.#isFlushQueued = false;
+      this.#advanceCore(() => {
+        // The application's own activity also replaces a timer that the host delays.
+        if (performance.now() > this.#timerDeadline + THROTTLING_THRESHOLD_MS)
+          this.#core.leasehold_handle_timeout(this.#client);
+      });
+    });
   }
 
-  readonly #flushEvents = (): void => {
-    this.#isFlushQueued = false;
+  #flushEvents(): void {
     for (let event; this.#client && (event = this.#core.leasehold_poll_event(this.#client, 0));)
       this.#dispatchEvent(event);
-  };
+  }
 
   /** The timer stops while the client has no work, so that it does not keep a process alive. */
   readonly #handleTimeout = (): void => {
     this.#advanceCore(() => {
       const delayMs = this.#core.leasehold_handle_timeout(this.#client);
       const isIdle = this.#calls.size + this.listeners.size + this.#sockets.size === 0;
-      this.#timer = isIdle ? undefined : setTimeout(this.#handleTimeout, delayMs);
+      if (isIdle) [this.#timer, this.#timerDeadline] = [undefined, Infinity];
+      else this.#restartTimer(delayMs);
     });
   };
 
+  /**
+   * Browsers run a hidden page's timers once a second, but once a minute if each was set by the one
+   * before. A message in between breaks that chain.
+   */
+  #restartTimer(delayMs: number): void {
+    const isThrottled = performance.now() > this.#timerDeadline + THROTTLING_THRESHOLD_MS;
+    this.#timerDeadline = performance.now() + delayMs;
+    const startTimer = (): void => {
+      if (this.#client) this.#timer = setTimeout(this.#handleTimeout, delayMs);
+    };
+    if (isThrottled && "MessageChannel" in globalThis) {
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = () => {
+        port1.close();
+        startTimer();
+      };
+      port2.postMessage(null);
+    } else startTimer();
+  }
+
   /** Passes the time and then an input to the core, and dispatches what they cause. */
   #advanceCore(passInput: () => void): void {
-    if (!this.#client) return;
-    runWithPanicMessage(() => {
+    this.#runCore(() => {
       this.#core.leasehold_set_time(this.#client, performance.now());
       passInput();
       this.#flushEvents();
@@ -306,7 +367,9 @@ export class Driver {
     try {
       const socket = new Socket(createSocket(url), url, {
         handleOpen: () => {
-          this.#transmitOutput(id);
+          this.#runCore(() => {
+            this.#transmitOutput(id);
+          });
         },
         handleInput: (bytes) => {
           this.#advanceCore(() => {

@@ -79,6 +79,12 @@ export function getCore(): CoreExports {
   return (coreExports = instance.exports as unknown as CoreExports);
 }
 
+/** A trap leaves the instance in an unknown state, so the next use creates another. */
+export function discardCore(): void {
+  coreExports = undefined;
+  memoryBytes = new Uint8Array(0);
+}
+
 /** The array is valid until the next call into the module, which may grow the memory. */
 export function getMemoryBytes(): Uint8Array<ArrayBuffer> {
   // Growing the memory detaches its previous buffer.

@@ -14,7 +14,7 @@ import {
   type Pointer,
 } from "./module.js";
 
-/** The names of the fields that the core returns are constants, so their addresses identify them. */
+/** The fields' names are constants, so their addresses identify them, in every instance. */
 const fieldNames = new Map<Pointer, string>();
 
 export function readTerminatedText(address: Pointer): string {

@@ -3,6 +3,8 @@
 //! Any arriving bytes show that the executor reaches the client. An answer, or a heartbeat whose
 //! `received_bytes` has grown, shows that the client reaches the executor. Neither needs a whole
 //! message to arrive, so a slow connection is never mistaken for a dead one.
+//!
+//! Nothing here counts ticks, because a browser runs a hidden page's timers as rarely as once a minute.
 
 use std::time::Duration;
 
@@ -17,6 +19,8 @@ pub(super) const STALL_DELAY: Duration = Duration::from_millis(1250);
 const LATENESS: Duration = Duration::from_millis(150);
 /// A client that has sent nothing for this long answers the next input with a ping.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A tick that finds a longer wait discounts no pause, because the next tick may be as far away.
+const MAX_DISCOUNTED_WAIT: Duration = Duration::from_secs(10);
 
 /// Updated on each tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,16 +40,44 @@ pub(super) enum LeaseState {
     NotHeld,
 }
 
-/// The timers that each transaction touches count ticks, which need no clock reading.
+/// The time for which the client has expected something from the executor.
+#[derive(Clone, Copy)]
+struct Wait {
+    start_time: Time,
+    /// The first late tick during the wait. The process may have been paused until then, with the
+    /// expected bytes unread. It has read its sockets before any later tick.
+    resume_time: Option<Time>,
+}
+
+impl Wait {
+    /// A transaction reads no clock, so the next tick supplies the start.
+    const UNTIMED: Self = Self::new(Time::MAX);
+
+    const fn new(start_time: Time) -> Self {
+        Self { start_time, resume_time: None }
+    }
+
+    fn handle_tick(&mut self, now: Time, is_late: bool) {
+        self.start_time = self.start_time.min(now - TICK_INTERVAL);
+        if is_late {
+            self.resume_time.get_or_insert(now);
+        }
+    }
+
+    fn get_discounted_start(self) -> Time {
+        self.resume_time.unwrap_or(self.start_time)
+    }
+}
+
 pub(super) struct Health {
-    /// The last input from an executor that holds the lease, or the start of the connection.
-    input_time: Time,
-    /// The ticks since the oldest request after the last sign that requests arrive.
-    unconfirmed_ticks: Option<u32>,
-    /// The ticks since the oldest transaction or read after the last answer.
-    unanswered_ticks: Option<u32>,
-    /// The ticks since the last request.
-    idle_ticks: u32,
+    /// From the last input from an executor that holds the lease, or the start of the connection.
+    input: Wait,
+    /// From the oldest request after the last sign that requests arrive.
+    confirmation: Option<Wait>,
+    /// From the oldest transaction or read after the last answer.
+    answer: Option<Wait>,
+    /// The input that caused or followed the last request, or `None` until that input.
+    idle_since: Option<Time>,
     /// A handshake or a first heartbeat does not show that requests arrive.
     has_confirmation: bool,
     /// The last heartbeat's state and `received_bytes`.
@@ -55,10 +87,10 @@ pub(super) struct Health {
 impl Health {
     pub fn new(now: Time) -> Self {
         Self {
-            input_time: now,
-            unconfirmed_ticks: None,
-            unanswered_ticks: None,
-            idle_ticks: 0,
+            input: Wait::new(now),
+            confirmation: None,
+            answer: None,
+            idle_since: None,
             has_confirmation: false,
             heartbeat: None,
         }
@@ -67,26 +99,27 @@ impl Health {
     #[inline]
     pub fn observe_request(&mut self, has_prompt_answer: bool) {
         if has_prompt_answer {
-            self.unanswered_ticks.get_or_insert(0);
+            self.answer.get_or_insert(Wait::UNTIMED);
         }
-        self.unconfirmed_ticks.get_or_insert(0);
-        self.idle_ticks = 0;
+        self.confirmation.get_or_insert(Wait::UNTIMED);
+        self.idle_since = None;
     }
 
     #[inline]
     pub fn observe_answer(&mut self) {
-        self.unanswered_ticks = None;
+        self.answer = None;
         self.observe_confirmation();
     }
 
     #[inline]
     pub fn observe_confirmation(&mut self) {
-        (self.unconfirmed_ticks, self.has_confirmation) = (None, true);
+        (self.confirmation, self.has_confirmation) = (None, true);
     }
 
     pub fn observe_input(&mut self, now: Time) {
+        self.idle_since.get_or_insert(now);
         if self.get_lease_state() != Some(LeaseState::NotHeld) {
-            self.input_time = now;
+            self.input = Wait::new(now);
         }
     }
 
@@ -94,26 +127,21 @@ impl Health {
     pub fn observe_heartbeat(&mut self, state: LeaseState, received_bytes: u64) -> bool {
         match self.heartbeat.replace((state, received_bytes)) {
             // The first count may include the requests, so their confirmation starts from it.
-            None => self.unconfirmed_ticks = self.unconfirmed_ticks.map(|_| 0),
+            None => self.confirmation = self.confirmation.and(Some(Wait::UNTIMED)),
             Some((_, previous)) if received_bytes > previous => self.observe_confirmation(),
             Some(_) => return true,
         }
         false
     }
 
-    /// Discounts time for which this process did not run, and so could not read.
-    pub fn restart_timers(&mut self, now: Time) {
-        self.input_time = now;
+    /// `is_late` says that the process was paused, or that its host delays its timers.
+    pub fn handle_tick(&mut self, now: Time, is_late: bool) {
+        let waits = [Some(&mut self.input), self.confirmation.as_mut(), self.answer.as_mut()];
+        waits.into_iter().flatten().for_each(|wait| wait.handle_tick(now, is_late));
     }
 
-    pub fn count_tick(&mut self) {
-        self.unconfirmed_ticks = self.unconfirmed_ticks.map(|ticks| ticks + 1);
-        self.unanswered_ticks = self.unanswered_ticks.map(|ticks| ticks.saturating_add(1));
-        self.idle_ticks = self.idle_ticks.saturating_add(1);
-    }
-
-    pub fn is_ping_due(&self) -> bool {
-        TICK_INTERVAL * self.idle_ticks >= PING_INTERVAL
+    pub fn is_ping_due(&self, now: Time) -> bool {
+        self.idle_since.is_some_and(|time| now - time >= PING_INTERVAL)
     }
 
     pub fn get_lease_state(&self) -> Option<LeaseState> {
@@ -122,37 +150,39 @@ impl Health {
 
     /// Returns for how long the worse direction has made no progress.
     pub fn get_delay(&self, now: Time) -> Duration {
-        (now - self.input_time).max(self.get_confirmation_delay())
+        measure_wait(Some(self.input), now).max(measure_wait(self.confirmation, now))
     }
 
     pub fn is_late(&self, now: Time) -> bool {
-        TICK_INTERVAL * self.unanswered_ticks.unwrap_or(0) >= LATENESS
-            || now - self.input_time >= HEARTBEAT_INTERVAL + LATENESS
+        measure_wait(self.answer, now) >= LATENESS
+            || measure_wait(Some(self.input), now) >= HEARTBEAT_INTERVAL + LATENESS
     }
 
     /// Unlike `is_late`, this is false while the executor confirms requests that it has not answered.
     pub fn is_silent(&self, now: Time) -> bool {
-        let expects_answer = self.unanswered_ticks.is_some() || self.heartbeat.is_none();
-        (expects_answer && self.get_confirmation_delay() >= LATENESS)
-            || now - self.input_time >= HEARTBEAT_INTERVAL + LATENESS
+        let expects_answer = self.answer.is_some() || self.heartbeat.is_none();
+        (expects_answer && measure_wait(self.confirmation, now) >= LATENESS)
+            || measure_wait(Some(self.input), now) >= HEARTBEAT_INTERVAL + LATENESS
     }
 
     pub fn get_condition(&self, now: Time) -> Condition {
         match self.get_lease_state() {
             _ if self.get_delay(now) >= STALL_DELAY => Condition::Stalled,
+            _ if now - self.input.start_time >= MAX_DISCOUNTED_WAIT => Condition::Stalled,
             Some(LeaseState::Suspended | LeaseState::NotHeld) => Condition::Suspended,
             Some(LeaseState::Held) | None => Condition::Healthy,
         }
     }
 
     /// Returns when the executor last showed that it serves this connection.
-    pub fn get_service_time(&self) -> Option<Time> {
-        let is_confirming = self.has_confirmation && self.get_confirmation_delay() < STALL_DELAY;
+    pub fn get_service_time(&self, now: Time) -> Option<Time> {
+        let is_confirming =
+            self.has_confirmation && measure_wait(self.confirmation, now) < STALL_DELAY;
         let is_suspended = self.get_lease_state() == Some(LeaseState::Suspended);
-        (is_confirming || is_suspended).then_some(self.input_time)
+        (is_confirming || is_suspended).then_some(self.input.get_discounted_start())
     }
+}
 
-    fn get_confirmation_delay(&self) -> Duration {
-        TICK_INTERVAL * self.unconfirmed_ticks.unwrap_or(0)
-    }
+fn measure_wait(wait: Option<Wait>, now: Time) -> Duration {
+    wait.map_or(Duration::ZERO, |wait| now - wait.get_discounted_start())
 }

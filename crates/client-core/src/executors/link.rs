@@ -96,13 +96,13 @@ impl Link {
     /// `is_large_frame` says that the input ended inside a large frame, behind which the
     /// confirmations wait.
     pub fn observe_input(&mut self, environment: &mut Environment, is_large_frame: bool) {
-        self.health.observe_input(environment.now);
         if is_large_frame {
             self.health.observe_confirmation();
         }
-        if self.bound_count > 0 && self.health.is_ping_due() {
+        if self.bound_count > 0 && self.health.is_ping_due(environment.now) {
             self.send_ping(&mut environment.network);
         }
+        self.health.observe_input(environment.now);
     }
 
     #[inline]
@@ -183,12 +183,12 @@ impl Link {
     }
 
     /// Makes the link's handles ready if its condition changes. Returns false if it should close.
-    pub(super) fn handle_tick(&mut self, environment: &mut Environment) -> bool {
+    pub(super) fn handle_tick(&mut self, environment: &mut Environment, is_late: bool) -> bool {
         let now = environment.now;
         if self.bound_count > 0 {
             self.use_time = now;
         }
-        self.health.count_tick();
+        self.health.handle_tick(now, is_late);
         let condition = self.health.get_condition(now);
         if std::mem::replace(&mut self.condition, condition) != condition {
             environment.ready.extend(self.iter_handles());

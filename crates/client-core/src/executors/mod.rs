@@ -7,7 +7,7 @@ mod lease;
 mod link;
 mod standbys;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dialer::{Dialer, ProbeStep};
@@ -17,7 +17,7 @@ pub(crate) use lease::{Lease, Reachability};
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest, StandbyAddress};
 use leasehold_protocol::{GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, Time};
 pub(crate) use link::Link;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slotmap::{Key, SecondaryMap};
 use standbys::Standbys;
 
@@ -42,11 +42,11 @@ struct Executor {
 }
 
 pub(crate) struct Executors {
-    executors: BTreeMap<LeaseId, Executor>,
+    executors: BTreeMap<LeaseId, Box<Executor>>,
     pub links: SecondaryMap<ConnectionId, Link>,
     shared_link_count: usize,
     /// The leases to query on the ledger.
-    requested_leases: BTreeSet<LeaseId>,
+    requested_leases: FxHashSet<LeaseId>,
 }
 
 impl Executors {
@@ -55,7 +55,7 @@ impl Executors {
             executors: BTreeMap::new(),
             links: SecondaryMap::new(),
             shared_link_count: shared_link_count.max(1),
-            requested_leases: BTreeSet::new(),
+            requested_leases: FxHashSet::default(),
         }
     }
 
@@ -75,11 +75,13 @@ impl Executors {
     }
 
     fn get_executor(&mut self, now: Time, id: LeaseId) -> &mut Executor {
-        self.executors.entry(id).or_insert_with(|| Executor {
-            lease: Lease::new(now),
-            dialer: Dialer::default(),
-            standbys: Standbys::default(),
-            shared_links: vec![None; self.shared_link_count],
+        self.executors.entry(id).or_insert_with(|| {
+            Box::new(Executor {
+                lease: Lease::new(now),
+                dialer: Dialer::default(),
+                standbys: Standbys::default(),
+                shared_links: vec![None; self.shared_link_count],
+            })
         })
     }
 
@@ -239,33 +241,36 @@ impl Executors {
         Some(link)
     }
 
-    /// Discounts time for which this process did not run, and so could not read from its executors.
-    pub fn restart_timers(&mut self, now: Time) {
-        self.links.values_mut().for_each(|link| link.health.restart_timers(now));
-        self.executors.values_mut().for_each(|executor| executor.lease.restart_timers());
-    }
-
     /// Updates the links' conditions, and probes beside stalled ones. Returns the links to close.
-    pub fn handle_tick(&mut self, environment: &mut Environment) -> Vec<ConnectionId> {
+    /// `is_late` says that this process may not have run, and so not have read, since the last tick.
+    pub fn handle_tick(
+        &mut self,
+        environment: &mut Environment,
+        is_late: bool,
+    ) -> Vec<ConnectionId> {
+        if is_late {
+            self.executors.values_mut().for_each(|executor| executor.lease.restart_timers());
+        }
         let now = environment.now;
         // Each late lease, and whether one of its links is also silent.
-        let (mut closing, mut late_leases) = (Vec::new(), BTreeMap::<LeaseId, bool>::new());
+        let (mut closing, mut late_leases) = (Vec::new(), FxHashMap::<LeaseId, bool>::default());
         let mut stalled: FxHashMap<LeaseId, Vec<ConnectionId>> = FxHashMap::default();
         for (connection, link) in &mut self.links {
-            if !link.handle_tick(environment) {
+            if !link.handle_tick(environment, is_late) {
                 closing.push(connection);
             } else if link.is_stalled_in_use() {
                 stalled.entry(link.lease).or_default().push(connection);
             }
             if let Some(executor) = self.executors.get_mut(&link.lease) {
-                executor.lease.observe_link(now, link.health.get_service_time());
+                executor.lease.observe_link(now, link.health.get_service_time(now));
                 let is_silent = link.is_silent_in_use(now);
                 if !executor.standbys.is_empty() && (is_silent || link.is_late_in_use(now)) {
                     *late_leases.entry(link.lease).or_default() |= is_silent;
                 }
             }
         }
-        self.executors.retain(|&id, Executor { lease, dialer, .. }| {
+        self.executors.retain(|&id, executor| {
+            let Executor { lease, dialer, .. } = &mut **executor;
             let stalled = stalled.remove(&id).unwrap_or_default();
             match (dialer.choose_step(now, !stalled.is_empty()), lease.get_address()) {
                 (ProbeStep::Start, Some(address)) => {
@@ -279,9 +284,10 @@ impl Executors {
             lease.handle_tick(now)
         });
         late_leases.keys().for_each(|&lease| self.await_promotions(environment, lease));
-        for (lease, Executor { dialer, standbys, .. }) in &mut self.executors {
+        for (lease, executor) in &mut self.executors {
+            let Executor { dialer, standbys, .. } = &mut **executor;
             let is_silent = dialer.is_failing() || late_leases.get(lease) == Some(&true);
-            for (connection, report) in standbys.count_tick(is_silent) {
+            for (connection, report) in standbys.handle_tick(now, is_silent) {
                 if let Some(link) = self.links.get_mut(connection) {
                     link.send_request(&mut environment.network, &report);
                 }

@@ -5,16 +5,17 @@
 //! While the primary is silent it also reports that, in case only the clients have lost it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorRequest, StandbyAddress};
-use leasehold_protocol::{GroupEpoch, GroupId};
+use leasehold_protocol::{GroupEpoch, GroupId, Time};
 
 use crate::network::ConnectionId;
 
 /// An executor has fewer groups at a time. Beyond this, the least recently announced is forgotten.
 const MAX_GROUPS: usize = 16;
-/// The ticks between two reports of one silence: 400 ms, in which the primary probes its writers.
-const REPORT_TICKS: u32 = 8;
+/// Between two reports of one silence. In this time the primary probes its writers.
+const REPORT_INTERVAL: Duration = Duration::from_millis(400);
 
 pub(super) struct Standby {
     pub address: Arc<StandbyAddress>,
@@ -27,7 +28,8 @@ pub(super) struct Standby {
 #[derive(Default)]
 pub(super) struct Standbys {
     standbys: Vec<Standby>,
-    silent_ticks: u32,
+    /// While the primary is silent: when its standbys are told so next.
+    report_at: Option<Time>,
     /// A handle or a link has waited for the primary since the last tick.
     pub is_awaited: bool,
 }
@@ -42,18 +44,24 @@ impl Standbys {
     }
 
     /// Runs on each tick. Returns the reports to send on the standbys' connections.
-    pub fn count_tick(&mut self, is_silent: bool) -> Vec<(ConnectionId, ExecutorRequest<'static>)> {
+    pub fn handle_tick(
+        &mut self,
+        now: Time,
+        is_silent: bool,
+    ) -> Vec<(ConnectionId, ExecutorRequest<'static>)> {
         let is_silent = std::mem::take(&mut self.is_awaited) && is_silent;
-        let ticks = self.silent_ticks;
-        self.silent_ticks = if is_silent { ticks.wrapping_add(1) } else { 0 };
+        let (is_first, is_due) = (self.report_at.is_none(), self.report_at <= Some(now));
+        if is_due || !is_silent {
+            self.report_at = is_silent.then_some(now + REPORT_INTERVAL);
+        }
         let create_report = |standby: &mut Standby| {
             let (group, is_new) =
                 (standby.address.group, std::mem::take(&mut standby.is_newly_asked));
-            let request = match ticks {
-                _ if !is_silent || !ticks.is_multiple_of(REPORT_TICKS) => return None,
-                0 if is_new => return None,
-                0 => ExecutorRequest::AwaitPromotion { group },
-                _ => ExecutorRequest::ReportSilence { group },
+            let request = match is_first {
+                _ if !is_silent || !is_due => return None,
+                true if is_new => return None,
+                true => ExecutorRequest::AwaitPromotion { group },
+                false => ExecutorRequest::ReportSilence { group },
             };
             Some((standby.connection?, request))
         };

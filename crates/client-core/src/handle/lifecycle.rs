@@ -9,8 +9,8 @@ use std::time::Duration;
 use leasehold_protocol::wire::{ExecutorRequest, Open, Watermark};
 use leasehold_protocol::{
     self as protocol, AbandonCause, Answer, Assignment, Continuation, DelegationInfo,
-    DelegationNumber, Effect, GroupEpoch, GroupId, Height, LeaseId, Outcome, Query, SigningKey,
-    Time, UNREACHABLE_REPORT_INTERVAL,
+    DelegationNumber, Effect, GroupEpoch, GroupId, Height, KeyTable, LeaseId, Outcome, Query,
+    ReadFilter, SigningKey, Time, Token, UNREACHABLE_REPORT_INTERVAL,
 };
 use rand::Rng;
 
@@ -47,6 +47,17 @@ impl Credential {
     fn get_owner_key(&self) -> Option<&Arc<SigningKey>> {
         if let Self::Owner(key) = self { Some(key) } else { None }
     }
+
+    /// Returns the filter that the executor applies for this credential. The handle applies it to
+    /// what it reads from the ledger, so that its application sees the same records on every path.
+    fn create_read_filter(&self, keys: &KeyTable) -> Option<ReadFilter> {
+        let Self::Token(encoding) = self else { return None };
+        let token = Token::decode_unverified(encoding).ok()?;
+        Some(ReadFilter::new(
+            token.access.get_scope()?.readable.as_ref()?,
+            keys.get_original_keys(),
+        ))
+    }
 }
 
 /// The timers.
@@ -70,6 +81,7 @@ impl Handle {
             startup: Startup::Pending { deadline: now + options.request.timeout, is_creator: None },
             requests: Requests::new(),
             started: None,
+            opened: None,
             connection_state: ConnectionState::Connected,
             credential,
             options,
@@ -623,7 +635,10 @@ impl Handle {
             (Answer::Checkpoint(_), _) if !is_rolling_back => {}
             // A closing handle may have asked while the delegation was still committing.
             (Answer::Checkpoint(_), Phase::Ended(info)) if height < info.committed_height => {}
-            (Answer::Checkpoint(Some(state)), _) => {
+            (Answer::Checkpoint(Some(mut state)), _) => {
+                if let Some(filter) = self.credential.create_read_filter(&state.keys) {
+                    state = filter.filter_checkpoint(&state);
+                }
                 let state = State::from_checkpoint(delegation, state);
                 self.outcomes.report_rollback(&mut context.environment, state, true);
             }
@@ -638,13 +653,17 @@ impl Handle {
                 self.requests.fetch.complete(context.environment.now, true);
                 self.start_poll(context);
             }
-            (Answer::Records(records), Phase::Ended(info)) => {
+            (Answer::Records(mut records), Phase::Ended(info)) => {
                 if let (Some(changed_keys), Startup::Complete(keys)) =
                     (get_changed_keys(info), &self.startup)
                 {
+                    let mut changed_keys = changed_keys.clone();
+                    if let Some(filter) = self.credential.create_read_filter(keys) {
+                        records = filter.filter_records(keys.get_keys(), &records);
+                        changed_keys.retain(|key| filter.is_readable(key));
+                    }
                     let records = Records { height, keys: keys.get_keys().clone(), records };
-                    let conflict =
-                        Conflict { delegation, changed_keys: changed_keys.clone(), records };
+                    let conflict = Conflict { delegation, changed_keys, records };
                     self.close(context, Error::Conflict(Arc::new(conflict)));
                 }
             }

@@ -38,6 +38,7 @@ use slot::{SlotHolder, Tenure};
 
 use crate::backoff::add_jitter;
 use crate::core::Context;
+use crate::environment::Environment;
 use crate::{
     ConnectionState, Error, Event, HandleOptions, Result, Rollback, Started, State,
     TransactionBuffer, TransactionNumber, Update,
@@ -130,6 +131,8 @@ pub(crate) struct Handle {
     /// The last `Started` and `Connection` events.
     started: Option<Arc<Started>>,
     connection_state: ConnectionState,
+    /// The value of `started` at the last `Opened`.
+    opened: Option<Arc<Started>>,
     credential: Credential,
     pub options: HandleOptions,
 }
@@ -429,11 +432,25 @@ impl Handle {
         let state = self.create_state(snapshot);
         self.startup = Startup::Complete(Arc::new(state.key_table.clone()));
         self.outcomes.complete_recovery(environment, &state);
+        self.report_failover(environment);
         self.outcomes.emit_event(environment, Event::Opened(Arc::new(state)));
         self.set_standby(context, standby);
         self.reads.repeat_all();
         self.send_transactions(context);
         self.send_reads(context);
+    }
+
+    fn report_failover(&mut self, environment: &mut Environment) {
+        let previous = std::mem::replace(&mut self.opened, self.started.clone());
+        if let (Some(previous), Some(current)) = (previous, &self.opened)
+            && previous.assignment.number == current.assignment.number
+            && previous.assignment.lease != current.assignment.lease
+        {
+            let (previous_executor, executor) =
+                (previous.executor.clone(), current.executor.clone());
+            self.outcomes
+                .emit_event(environment, Event::FailedOver { previous_executor, executor });
+        }
     }
 
     fn handle_rejected(&mut self, context: &mut Context, slot_number: u64, error: protocol::Error) {

@@ -300,8 +300,10 @@ impl Pipeline {
         self.rewind();
         self.unapplied_count -= 1;
         let entry = Entry::decode(&self.log[self.head - length..]);
+        let number = entry.number;
         self.has_finish &= entry.result.is_none();
-        Some(entry.number)
+        self.release_log(self.head);
+        Some(number)
     }
 
     /// Makes the applied transactions unsent again, for a replay.
@@ -366,6 +368,30 @@ impl Pipeline {
             self.log = Vec::new();
         } else if self.log.capacity() > RETAINED_CAPACITY.max(8 * self.log.len()) {
             self.log.shrink_to(RETAINED_CAPACITY);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frees_rejected_transactions() {
+        for replays in [false, true] {
+            let mut pipeline =
+                Pipeline::new(&HandleOptions { replays, ..HandleOptions::default() });
+            let mut transaction = TransactionBuffer::new();
+            transaction.put(0, &[0; 100]);
+            pipeline.push(&transaction, None);
+            pipeline.take_unsent(usize::MAX);
+            pipeline.mark_applied(1);
+            for number in 2..10_000 {
+                pipeline.push(&transaction, None);
+                assert_eq!(pipeline.remove_first_unapplied(), Some(number));
+            }
+            assert!(pipeline.log.capacity() <= INITIAL_CAPACITY, "{}", pipeline.log.capacity());
+            assert!(pipeline.mark_committed(1));
         }
     }
 }

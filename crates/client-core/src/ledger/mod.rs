@@ -375,7 +375,7 @@ impl Ledger {
 }
 
 fn collect_ids<T>(
-    requests: &BTreeMap<RequestId, T>,
+    requests: &BTreeMap<RequestId, Box<T>>,
     filter: impl Fn(&T) -> bool,
 ) -> Vec<RequestId> {
     requests.iter().filter(|(_, request)| filter(request)).map(|(&id, _)| id).collect()

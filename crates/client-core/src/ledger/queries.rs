@@ -37,7 +37,7 @@ struct PendingQuery {
 
 #[derive(Default)]
 pub(super) struct Queries {
-    pending: BTreeMap<RequestId, PendingQuery>,
+    pending: BTreeMap<RequestId, Box<PendingQuery>>,
 }
 
 impl Queries {
@@ -82,7 +82,7 @@ impl Queries {
             backoff: Backoff::default(),
             last_refusal: None,
         };
-        self.pending.entry(id).or_insert(query).send_copy(environment, nodes);
+        self.pending.entry(id).or_insert(Box::new(query)).send_copy(environment, nodes);
     }
 
     pub fn handle_answer(

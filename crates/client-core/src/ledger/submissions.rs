@@ -16,6 +16,7 @@ use leasehold_protocol::{
     Time, Transaction, TransactionId, check_limit,
 };
 use rand::Rng;
+use rustc_hash::FxHashMap;
 
 use super::{Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Route, Submitted, collect_ids};
 use crate::backoff::Backoff;
@@ -86,9 +87,9 @@ impl Submission {
 #[derive(Default)]
 pub(super) struct Submissions {
     /// Keyed by the ID on the wire, which changes with each signature.
-    pending: BTreeMap<RequestId, Submission>,
+    pending: BTreeMap<RequestId, Box<Submission>>,
     /// The submission whose receipt each query looks up.
-    lookups: BTreeMap<RequestId, RequestId>,
+    lookups: FxHashMap<RequestId, RequestId>,
     /// That of all of this client's delegations, so that it needs few connections to executors.
     affinity: Option<Affinity>,
 }
@@ -134,7 +135,7 @@ impl Submissions {
             backoff: Backoff::default(),
             last_refusal: None,
         };
-        self.pending.insert(request, submission);
+        self.pending.insert(request, Box::new(submission));
         self.send_submission(environment, nodes, request);
     }
 
@@ -286,7 +287,7 @@ impl Submissions {
             Stage::Sent { time, .. } => now - time >= DISCOVERY_DELAY,
             _ => false,
         };
-        if self.pending.values().any(is_late) {
+        if self.pending.values().any(|entry| is_late(entry)) {
             nodes.discover_leader(environment);
         }
     }
@@ -344,7 +345,7 @@ impl Submissions {
     ) {
         if let Some(submission) = self.pending.remove(&id) {
             let (id, stage) = (environment.allocate_request_id(), Stage::Waiting { until });
-            self.pending.insert(id, Submission { signed: None, stage, ..submission });
+            self.pending.insert(id, Box::new(Submission { signed: None, stage, ..*submission }));
         }
     }
 

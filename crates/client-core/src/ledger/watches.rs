@@ -28,7 +28,7 @@ struct Watch {
 #[derive(Default)]
 pub(super) struct Watches {
     /// Keyed by the ID on the wire, which changes with each node.
-    active: BTreeMap<RequestId, Watch>,
+    active: BTreeMap<RequestId, Box<Watch>>,
 }
 
 impl Watches {
@@ -54,7 +54,7 @@ impl Watches {
         let (retry_at, backoff) = (environment.now, Backoff::default());
         let watch =
             Watch { request, filter, height, node: None, retry_at, refusal_count: 0, backoff };
-        self.send_watch(environment, nodes, watch);
+        self.send_watch(environment, nodes, Box::new(watch));
         request
     }
 
@@ -109,8 +109,8 @@ impl Watches {
             }
             error => return environment.fail_request(watch.request, error),
         }
-        self.active
-            .insert(id, Watch { node: None, retry_at: watch.backoff.get_due_time(), ..watch });
+        (watch.node, watch.retry_at) = (None, watch.backoff.get_due_time());
+        self.active.insert(id, watch);
     }
 
     pub fn redirect_watches(
@@ -136,7 +136,12 @@ impl Watches {
         }
     }
 
-    fn send_watch(&mut self, environment: &mut Environment, nodes: &mut Nodes, mut watch: Watch) {
+    fn send_watch(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        mut watch: Box<Watch>,
+    ) {
         let (id, node) = (environment.allocate_request_id(), nodes.choose_node(environment.now));
         (watch.node, watch.retry_at) = (None, environment.now);
         if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
@@ -154,7 +159,7 @@ impl Watches {
         environment: &mut Environment,
         nodes: &Nodes,
         id: RequestId,
-    ) -> Option<Watch> {
+    ) -> Option<Box<Watch>> {
         let watch = self.active.remove(&id)?;
         if let Some(connection) = watch.node.and_then(|node| nodes.get_connection(node)) {
             environment.network.send(connection, &LedgerRequest::Cancel { id });

@@ -169,3 +169,32 @@ fn completes_a_revoke_only_after_the_reservation_is_cancelled() {
     fixture.advance_time(2 * BLOCK_TIME);
     assert!(matches!(fixture.core.poll_revoke_result(), Some((_, Ok(())))));
 }
+
+fn take_failovers(fixture: &mut Fixture) -> Vec<[String; 2]> {
+    let select = |(_, event)| match event {
+        Event::FailedOver { previous_executor, executor } => Some([previous_executor, executor]),
+        _ => None,
+    };
+    fixture.core.drain_events().filter_map(select).collect()
+}
+
+#[test]
+fn reports_a_failover_but_neither_a_reconnect_nor_a_successor() {
+    let mut fixture = open_protected_handles(1);
+    fixture.silent_connections.extend(fixture.executor);
+    fixture.advance_time(Duration::from_millis(200));
+    fixture.send_from_executor(PROMOTED);
+    assert!(take_failovers(&mut fixture).is_empty(), "the standby has not served the handle");
+    assert_eq!(grant_opens(&mut fixture, Sequence(0)), 1);
+    assert_eq!(take_failovers(&mut fixture), [["executor", "standby"]]);
+
+    let (mut fixture, _) = open_handles(1, 1, true);
+    fixture.disconnect_executor();
+    assert_eq!(grant_opens(&mut fixture, Sequence(0)), 1);
+    assert!(take_failovers(&mut fixture).is_empty());
+
+    let (mut fixture, _) = open_handles(1, 1, true);
+    revert_and_resume(&mut fixture);
+    assert_eq!(grant_opens(&mut fixture, Sequence(0)), 1);
+    assert!(take_failovers(&mut fixture).is_empty());
+}

@@ -29,6 +29,9 @@ pub struct Submission {
 pub struct Fixture {
     pub core: Core,
     pub now: Time,
+    /// How rarely the host runs the core's timer.
+    pub timer_interval: Duration,
+    timer_time: Time,
     pub key: Arc<SigningKey>,
     /// Indexed by delegation number.
     pub delegations: BTreeMap<u64, DelegationInfo>,
@@ -73,6 +76,8 @@ impl Fixture {
         Self {
             core: Core::new(config, now),
             now,
+            timer_interval: STEP,
+            timer_time: now,
             key: Arc::new(SigningKey::from_seed([2; 32])),
             delegations: BTreeMap::new(),
             renewal_height: None,
@@ -103,7 +108,10 @@ impl Fixture {
     pub fn advance_time(&mut self, duration: Duration) {
         for _ in 0..duration.as_millis() / STEP.as_millis() {
             self.now += STEP;
-            self.core.handle_timeout(self.now);
+            if self.now - self.timer_time >= self.timer_interval {
+                self.timer_time = self.now;
+                self.core.handle_timeout(self.now);
+            }
             for (connection, peer) in self.peers.clone() {
                 if let Peer::Executor { lease, .. } = peer {
                     self.send_heartbeat(connection, lease);

@@ -10,7 +10,7 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{
     AbandonCause, Body, Continuation, DelegationNumber, Effect, Error, Origin, Outcome, Sequence,
-    SlotState,
+    SlotState, check_limit,
 };
 
 use crate::fixture::Fixture;
@@ -290,4 +290,67 @@ fn estimates_the_height_after_a_pause_of_the_process() {
     assert_eq!(fixture.core.estimate_height(fixture.now), fixture.get_height());
     fixture.now += Duration::from_secs(20);
     assert_eq!(fixture.core.estimate_height(fixture.now), fixture.get_height());
+}
+
+#[test]
+fn resends_a_linear_number_of_transactions_when_every_one_is_rejected() {
+    const COUNT: usize = 1000;
+    let (mut fixture, handles) = open_handles(1, 0, false);
+    fixture.advance_time(Duration::from_secs(1));
+    for _ in 0..COUNT {
+        fixture.core.submit_transaction(handles[0], &TransactionBuffer::new(), None).unwrap();
+    }
+    let (mut numbers, mut index) = (take_slot_numbers(&mut fixture), 0);
+    assert_eq!(numbers.len(), COUNT);
+    while let Some(&number) = numbers.get(index) {
+        let error = Box::new(Error::Invalid(String::new()));
+        fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number, error });
+        numbers.extend(take_slot_numbers(&mut fixture));
+        index += 1;
+    }
+    assert_eq!(take_outcomes(&mut fixture).len(), COUNT);
+    assert!(numbers.len() < 4 * COUNT, "{} requests", numbers.len());
+}
+
+#[test]
+fn splits_a_batch_that_exceeds_the_budget_of_the_ledger() {
+    let (mut fixture, _) = open_handles(5, 0, false);
+    revert_delegations(&mut fixture, Continuation::Resumable);
+    let mut resumed = Vec::new();
+    for _ in 0..10 {
+        for submission in std::mem::take(&mut fixture.submissions) {
+            let Body::Resume { delegations, .. } = &submission.signed.transaction.body else {
+                panic!("expected a resume");
+            };
+            if let Err(error) = check_limit("the number of delegations", delegations.len(), 2) {
+                let response = LedgerResponse::Refused { id: submission.id, error };
+                fixture.send_from_ledger(submission.connection, response);
+                continue;
+            }
+            resumed.extend(delegations.iter().map(|number| number.0));
+            let successors =
+                delegations.iter().map(|it| Ok(create_delegation(&mut fixture, it.0 + 5, 2)));
+            let effect = Effect::Resumed(successors.collect());
+            send_receipt(&mut fixture, &submission, effect);
+        }
+        fixture.advance_time(BLOCK_TIME);
+    }
+    resumed.sort_unstable();
+    assert_eq!(resumed, [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn does_not_call_a_granted_delegation_refused_when_its_executor_refuses_the_open() {
+    let mut fixture = Fixture::new();
+    let (target, credential) =
+        (Target::New(Box::default()), Credential::Owner(fixture.key.clone()));
+    fixture.core.open_handle(fixture.now, target, credential, HandleOptions::default());
+    fixture.exchange_messages();
+    let assignment = create_delegation(&mut fixture, 1, 1);
+    let submission = fixture.submissions.pop_front().unwrap();
+    send_receipt(&mut fixture, &submission, Effect::Delegated { assignment, is_new: true });
+    let channel = take_opens(&mut fixture)[0].channel;
+    let reason = Box::new(CloseReason::Error(Error::Invalid("injected".to_owned())));
+    fixture.send_from_executor(ExecutorResponse::Closed { channel, reason });
+    assert_eq!(take_outcomes(&mut fixture), ["closed: outcome_unknown"]);
 }

@@ -224,3 +224,37 @@ fn closes_a_handle_without_rejecting_its_transactions_when_the_chain_is_replaced
     let message = fixture.core.get_close_reason(handles[0]).unwrap().to_string();
     assert!(message.contains("0909090909090909"), "{message}");
 }
+
+#[test]
+fn pings_at_the_same_rate_whatever_the_rate_of_its_timer() {
+    for interval_s in [1, 60] {
+        let (mut fixture, _) = open_handles(1, 0, false);
+        fixture.timer_interval = Duration::from_secs(interval_s);
+        for _ in 0..130 {
+            fixture.advance_time(Duration::from_secs(1));
+            assert!(!fixture.take_executor_requests(|_| Some(())).is_empty());
+        }
+        assert_eq!(take_connection_states(&mut fixture), []);
+    }
+}
+
+#[test]
+fn notices_a_dropped_connection_although_its_timer_is_always_late() {
+    for (interval_s, delay_s, drops_only_requests) in [(1, 3, false), (1, 4, true), (60, 60, false)]
+    {
+        let (mut fixture, _) = open_handles(1, 0, false);
+        fixture.timer_interval = Duration::from_secs(interval_s);
+        (fixture.is_executor_silent, fixture.drops_requests) = (!drops_only_requests, true);
+        fixture.advance_time(Duration::from_secs(delay_s));
+        assert_eq!(take_connection_states(&mut fixture), [Reconnecting], "{interval_s} s");
+    }
+}
+
+#[test]
+fn discounts_one_pause_of_its_process() {
+    let (mut fixture, _) = open_handles(1, 1, false);
+    fixture.advance_time(Duration::from_millis(50));
+    fixture.now += Duration::from_secs(5);
+    fixture.advance_time(Duration::from_secs(2));
+    assert_eq!(take_connection_states(&mut fixture), []);
+}

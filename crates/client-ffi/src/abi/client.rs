@@ -1,6 +1,6 @@
 //! The functions of every client. They may be called from any thread.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::c_char;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::Wake;
@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 
 use leasehold_client::{Error, Result};
 
+use super::boundary::{catch_panic, publish_value};
 use super::hosted::Connections;
 use super::{to_slice, to_text, unbox_value};
 use crate::arguments::Arguments;
+use crate::create_invalid_error;
 use crate::event::Event;
 use crate::session::Session;
 use crate::value::{ToValue, Value};
@@ -19,6 +21,8 @@ thread_local! {
     /// What the pointers that this thread last received refer to.
     static LAST_EVENT: RefCell<Event> = RefCell::default();
     static LAST_ERROR: RefCell<Value> = const { RefCell::new(Value::Null) };
+    /// Replaces `LAST_ERROR` once that is destroyed. It has no destructor itself.
+    static LEAKED_ERROR: Cell<*const Value> = const { Cell::new(std::ptr::null()) };
 }
 
 /// A set of connections to one deployment, with its calls, handles and streams.
@@ -74,7 +78,18 @@ impl Client {
             let session = Mutex::new(Session::new(client, is_lenient, signal.clone().into()));
             Ok(Box::new(Self { session, signal, transport }))
         };
-        create_client().map_err(set_last_error).ok()
+        catch_panic(create_client).flatten().map_err(set_last_error).ok()
+    }
+
+    /// Returns `None` if `run` panics, after which the session reports only that failure.
+    pub(super) fn run_guarded<T>(&self, run: impl FnOnce() -> T) -> Option<T> {
+        catch_panic(run).map_err(|error| lock_mutex(&self.session).fail(error)).ok()
+    }
+
+    /// If `update` panics, it runs again on the failed session.
+    fn update_session<T>(&self, mut update: impl FnMut(&mut Session) -> T) -> T {
+        let mut run = || update(&mut lock_mutex(&self.session));
+        self.run_guarded(&mut run).unwrap_or_else(run)
     }
 
     /// Calls `poll` whenever it may succeed, for up to `timeout_ms`.
@@ -87,7 +102,7 @@ impl Client {
         let deadline = can_wait.then(|| Instant::now() + Duration::from_millis(timeout_ms.into()));
         loop {
             let seen_count = *lock_mutex(&self.signal.wake_count);
-            if let Some(event) = poll(&mut lock_mutex(&self.session)) {
+            if let Some(event) = self.update_session(&mut *poll) {
                 return Some(event);
             }
             let timeout = deadline?.checked_duration_since(Instant::now())?;
@@ -99,42 +114,47 @@ impl Client {
 }
 
 fn publish_event(event: Event) -> *const Event {
-    LAST_EVENT.with(|last| {
-        last.replace(event);
-        last.as_ptr().cast_const()
-    })
+    publish_value(&LAST_EVENT, event)
 }
 
 fn set_last_error(error: Error) {
-    LAST_ERROR.set(error.to_value());
+    let pointer = publish_value(&LAST_ERROR, error.to_value());
+    if LAST_ERROR.try_with(|_| ()).is_err() {
+        LEAKED_ERROR.set(pointer);
+    }
+}
+
+fn check_client(client: Option<&Client>) -> Result<&Client> {
+    client.ok_or_else(|| create_invalid_error("client is null: its creation may have failed"))
 }
 
 /// Returns the error of the last function that failed on this thread, until the next one fails.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_get_last_error() -> *const Value {
-    LAST_ERROR.with(|error| error.as_ptr().cast_const())
+    LAST_ERROR.try_with(|error| error.as_ptr().cast_const()).unwrap_or(LEAKED_ERROR.get())
 }
 
 /// Releases the slots of the client's handles and closes its connections. Its delegations stay
-/// active. No other thread may be using it.
+/// active. No other thread may be using it. It does not wait for the network.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_free_client(client: Option<Box<Client>>) {
-    drop(client);
+    drop(catch_panic(|| drop(client)));
 }
 
 /// Starts `method` on `target`, which is a handle, a stream, or 0 for the client. It takes
 /// ownership of `input`, a map of the arguments or null. Returns the call's ID, which also names the
-/// handle or the stream that the call creates. The result is an event.
+/// handle or the stream that the call creates. The result is an event. Returns 0 if `client` is null.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_start_call(
-    client: &Client,
+    client: Option<&Client>,
     target: u64,
     method: *const c_char,
-    input: Option<Box<Value>>,
+    mut input: Option<Box<Value>>,
 ) -> u64 {
     // SAFETY: the module's contract.
     let method = unsafe { to_text(method) };
-    lock_mutex(&client.session).start_call(target, &method, unbox_value(input))
+    let Ok(client) = check_client(client).map_err(set_last_error) else { return 0 };
+    client.update_session(|session| session.start_call(target, &method, unbox_value(input.take())))
 }
 
 /// As `leasehold_start_call`, but waits for the result and returns it, valid as long as an event of
@@ -142,21 +162,26 @@ pub unsafe extern "C" fn leasehold_start_call(
 /// `outcome_unknown`. A method that needs no I/O also completes with a timeout of 0.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_call(
-    client: &Client,
+    client: Option<&Client>,
     target: u64,
     method: *const c_char,
-    input: Option<Box<Value>>,
+    mut input: Option<Box<Value>>,
     timeout_ms: u32,
 ) -> *const Event {
     // SAFETY: the module's contract.
     let method = unsafe { to_text(method) };
-    let mut session = lock_mutex(&client.session);
-    let id = session.start_call(target, &method, unbox_value(input));
-    session.reserve_result(id);
-    drop(session);
+    let client = match check_client(client) {
+        Ok(client) => client,
+        Err(error) => return publish_event(Event::from_result(0, Err(error))),
+    };
+    let id = client.update_session(|session| {
+        let id = session.start_call(target, &method, unbox_value(input.take()));
+        session.reserve_result(id);
+        id
+    });
     let result = client.wait_for_event(timeout_ms, &mut |session| session.poll_result(id));
     publish_event(result.unwrap_or_else(|| {
-        leasehold_release(client, id);
+        leasehold_release(Some(client), id);
         Event::from_result(id, Err(Error::Timeout(format!("waited {timeout_ms} ms for {method}"))))
     }))
 }
@@ -164,8 +189,10 @@ pub unsafe extern "C" fn leasehold_call(
 /// Cancels call `id`, or frees the handle or the stream that it created. A cancelled request may
 /// still take effect. A freed handle releases its slot, and leaves its delegation active.
 #[unsafe(no_mangle)]
-pub extern "C" fn leasehold_release(client: &Client, id: u64) {
-    lock_mutex(&client.session).release(id);
+pub extern "C" fn leasehold_release(client: Option<&Client>, id: u64) {
+    if let Some(client) = client {
+        client.update_session(|session| session.release(id));
+    }
 }
 
 /// Submits a transaction on `handle`. With a `result` that is not null, the transaction also
@@ -176,7 +203,7 @@ pub extern "C" fn leasehold_release(client: &Client, id: u64) {
 /// and a key's length, each in four little-endian bytes; the value; and the key.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_submit(
-    client: &Client,
+    client: Option<&Client>,
     handle: u64,
     operations: *const u8,
     operations_length: usize,
@@ -188,16 +215,59 @@ pub unsafe extern "C" fn leasehold_submit(
         let result = (!result.is_null()).then(|| to_slice(result, result_length));
         (to_slice(operations, operations_length), result)
     };
-    let number = lock_mutex(&client.session).submit_transaction(handle, operations, result);
+    let number = check_client(client).and_then(|client| {
+        client.update_session(|session| session.submit_transaction(handle, operations, result))
+    });
     number.map_err(set_last_error).unwrap_or(0)
 }
 
 /// Returns the next event, or null after `timeout_ms`, which is 0 in a game's main loop. The event
 /// and its value are valid until this thread receives another event.
 #[unsafe(no_mangle)]
-pub extern "C" fn leasehold_poll_event(client: &Client, timeout_ms: u32) -> *const Event {
+pub extern "C" fn leasehold_poll_event(client: Option<&Client>, timeout_ms: u32) -> *const Event {
+    let Ok(client) = check_client(client).map_err(set_last_error) else { return std::ptr::null() };
     let event = client.wait_for_event(timeout_ms, &mut |session| {
-        session.poll_event().or_else(|| lock_mutex(client.get_connections()?).poll_action())
+        let connections = client.get_connections().filter(|_| !session.has_failed());
+        session.poll_event().or_else(|| lock_mutex(connections?).poll_action())
     });
     event.map_or(std::ptr::null(), publish_event)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::abi::hosted::leasehold_create_hosted_client;
+    use crate::event::EventKind;
+
+    fn describe_event(event: *const Event) -> (EventKind, u64) {
+        // SAFETY: the event is this thread's latest.
+        let event = unsafe { event.as_ref() }.expect("there is an event");
+        (event.kind, event.id)
+    }
+
+    #[test]
+    fn a_panic_fails_the_calls_and_the_handles_of_its_client() {
+        let seed = &[1; 32][..];
+        let options = map! { chain_id: &seed[..8], node_count: 1_u32, seed, key: seed };
+        let owned = leasehold_create_hosted_client(Some(options.into()), 0.0);
+        let client = owned.as_deref();
+        // SAFETY: the method ends with a zero.
+        let start_call = |method: &std::ffi::CStr, input: Value| unsafe {
+            leasehold_start_call(client, 0, method.as_ptr(), Some(input.into()))
+        };
+        let pending = start_call(c"attach", map! { delegation: 1_u64 });
+        // This poisons the driver's lock, as a panic on the background thread does.
+        let connections = client.and_then(Client::get_connections).unwrap();
+        let panic =
+            catch_panic(|| lock_mutex(connections).host.update_core(|_, _| panic!("defect")));
+        assert!(panic.unwrap_err().to_string().contains("defect"));
+
+        let poll_event = || describe_event(leasehold_poll_event(client, 0));
+        assert_eq!(poll_event(), (EventKind::Notice, pending));
+        assert_eq!(poll_event(), (EventKind::Error, pending));
+        let later = start_call(c"get_height", Value::Null);
+        assert_eq!(poll_event(), (EventKind::Error, later));
+        assert!(leasehold_poll_event(client, 0).is_null());
+        leasehold_free_client(owned);
+    }
 }

@@ -10,6 +10,7 @@ use leasehold_client::protocol::Time;
 use leasehold_client_core::{Action, ConnectionId, CoreConfig, Peer};
 use rustc_hash::FxHashMap;
 
+use super::boundary::publish_value;
 use super::client::{Client, Transport, lock_mutex};
 use super::{to_slice, to_text};
 use crate::event::{Event, EventKind};
@@ -21,7 +22,7 @@ thread_local! {
 
 /// Gives each connection a consecutive ID, which a host's doubles represent exactly.
 pub(super) struct Connections {
-    host: Host,
+    pub host: Host,
     last_id: u64,
     connections: FxHashMap<u64, ConnectionId>,
     ids: FxHashMap<ConnectionId, u64>,
@@ -58,15 +59,20 @@ impl Client {
             Transport::Native(_) => None,
         }
     }
+}
 
-    /// Does nothing if the client is not hosted, or no longer has connection `id`.
-    fn update_connection(&self, id: u64, update: impl FnOnce(&Host, ConnectionId)) {
-        if let Some(connections) = self.get_connections().map(lock_mutex)
-            && let Some(&connection) = connections.connections.get(&id)
-        {
-            update(&connections.host, connection);
-        }
-    }
+/// Returns `None` if the client is null, is not hosted, or has failed.
+fn update_host<T>(client: Option<&Client>, update: impl FnOnce(&Connections) -> T) -> Option<T> {
+    // Only a panic poisons the lock.
+    let connections = client?.get_connections().filter(|it| !it.is_poisoned())?;
+    client?.run_guarded(|| update(&lock_mutex(connections)))
+}
+
+/// Also does nothing if the client no longer has connection `id`.
+fn update_connection(client: Option<&Client>, id: u64, update: impl FnOnce(&Host, ConnectionId)) {
+    update_host(client, |Connections { host, connections, .. }| {
+        connections.get(&id).map(|&connection| update(host, connection))
+    });
 }
 
 fn to_time(now_ms: f64) -> Time {
@@ -100,32 +106,28 @@ pub extern "C" fn leasehold_create_hosted_client(
 
 /// Advances a hosted client's clock. Call it before a call, a timeout, input or a disconnect.
 #[unsafe(no_mangle)]
-pub extern "C" fn leasehold_set_time(client: &Client, now_ms: f64) {
-    if let Some(connections) = client.get_connections() {
-        lock_mutex(connections).host.set_time(to_time(now_ms));
-    }
+pub extern "C" fn leasehold_set_time(client: Option<&Client>, now_ms: f64) {
+    update_host(client, |connections| connections.host.set_time(to_time(now_ms)));
 }
 
 /// Runs a hosted client's timers. Returns the milliseconds after which to call it again.
 #[unsafe(no_mangle)]
-pub extern "C" fn leasehold_handle_timeout(client: &Client) -> u32 {
-    let delay = client
-        .get_connections()
-        .map_or(Duration::MAX, |connections| lock_mutex(connections).host.handle_timeout());
+pub extern "C" fn leasehold_handle_timeout(client: Option<&Client>) -> u32 {
+    let delay = update_host(client, |it| it.host.handle_timeout()).unwrap_or(Duration::MAX);
     u32::try_from(delay.as_nanos().div_ceil(1_000_000)).unwrap_or(u32::MAX)
 }
 
 /// Passes on the next bytes that `connection` received.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_handle_input(
-    client: &Client,
+    client: Option<&Client>,
     connection: u64,
     data: *const u8,
     length: usize,
 ) {
     // SAFETY: the module's contract.
     let bytes = unsafe { to_slice(data, length) };
-    client.update_connection(connection, |host, connection| {
+    update_connection(client, connection, |host, connection| {
         host.update_core(|core, now| core.handle_input(now, connection, bytes));
         // A browser delays the timers of a hidden page, but not its input.
         host.handle_timeout();
@@ -135,13 +137,13 @@ pub unsafe extern "C" fn leasehold_handle_input(
 /// Reports that `connection` failed to open, or ended. Errors quote `reason`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_handle_disconnect(
-    client: &Client,
+    client: Option<&Client>,
     connection: u64,
     reason: *const c_char,
 ) {
     // SAFETY: the module's contract.
     let reason = unsafe { to_text(reason) }.into_owned();
-    client.update_connection(connection, |host, connection| {
+    update_connection(client, connection, |host, connection| {
         host.update_core(|core, now| core.handle_disconnect(now, connection, reason));
     });
 }
@@ -149,14 +151,12 @@ pub unsafe extern "C" fn leasehold_handle_disconnect(
 /// Returns the bytes to write to `connection`, until this thread calls it again. They are whole
 /// frames, each a payload after its length in four little-endian bytes.
 #[unsafe(no_mangle)]
-pub extern "C" fn leasehold_take_output(client: &Client, connection: u64) -> *const Value {
-    LAST_OUTPUT.with(|last| {
-        let mut output = if let Value::Bytes(bytes) = last.take() { bytes } else { Vec::new() };
-        output.clear();
-        client.update_connection(connection, |host, connection| {
-            host.update_core(|core, _| core.take_output(connection, &mut output));
-        });
-        last.replace(Value::Bytes(output));
-        last.as_ptr().cast_const()
-    })
+pub extern "C" fn leasehold_take_output(client: Option<&Client>, connection: u64) -> *const Value {
+    let last = LAST_OUTPUT.try_with(RefCell::take);
+    let mut output = if let Ok(Value::Bytes(bytes)) = last { bytes } else { Vec::new() };
+    output.clear();
+    update_connection(client, connection, |host, connection| {
+        host.update_core(|core, _| core.take_output(connection, &mut output));
+    });
+    publish_value(&LAST_OUTPUT, Value::Bytes(output))
 }

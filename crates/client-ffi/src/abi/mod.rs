@@ -2,9 +2,10 @@
 //!
 //! Every function has the same safety contract: a pointer to an object came from this library and
 //! has not been freed, a pointer with a length has that many readable bytes, and a string without a
-//! length ends with a zero.
+//! length ends with a zero. A null pointer is always allowed.
 #![allow(clippy::missing_safety_doc, reason = "the contract above covers every function")]
 
+mod boundary;
 mod client;
 mod hosted;
 #[cfg(not(target_family = "wasm"))]

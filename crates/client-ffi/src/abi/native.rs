@@ -13,11 +13,9 @@ use crate::value::Value;
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_client(options: Option<Box<Value>>) -> Option<Box<Client>> {
     Client::create(options, |options| {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("leasehold")
-            .enable_all()
-            .build()
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("leasehold").enable_all();
+        let runtime = run_without_signals(|| builder.build())
             .map_err(|error| Error::Configuration(format!("cannot start a thread: {error}")))?;
         let context = runtime.enter();
         let client = match options.take::<Option<String>>("profile")? {
@@ -27,6 +25,40 @@ pub extern "C" fn leasehold_create_client(options: Option<Box<Value>>) -> Option
         drop(context);
         Ok((client, Transport::Native(runtime)))
     })
+}
+
+/// The threads that `start_threads` creates inherit a mask with which they receive none of the
+/// host's signals. A host may block a signal only later, to take it with `sigwait`.
+#[cfg(unix)]
+fn run_without_signals<T>(start_threads: impl FnOnce() -> T) -> T {
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+
+    struct SavedMask(libc::sigset_t);
+
+    impl Drop for SavedMask {
+        fn drop(&mut self) {
+            // SAFETY: `pthread_sigmask` has initialized the set.
+            unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.0, std::ptr::null_mut()) };
+        }
+    }
+
+    // SAFETY: a set is plain data, and each pointer refers to one.
+    let _saved_mask = unsafe {
+        let (mut blocked, mut previous) = std::mem::zeroed();
+        libc::sigfillset(&mut blocked);
+        // A fault must still reach the host's crash reporter.
+        for signal in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP] {
+            libc::sigdelset(&mut blocked, signal);
+        }
+        libc::pthread_sigmask(libc::SIG_BLOCK, &blocked, &mut previous);
+        SavedMask(previous)
+    };
+    start_threads()
+}
+
+#[cfg(not(unix))]
+fn run_without_signals<T>(start_threads: impl FnOnce() -> T) -> T {
+    start_threads()
 }
 
 fn read_profile(options: &mut Arguments) -> Result<Profile> {

@@ -87,6 +87,7 @@ impl ToValue for OperationFailure {
                 ("insufficient_balance", describe_amounts(balance, amount))
             }
             Self::Overflow { balance, amount } => ("overflow", describe_amounts(balance, amount)),
+            Self::Hidden => ("hidden", Value::Null),
             Self::Overlap { offset, target_offset } => ("overlap", map! { offset, target_offset }),
         };
         create_variant(name, &value)

@@ -168,8 +168,10 @@ impl Driver {
     }
 
     pub fn remove_stream(&self, id: StreamId) {
-        let mut shared = self.lock();
-        if shared.streams.remove(id).is_some_and(|stream| stream.is_full) {
+        // As in `release_handle`.
+        if let Ok(mut shared) = self.shared.lock()
+            && shared.streams.remove(id).is_some_and(|stream| stream.is_full)
+        {
             shared.full_stream_count -= 1;
         }
     }

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use leasehold_client_core::{Action, ConnectionId, Core, CoreConfig, Peer};
 use leasehold_net::Connector;
 use leasehold_protocol::Time;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use slotmap::SecondaryMap;
 use tokio::task::AbortHandle;
 
@@ -51,11 +53,14 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
     if ledger_addresses.is_empty() {
         return Err(to_configuration_error("the profile lists no ledger node"));
     }
+    // The thread's own generator would give equal seeds to the children of a `fork`.
+    let mut seed = [0; 32];
+    OsRng.try_fill_bytes(&mut seed).map_err(to_configuration_error)?;
     let config = CoreConfig {
         chain_id: profile.chain_id,
         node_count: ledger_addresses.len(),
         connections_per_executor: options.connections_per_executor,
-        seed: rand::random(),
+        seed,
     };
     let driver = Arc::new_cyclic(|driver| {
         let (driver, runtime, tasks) = (driver.clone(), runtime.clone(), SecondaryMap::new());

@@ -79,7 +79,7 @@ struct TicketSenders {
 #[derive(Default)]
 pub(super) struct Futures {
     open: Option<Sender<Result<Arc<State>>>>,
-    tickets: BTreeMap<TransactionNumber, TicketSenders>,
+    tickets: BTreeMap<TransactionNumber, Box<TicketSenders>>,
     pub reads: VecDeque<Sender<Result<Arc<State>>>>,
     pub revokes: Vec<Sender<Result<()>>>,
     pub closures: Vec<Sender<Result<Infallible>>>,
@@ -111,7 +111,7 @@ impl Waiters {
             (oneshot::channel(), oneshot::channel());
         let senders =
             TicketSenders { applied: Some(applied_sender), reply: None, outcome: outcome_sender };
-        self.get_futures().tickets.insert(number, senders);
+        self.get_futures().tickets.insert(number, Box::new(senders));
         Ticket { number, applied, outcome }
     }
 

@@ -77,6 +77,8 @@ pub enum Action {
     },
     /// Takes the record out of the delegation.
     Release,
+    /// Any `add`: at any offset, and in either direction.
+    Add,
 }
 
 /// The listed keys, and every key that starts with a listed prefix.

@@ -12,7 +12,7 @@ use crate::{Error, KeyList, OperationKind, check_key};
 pub struct TokenOptions {
     /// With `operations`, a short form of `rules` that allows each operation on each key.
     pub keys: Option<Vec<String>>,
-    /// `Add` means the integer at offset 0, in both directions. `Transfer` needs a rule.
+    /// `Add` means any offset and both directions. `Transfer` needs a rule.
     pub operations: Option<Vec<OperationKind>>,
     pub rules: Vec<Rule>,
     /// The records that the executor shows to the holder. `None` means all. The ledger's
@@ -112,7 +112,7 @@ impl TokenOptions {
                     OperationKind::Put => vec![Rule::put(keys.clone())],
                     OperationKind::Delete => vec![Rule::delete(keys.clone())],
                     OperationKind::Add => {
-                        vec![Rule::increase(keys.clone()), Rule::decrease(keys.clone())]
+                        vec![Rule { keys: keys.clone().into(), action: Action::Add }]
                     }
                     _ => Vec::new(),
                 };

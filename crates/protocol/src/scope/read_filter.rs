@@ -1,4 +1,4 @@
-//! Removes the records that a token may not read from snapshots and updates.
+//! Removes the records that a token may not read from snapshots, updates and errors.
 //!
 //! A filtered update applies to a filtered snapshot. An unreadable original key stays in the table,
 //! without a value, because the IDs are positions. Any other unreadable key is left out.
@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 use super::resolved::Members;
 use crate::wire::Snapshot;
 use crate::{
-    Error, FIRST_NAMED_ID, Height, KeyIdentity, KeyPreamble, KeyTable, Operation, RecordId,
-    RecordIndex, RecordSet, Version, decode_operations,
+    CommittedState, Error, FIRST_NAMED_ID, Height, KeyIdentity, KeyList, KeyPreamble, KeySet,
+    KeyTable, Operation, OperationFailure, RecordId, RecordIndex, RecordSet, Records, Version,
+    decode_operations,
 };
 
 const NO_VERSION: Version = Version::Ledger { height: Height(0), index: 0 };
@@ -18,22 +19,67 @@ const NO_VERSION: Version = Version::Ledger { height: Height(0), index: 0 };
 pub struct ReadFilter(pub(super) Members);
 
 impl ReadFilter {
+    pub fn new(readable: &KeySet, original_keys: &KeyList) -> Self {
+        Self(Members::new(readable, original_keys))
+    }
+
+    pub fn is_readable(&self, key: &str) -> bool {
+        self.0.contains(KeyIdentity::Named(key))
+    }
+
     pub fn filter_snapshot(&self, snapshot: &Snapshot) -> Snapshot {
-        let table = &snapshot.keys;
+        let (keys, sources, records) = self.filter_table(&snapshot.keys, &snapshot.records);
+        let get_version = |(value, index): (Option<&[u8]>, RecordIndex)| {
+            value.map_or(NO_VERSION, |_| snapshot.versions[usize::from(index)])
+        };
+        let versions = records.iter().zip(sources).map(get_version).collect();
+        Snapshot { sequence: snapshot.sequence, keys, records, versions }
+    }
+
+    pub fn filter_checkpoint(&self, checkpoint: &CommittedState) -> CommittedState {
+        let (keys, _, records) = self.filter_table(&checkpoint.keys, &checkpoint.records);
+        CommittedState { sequence: checkpoint.sequence, keys, records: records.into() }
+    }
+
+    /// Makes the unreadable records of `keys` look absent.
+    pub fn filter_records(&self, keys: &KeyList, records: &Records) -> Records {
+        let mut filtered = Records::default();
+        for ((key, value), metadata) in
+            keys.iter().zip(records.values.iter()).zip(&records.metadata)
+        {
+            let is_readable = self.is_readable(key);
+            filtered.values.push_value(value.filter(|_| is_readable));
+            filtered.metadata.push(if is_readable { *metadata } else { Default::default() });
+        }
+        filtered
+    }
+
+    /// Removes the balance or the length of an unreadable record from `error`.
+    pub fn filter_error(&self, error: &mut Error) {
+        if let Error::OperationFailed { key, cause, .. } = error
+            && !self.is_readable(key)
+        {
+            *cause = OperationFailure::Hidden;
+        }
+    }
+
+    /// Returns the remaining keys, the index of each in `table`, and their values.
+    fn filter_table(
+        &self,
+        table: &KeyTable,
+        records: &RecordSet,
+    ) -> (KeyTable, Vec<RecordIndex>, RecordSet) {
         let is_readable = |index: RecordIndex| self.0.contains(table.get_identity(index));
         let is_omitted = |&index: &RecordIndex| {
             matches!(table.get_identity(index), KeyIdentity::Named(_)) && !is_readable(index)
         };
-        let omitted: Vec<_> =
-            (0..snapshot.records.len() as RecordIndex).filter(is_omitted).collect();
+        let omitted: Vec<_> = (0..records.len() as RecordIndex).filter(is_omitted).collect();
         let (keys, sources) = table.change_keys(&omitted, &[]).expect("a subset of keys is valid");
-        let (mut records, mut versions) = (RecordSet::default(), Vec::new());
-        for index in sources {
-            let value = snapshot.records.get_value(index).filter(|_| is_readable(index));
-            records.push_value(value);
-            versions.push(value.map_or(NO_VERSION, |_| snapshot.versions[usize::from(index)]));
+        let mut values = RecordSet::default();
+        for &index in &sources {
+            values.push_value(records.get_value(index).filter(|_| is_readable(index)));
         }
-        Snapshot { sequence: snapshot.sequence, keys, records, versions }
+        (keys, sources, values)
     }
 
     /// Returns the readable part of a write set of `table`'s delegation.

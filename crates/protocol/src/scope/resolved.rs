@@ -8,7 +8,7 @@ use super::{Action, KeySet, ReadFilter, Scope};
 use crate::limits::MAX_RECORDS;
 use crate::{
     Error, FIRST_NAMED_ID, KeyBinding, KeyIdentity, KeyList, KeyTable, Operation, RecordId,
-    RecordIndex, RecordSet, check_limit, decode_operations, integers_overlap,
+    RecordIndex, RecordSet, check_limit, decode_operations, integers_overlap, sort_items,
 };
 
 /// Tokens cannot grow a delegation into this last fraction of its limits. With the default limit,
@@ -34,6 +34,7 @@ enum ResolvedAction {
     Delete,
     Release,
     Add { offset: u32, sign: i64 },
+    AddAnywhere,
     Transfer { offset: u32, targets: Members, target_offset: u32 },
 }
 
@@ -47,12 +48,12 @@ pub(super) struct Members {
 }
 
 impl Members {
-    fn new(set: &KeySet, original_keys: &KeyList) -> Self {
+    pub(super) fn new(set: &KeySet, original_keys: &KeyList) -> Self {
         let mut members = Self {
             original: smallvec![0; original_keys.len().div_ceil(64)],
             set: set.clone().into(),
         };
-        members.set.keys.sort_unstable();
+        sort_items(&mut members.set.keys);
         for (id, key) in original_keys.iter().enumerate() {
             members.original[id / 64] |= u64::from(members.contains_text(key)) << (id % 64);
         }
@@ -86,6 +87,7 @@ impl Scope {
                 Action::Put => ResolvedAction::Put,
                 Action::Delete => ResolvedAction::Delete,
                 Action::Release => ResolvedAction::Release,
+                Action::Add => ResolvedAction::AddAnywhere,
                 Action::Increase { offset } => ResolvedAction::Add { offset, sign: 1 },
                 Action::Decrease { offset } => ResolvedAction::Add { offset, sign: -1 },
                 Action::Transfer { offset, ref targets, target_offset } => {
@@ -95,8 +97,7 @@ impl Scope {
             };
             (Members::new(&rule.keys, keys), action)
         });
-        let read_filter =
-            self.readable.as_ref().map(|set| ReadFilter(Members::new(set, keys)).into());
+        let read_filter = self.readable.as_ref().map(|set| ReadFilter::new(set, keys).into());
         ResolvedScope { rules: rules.collect(), max_bytes: self.max_bytes as usize, read_filter }
     }
 }
@@ -157,7 +158,9 @@ impl ResolvedScope {
             let (key, is_created) = (pending.identify_index(index), pending.is_created(index));
             self.rules.iter().any(|(set, action)| match action {
                 ResolvedAction::Put => set.contains(key),
-                ResolvedAction::Add { .. } => is_created && set.contains(key),
+                ResolvedAction::Add { .. } | ResolvedAction::AddAnywhere => {
+                    is_created && set.contains(key)
+                }
                 ResolvedAction::Transfer { targets, .. } => {
                     is_created && (set.contains(key) || targets.contains(key))
                 }
@@ -198,6 +201,7 @@ impl ResolvedScope {
                 start <= offset as usize && bytes.len() as u64 + u64::from(offset) <= end as u64
             }
             (ResolvedAction::Put, Operation::Put { .. })
+            | (ResolvedAction::AddAnywhere, Operation::Add { .. })
             | (ResolvedAction::Delete, Operation::Delete { .. }) => true,
             (
                 &ResolvedAction::Add { offset: allowed, sign },
@@ -227,12 +231,12 @@ impl ResolvedScope {
                 _ => {}
             }
         }
-        fields.sort_unstable_by_key(|&(_, offset)| offset);
         // Two sets that share any key share one that is listed, or the longer of two prefixes.
         let sets = fields.iter().map(|(members, _)| &members.set);
         for key in sets.flat_map(|set| set.keys.iter().chain(&set.prefixes)) {
             let offsets = fields.iter().filter(|(set, _)| set.contains_text(key));
-            let offsets: Vec<u32> = offsets.map(|&(_, offset)| offset).collect();
+            let mut offsets: Vec<u32> = offsets.map(|&(_, offset)| offset).collect();
+            sort_items(&mut offsets);
             if let Some(pair) = offsets.windows(2).find(|pair| integers_overlap(pair[0], pair[1])) {
                 return Err(Error::Invalid(format!(
                     "the token's rules name overlapping integers of key {key:?}, at offsets {} \

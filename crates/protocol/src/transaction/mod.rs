@@ -106,7 +106,7 @@ pub enum Body {
     RemoveProgram(ProgramHash),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delegate {
     pub name: String,
     pub keys: KeyList,

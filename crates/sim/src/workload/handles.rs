@@ -483,6 +483,7 @@ impl Workload {
                 return context.checker.revokes.remove_writer(self.process, id);
             }
             Event::Connection(_) => "client.connection_state",
+            Event::FailedOver { .. } => "client.failed_over",
             Event::Standby(_) => "client.standby_changed",
             Event::Started(_) | Event::UpdatesDropped | Event::Replied { .. } => return,
         };

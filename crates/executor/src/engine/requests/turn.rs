@@ -226,7 +226,12 @@ impl Turn<'_> {
     }
 
     #[cold]
-    pub fn reject_submission(&mut self, channel: ChannelId, number: u64, error: Error) {
+    pub fn reject_submission(&mut self, channel: ChannelId, number: u64, mut error: Error) {
+        if let Some(filter) =
+            self.get_channel(channel).and_then(|it| it.authorization.get_read_filter())
+        {
+            filter.filter_error(&mut error);
+        }
         self.counters.rejected_transactions += 1;
         self.counters.overloaded_transactions +=
             u64::from(matches!(error, Error::Overloaded { .. }));
