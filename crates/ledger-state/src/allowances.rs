@@ -22,20 +22,17 @@ struct LeaseShare {
 impl State {
     /// Returns `None` if `lease` has no delegation.
     pub(crate) fn compute_allowances(&self, lease: LeaseId) -> Option<Allowances> {
-        let entries = self.maps.lease_delegations.iterate_tuples::<3>(&[lease.0]);
-        let owner_ids: Vec<_> =
-            entries.map_while(|[id, owner, _]| (id == lease.0).then_some(owner)).collect();
-        owner_ids.first()?;
+        let counts = self.maps.indexes.count_active_by_owner(lease);
+        counts.first_key_value()?;
         let max_bytes = MAX_DELEGATION_BYTES as u64;
-        let allow_growth = |run: &[u64]| {
-            let owner = PrincipalId(run[0] as u32);
+        let allow_growth = |(&owner, &count): (&PrincipalId, &usize)| {
             let total_count = self.get_account(owner).active_delegation_count;
-            let share = self.divide_quota(self.get_quota(owner), run.len(), total_count);
+            let share = self.divide_quota(self.get_quota(owner), count, total_count);
             (owner, share.pool_bytes + share.spare_bytes.min(max_bytes))
         };
-        let owners: Vec<_> = owner_ids.chunk_by(u64::eq).map(allow_growth).collect();
+        let owners: Vec<_> = counts.iter().map(allow_growth).collect();
         let total_count = self.get_active_delegation_count() as u64;
-        let share = self.divide_quota(self.get_chain_quota(), owner_ids.len(), total_count);
+        let share = self.divide_quota(self.get_chain_quota(), counts.values().sum(), total_count);
         let reserved_bytes = (share.spare_bytes / owners.len() as u64).min(max_bytes);
         Some(Allowances { owners, shared_bytes: share.pool_bytes, reserved_bytes })
     }

@@ -136,22 +136,6 @@ impl Delegation {
         matches!(self.end, Some(End { continuation: Continuation::Resumable, .. }))
     }
 
-    /// Returns the delegation's entry in `Maps::lease_delegations`.
-    pub fn get_lease_entry(&self) -> [u64; 3] {
-        [self.assignment.lease.0, self.lineage.owner.0.into(), self.get_number().0]
-    }
-
-    /// Returns the delegation's entry in `Maps::owner_delegations`.
-    pub fn get_owner_entry(&self) -> [u64; 2] {
-        [self.lineage.owner.0.into(), self.get_number().0]
-    }
-
-    /// Returns the delegation's entry in `Maps::revocations`, if it was revoked.
-    pub fn get_revocation_entry(&self) -> Option<[u64; 4]> {
-        let [lease, owner, number] = self.get_lease_entry();
-        Some([lease, owner, self.revoke_height?.0, number])
-    }
-
     pub fn to_info(&self, with_keys: bool) -> DelegationInfo {
         DelegationInfo {
             assignment: self.assignment,

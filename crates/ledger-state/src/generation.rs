@@ -9,7 +9,14 @@
 use leasehold_protocol::{Counter, Error, Height};
 
 use crate::State;
-use crate::store::{ByteMap, encode_tuple};
+use crate::store::{ByteMap, define_map_set, encode_tuple};
+
+define_map_set! {
+    struct Restores {
+        /// `(generation)` to the height and the outcome cursor of its backup.
+        restores: ByteMap,
+    }
+}
 
 /// 12 years of blocks. A counter that outgrows its range only makes the next restore skip one.
 const GENERATION_HEIGHTS: u64 = 1_000_000_000;
@@ -37,13 +44,16 @@ impl State {
         self.extend_recorded_hash(&generation);
         let header = &mut self.header;
         let backup_end = (header.height.0, header.last_outcome_cursor);
-        self.maps.restores.insert_encoded(&encode_tuple(&[generation.into()]), &backup_end);
+        self.maps
+            .restores
+            .restores
+            .insert_encoded(&encode_tuple(&[generation.into()]), &backup_end);
         let height = Height(u64::from(generation) * GENERATION_HEIGHTS);
         let block_count = height - std::mem::replace(&mut header.height, height);
         header.last_outcome_cursor = u64::from(generation) * GENERATION_NUMBERS;
         header.last_delegation_number = header.last_outcome_cursor;
         self.chain.start_height = height;
-        self.postpone_tasks(block_count);
+        self.maps.tasks.postpone_all(block_count);
         let numbers: Vec<_> = self.delegations.iterate_rows().map(|row| row.get_number()).collect();
         for number in numbers {
             self.delegations.update_row(number.0, |row| {
@@ -64,7 +74,8 @@ impl State {
             return Err(Error::BeyondEnd { counter, position, end });
         }
         let next_generation = encode_tuple(&[position / range_length + 1]);
-        let Some((_, value)) = self.maps.restores.iterate_from(&next_generation).next() else {
+        let Some((_, value)) = self.maps.restores.restores.iterate_from(&next_generation).next()
+        else {
             return Ok(());
         };
         let (height, cursor): (u64, u64) = ByteMap::decode_stored(value);

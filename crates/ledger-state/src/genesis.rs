@@ -20,7 +20,9 @@ impl State {
         let mut state = create_state(genesis).map_err(to_io_error)?;
         match (genesis.import_hash, import) {
             (None, None) => {}
-            (Some(hash), Some(input)) => state.maps.records = import_records(input, hash)?,
+            (Some(hash), Some(input)) => {
+                *state.maps.get_raw_map("records") = import_records(input, hash)?
+            }
             (Some(hash), None) => {
                 return Err(to_io_error(format!("genesis needs the import file with hash {hash}")));
             }
@@ -42,7 +44,7 @@ fn create_state(genesis: &Genesis) -> Result<State, Error> {
     for principal in &genesis.principals {
         let name = &principal.name;
         crate::admission::check_name("principal name", name)?;
-        if state.maps.principal_names.get_value(name.as_bytes()).is_some() {
+        if state.find_named_principal(name).is_some() {
             return Err(Error::Invalid(format!("principal {name:?} is listed twice")));
         }
         let keys = principal.keys.iter().copied().map(PrincipalChange::AddKey);

@@ -10,7 +10,7 @@ use crate::delegation::Delegation;
 use crate::{Lease, State};
 
 /// A small grant may exceed the limit by `SMALL_GRANT_RESERVE_BYTES`, which is more than a large
-/// one can. So a burst of large delegations leaves room for the small ones of other owners.
+/// one can. So a burst of large delegations leaves intake for the small ones of other owners.
 const MAX_SMALL_GRANT_BYTES: u32 = 32 * 1024;
 const SMALL_GRANT_RESERVE_BYTES: u64 = 1024 * 1024;
 

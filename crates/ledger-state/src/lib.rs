@@ -24,6 +24,7 @@ mod restore;
 mod snapshot;
 mod state;
 mod store;
+mod tables;
 mod usage;
 
 pub use effects::{BlockEffects, IncludedTransaction, Revert};

@@ -7,7 +7,14 @@ use leasehold_protocol::{DelegationNumber, KeyTable};
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::store::ByteMap;
+use crate::store::{ByteMap, define_map_set};
+
+define_map_set! {
+    struct Prefixes {
+        /// `encode_prefix` to the origin of its owner.
+        prefixes: ByteMap,
+    }
+}
 
 /// UTF-8 never has this byte.
 const TERMINATOR: u8 = 0xff;
@@ -18,7 +25,7 @@ fn encode_prefix(prefix: &str) -> Vec<u8> {
 
 impl State {
     pub(crate) fn find_prefix_owner(&self, key: &str) -> Option<&Delegation> {
-        if self.maps.prefixes.len() == 0 {
+        if self.maps.prefixes.prefixes.len() == 0 {
             return None;
         }
         let (prefix, origin) = self.iterate_prefixes_from(key).next()?;
@@ -38,19 +45,21 @@ impl State {
 
     pub(crate) fn insert_prefixes(&mut self, table: &KeyTable, origin: DelegationNumber) {
         for prefix in table.iterate_prefixes() {
-            self.maps.prefixes.insert_encoded(&encode_prefix(prefix), &origin);
+            self.maps.prefixes.prefixes.insert_encoded(&encode_prefix(prefix), &origin);
         }
     }
 
     pub(crate) fn remove_prefixes(&mut self, table: &KeyTable) {
-        table.iterate_prefixes().for_each(|it| self.maps.prefixes.remove(&encode_prefix(it)));
+        table
+            .iterate_prefixes()
+            .for_each(|it| self.maps.prefixes.prefixes.remove(&encode_prefix(it)));
     }
 
     fn iterate_prefixes_from(
         &self,
         start: &str,
     ) -> impl Iterator<Item = (&[u8], DelegationNumber)> {
-        let entries = self.maps.prefixes.iterate_from(start.as_bytes());
+        let entries = self.maps.prefixes.prefixes.iterate_from(start.as_bytes());
         entries.map(|(key, origin)| (&key[..key.len() - 1], ByteMap::decode_stored(origin)))
     }
 

@@ -2,14 +2,11 @@
 
 use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
 use leasehold_protocol::{
-    Answer, Counter, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey, Query,
-    check_limit,
+    Answer, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
 
 use crate::State;
 use crate::records::{RecordReader, collect_records};
-use crate::state::encode_owner;
-use crate::store::{ByteMap, encode_tuple};
 
 /// The delegations or outcomes of one page.
 const MAX_PAGE_ENTRIES: usize = 1024;
@@ -126,51 +123,13 @@ impl State {
         after: Option<DelegationNumber>,
         limit: usize,
     ) -> Answer {
-        let after = after.map_or(0, |number| number.0);
-        let mut numbers = iterate_owned(&self.maps.owner_delegations, owner, after);
-        let infos = numbers.by_ref().take(limit).map(|number| {
-            self.find_info(DelegationNumber(number), false).expect("a listed delegation exists")
-        });
+        let numbers = self.maps.indexes.iterate_owned(owner, after.unwrap_or(DelegationNumber(0)));
+        let mut numbers = numbers.skip_while(|&number| Some(number) == after);
+        let infos = numbers
+            .by_ref()
+            .take(limit)
+            .map(|number| self.find_info(number, false).expect("a listed delegation exists"));
         Answer::DelegationPage { delegations: infos.collect(), has_more: numbers.next().is_some() }
-    }
-
-    fn list_outcomes(
-        &self,
-        owner: Option<PrincipalId>,
-        after_cursor: Option<u64>,
-        limit: usize,
-    ) -> Result<Answer, Error> {
-        let (outcomes, last) = (&self.maps.outcomes, self.header.last_outcome_cursor);
-        let oldest = self.get_oldest_outcome_cursor();
-        let after_cursor = after_cursor.unwrap_or(oldest - 1);
-        self.check_position(Counter::OutcomeCursor, after_cursor)?;
-        if after_cursor < self.get_last_dropped_cursor(owner) {
-            return Err(Error::Gap { oldest });
-        }
-        let cursors: Vec<u64> = match owner {
-            Some(owner) => {
-                iterate_owned(&self.maps.owner_outcomes, owner, after_cursor).take(limit).collect()
-            }
-            None => outcomes.iterate_tuples(&[after_cursor + 1]).take(limit).map(|[c]| c).collect(),
-        };
-        let entries = cursors.iter().map(|&cursor| {
-            outcomes.get_decoded(&encode_tuple(&[cursor])).expect("a listed outcome exists")
-        });
-        let next_cursor = cursors.get(limit - 1).copied().unwrap_or(last);
-        Ok(Answer::Outcomes { entries: entries.collect(), next_cursor })
-    }
-
-    /// Returns the cursor of the next outcome if none is retained.
-    pub(crate) fn get_oldest_outcome_cursor(&self) -> u64 {
-        let first = self.maps.outcomes.iterate_tuples(&[]).next();
-        first.map_or(self.header.last_outcome_cursor + 1, |[cursor]| cursor)
-    }
-
-    /// A reader of `owner`, or of all owners, has missed an outcome if its cursor is below this.
-    fn get_last_dropped_cursor(&self, owner: Option<PrincipalId>) -> u64 {
-        let Some(owner) = owner else { return self.header.last_dropped_cursor };
-        let cursor = self.maps.dropped_outcomes.get_decoded(&encode_owner(owner));
-        cursor.unwrap_or(self.header.last_unattributed_cursor)
     }
 
     fn list_leases(&self, ids: Option<&[LeaseId]>) -> Result<Answer, Error> {
@@ -189,14 +148,6 @@ impl State {
         let row = self.find_principal(key).and_then(|id| self.principals.get_row(id.0.into()));
         Answer::Principals(row.map(|shared| shared.row.clone()).into_iter().collect())
     }
-}
-
-/// Yields the second fields above `after` from a set of `(owner, field)`.
-fn iterate_owned(set: &ByteMap, owner: PrincipalId, after: u64) -> impl Iterator<Item = u64> {
-    let owner = u64::from(owner.0);
-    set.iterate_tuples(&[owner, after])
-        .map_while(move |[entry_owner, field]| (entry_owner == owner).then_some(field))
-        .skip_while(move |&field| field == after)
 }
 
 fn clamp_limit(limit: u32, max: usize) -> Result<usize, Error> {

@@ -13,8 +13,30 @@ use smallvec::SmallVec;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::HeldAmounts;
-use crate::store::Cursor;
-use crate::usage::Charge;
+use crate::store::{ByteMap, Cursor, define_map_set};
+use crate::usage::{Charge, ChargedMap};
+
+define_map_set! {
+    struct RecordMap {
+        /// Key to value or lock.
+        records: ByteMap,
+    }
+}
+
+pub(crate) const CHARGED_MAPS: &[ChargedMap] = &[ChargedMap {
+    kind: UsageKind::Records,
+    select: |maps| &mut maps.records.records,
+    measure: measure_entry,
+}];
+
+/// Anyone may read the entries, but only this module changes them.
+impl std::ops::Deref for RecordMap {
+    type Target = ByteMap;
+
+    fn deref(&self) -> &ByteMap {
+        &self.records
+    }
+}
 
 /// A value that no principal is charged for: an imported one, or one from a block of version 2.
 const TAG_VALUE: u8 = 0;
@@ -75,7 +97,7 @@ fn decode_value(entry: &[u8]) -> Option<RecordView<'_>> {
 }
 
 /// A lock is charged with its delegation's row.
-pub fn measure_entry(key: &[u8], entry: &[u8]) -> Charge {
+fn measure_entry(key: &[u8], entry: &[u8]) -> Charge {
     decode_value(entry).map_or((None, 0), |view| (view.payer, count_record_bytes(key, view.value)))
 }
 
@@ -213,7 +235,7 @@ impl State {
         self.remove_record_charges(writes.iter().map(|write| write.key));
         let is_charged = self.uses_rules_of(BlockVersion::Three);
         let get_payer = |write: &RecordWrite<'_>| write.payer.filter(|_| is_charged);
-        self.maps.records.set_values(writes.iter().map(|write| {
+        self.maps.records.records.set_values(writes.iter().map(|write| {
             let header = encode_value_header(write.version, get_payer(write));
             (write.key.as_bytes(), write.value.map(|value| (header, value)))
         }));
@@ -241,7 +263,7 @@ impl State {
 
     fn set_locks(&mut self, keys: &[(&str, RecordId)], origin: DelegationNumber) {
         self.remove_record_charges(keys.iter().map(|&(key, _)| key));
-        self.maps.records.set_values(keys.iter().map(|&(key, id)| {
+        self.maps.records.records.set_values(keys.iter().map(|&(key, id)| {
             let mut lock = [TAG_LOCK; 11];
             lock[1..9].copy_from_slice(&origin.0.to_le_bytes());
             lock[9..].copy_from_slice(&id.to_le_bytes());

@@ -3,30 +3,27 @@
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
     BlockVersion, ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo,
-    Parameters, Principal, PrincipalId, PrincipalInfo, PublicKey, Receipt, StateHash,
-    TransactionId, Usage,
+    Parameters, Principal, PrincipalId, PrincipalInfo, PublicKey, StateHash, Usage,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
-use crate::execute::DecodedModels;
-use crate::store::{ByteMap, Digest, Row, Table, compute_digest, encode_tuple};
+use crate::store::{Digest, Row, Table, compute_digest};
+use crate::tables::Maps;
 
 /// A lease with no commit for longer is late. A punctual renewal can miss two blocks in transit.
 const LATE_RENEWAL_BLOCKS: u64 = RENEWAL_BLOCKS + 2;
 
-/// The tables are shared by the whole crate, as a database's are: one transaction changes several
-/// atomically, and the hash and the snapshot cover all. Each file has the rules of one subject.
+/// One transaction changes several tables atomically, and the hash and the snapshot cover all.
 #[derive(Clone)]
 pub struct State {
     pub(crate) chain: Chain,
     pub(crate) header: Header,
     pub(crate) principals: Table<PrincipalInfo>,
     pub(crate) leases: Table<Lease>,
-    /// Those that are active, and ended ones until cleanup moves them to `Maps::archive`.
+    /// Those that are active, and ended ones until cleanup moves them to the archive.
     pub(crate) delegations: Table<Delegation>,
     pub(crate) maps: Maps,
-    pub(crate) decoded_models: DecodedModels,
     /// Replaces the state hash in `get_recorded_hash`.
     pub(crate) recorded_hash: Option<StateHash>,
 }
@@ -82,132 +79,8 @@ impl Header {
     }
 }
 
-/// Defines `Maps`, so that its fields are listed once.
-macro_rules! define_maps {
-    ($($(#[$attribute:meta])* $name:ident,)*) => {
-        #[derive(Clone, Default)]
-        pub(crate) struct Maps {
-            $($(#[$attribute])* pub $name: ByteMap,)*
-        }
-
-        impl Maps {
-            pub const COUNT: usize = [$(stringify!($name)),*].len();
-
-            #[cfg(test)]
-            pub const NAMES: [&str; Self::COUNT] = [$(stringify!($name)),*];
-
-            /// The order is part of the snapshot format and of the state hash.
-            pub fn list_fields(&self) -> [&ByteMap; Self::COUNT] {
-                [$(&self.$name),*]
-            }
-
-            pub fn list_fields_mut(&mut self) -> [&mut ByteMap; Self::COUNT] {
-                [$(&mut self.$name),*]
-            }
-        }
-    };
-}
-
-// A parenthesized key is a tuple of `encode_tuple`.
-define_maps! {
-    /// Key to value or lock: see [`crate::records`].
-    records,
-    /// `(origin)` to the latest number, for the names that have had a successor.
-    latest_numbers,
-    /// `encode_name` to [`NameEntry`].
-    names,
-    /// `(number)` to `DelegationInfo`.
-    archive,
-    /// The set of `(lease, owner, number)` of active delegations.
-    lease_delegations,
-    /// The set of `(owner, number)` of active and resumable delegations.
-    owner_delegations,
-    /// The set of `(lease, owner, revoke_height, number)` of revoked, active delegations.
-    revocations,
-    /// `(cursor)` to `OutcomeEntry`.
-    outcomes,
-    /// The set of `(owner, cursor)`.
-    owner_outcomes,
-    /// Transaction ID to [`StoredReceipt`].
-    receipts,
-    /// `(task, due_height)` and the task's subject: see `execute::cleanup`.
-    tasks,
-    /// Public key to `PrincipalId`.
-    principal_keys,
-    /// Name to `PrincipalId`.
-    principal_names,
-    /// The set of cordoned executor names.
-    cordons,
-    /// Owned prefix to origin: see [`crate::prefixes`].
-    prefixes,
-    /// `(principal)` to `usage::Account`.
-    accounts,
-    /// An executor's name to the principal and the lease of its last registration.
-    executor_names,
-    /// The set of `(number)` of active delegations that an administrator has revoked.
-    reclaimed,
-    /// `(owner)` to the least delegation number that is yet to be checked after a withdrawal.
-    withdrawals,
-    /// The digest of a checkpoint model to its encoding.
-    models,
-    /// `(lease)` to the models in its slots: see `execute::models`.
-    lease_models,
-    /// `encode_owner` to the cursor of the owner's latest outcome that is no longer retained.
-    dropped_outcomes,
-    /// The set of `encode_name` of forgotten names that must not repeat: see `execute::names`.
-    used_names,
-    /// The set of `encode_name` of retired name prefixes.
-    retired_names,
-    /// `(generation)` to the height and the outcome cursor of its backup: see `generation`.
-    restores,
-    /// Key to `HeldCredit`: see [`crate::payments`].
-    held_credits,
-    /// The set of `(origin)` followed by a key of that name's delegations that has a held credit.
-    waiting_credits,
-    /// `encode_owner` followed by `(origin)` to the list of refunds, until they run.
-    refunds,
-    /// `(group)` to `GroupInfo`.
-    groups,
-    /// The set of `(lease, group)`, for primaries and standbys.
-    lease_groups,
-    /// The set of `(group, number)` of active delegations.
-    group_members,
-    /// The set of `(reserved_until, number)`.
-    reservations,
-    /// `encode_owner`, a program's hash and an index of one byte, to that part of the module.
-    programs,
-    /// The set of `(owner, truncated program hash, number)` of active and resumable delegations.
-    program_users,
-    /// The same key as in `refunds`, to the list of `PendingPayments`.
-    pending_payments,
-    /// Key to the sum of its pending deposits, as a `HeldCredit`.
-    deposit_totals,
-    /// See `payments::additions`.
-    addition_history,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct NameEntry {
-    pub origin: DelegationNumber,
-    /// Recognizes a repeated request after the key list has been dropped.
-    pub lineage_digest: Digest,
-    /// The request wrote records. It is assumed of every request in a block of version 2.
-    pub has_writes: bool,
-}
-
 pub(crate) fn encode_owner(owner: PrincipalId) -> [u8; 4] {
     owner.0.to_be_bytes()
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredReceipt {
-    /// `None` for an expiry, and in a block of version 2.
-    pub payer: Option<PrincipalId>,
-    pub receipt: Receipt,
-}
-
-pub(crate) fn encode_name(owner: PrincipalId, name: &str) -> Vec<u8> {
-    [&encode_owner(owner), name.as_bytes()].concat()
 }
 
 /// A live lease.
@@ -268,7 +141,6 @@ impl State {
             leases: Table::default(),
             delegations: Table::default(),
             maps: Maps::default(),
-            decoded_models: DecodedModels::default(),
             recorded_hash: None,
         }
     }
@@ -300,10 +172,9 @@ impl State {
     pub fn get_hash(&self) -> StateHash {
         let tables =
             [self.principals.get_digest(), self.leases.get_digest(), self.delegations.get_digest()];
-        let maps = self.maps.list_fields().map(ByteMap::get_digest);
+        let maps: Vec<_> = self.maps.list_maps().iter().map(|(_, map)| map.get_digest()).collect();
         StateHash(
-            compute_digest(&(crate::snapshot::VERSION, &self.header, tables, &maps[..]))
-                .to_le_bytes(),
+            compute_digest(&(crate::snapshot::VERSION, &self.header, tables, maps)).to_le_bytes(),
         )
     }
 
@@ -333,19 +204,11 @@ impl State {
     }
 
     pub fn get_active_delegation_count(&self) -> usize {
-        self.maps.lease_delegations.len()
+        self.maps.indexes.count_active()
     }
 
     pub fn get_last_outcome_cursor(&self) -> u64 {
         self.header.last_outcome_cursor
-    }
-
-    pub fn find_receipt(&self, id: &TransactionId) -> Option<Receipt> {
-        self.maps.receipts.get_decoded(&id.0).map(|stored: StoredReceipt| stored.receipt)
-    }
-
-    pub fn find_principal(&self, key: &PublicKey) -> Option<PrincipalId> {
-        self.maps.principal_keys.get_decoded(&key.0)
     }
 
     pub fn find_lease(&self, id: LeaseId) -> Option<&Lease> {
@@ -380,16 +243,8 @@ impl State {
         &self.principals.get_row(id.0.into()).expect("principals are never removed").principal
     }
 
-    pub(crate) fn find_name(&self, owner: PrincipalId, name: &str) -> Option<NameEntry> {
-        self.maps.names.get_decoded(&encode_name(owner, name))
-    }
-
     pub(crate) fn find_delegation(&self, number: DelegationNumber) -> Option<&Delegation> {
         self.delegations.get_row(number.0).map(|shared| &shared.row)
-    }
-
-    pub(crate) fn find_latest_number(&self, origin: DelegationNumber) -> DelegationNumber {
-        self.maps.latest_numbers.get_decoded(&encode_tuple(&[origin.0])).unwrap_or(origin)
     }
 
     /// Also finds archived delegations, which have no keys.
@@ -406,7 +261,7 @@ impl State {
                 let standby = standby.map(|lease| lease.info.executor.clone());
                 Some(DelegationInfo { group, standby, ..row.to_info(with_keys) })
             }
-            None => self.maps.archive.get_decoded(&encode_tuple(&[number.0])),
+            None => self.maps.archive.find_info(number),
         }
     }
 

@@ -4,18 +4,13 @@
 //! current by going through the methods here, and those of [`crate::records`].
 
 use leasehold_protocol::wire::encode_value;
-use leasehold_protocol::{
-    DelegationInfo, DelegationNumber, OutcomeEntry, PrincipalId, Quota, QuotaReport, Usage,
-    UsageKind,
-};
+use leasehold_protocol::{DelegationNumber, PrincipalId, Quota, QuotaReport, Usage, UsageKind};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::payments::HeldCredit;
-use crate::records::measure_entry;
-use crate::state::{Maps, StoredReceipt};
-use crate::store::{ByteMap, SharedRow, encode_tuple};
+use crate::store::{ByteMap, SharedRow, define_map_set, encode_tuple};
+use crate::tables::{CHARGED_MAPS, Maps};
 
 /// What a retained entry costs beyond its key and value: its cleanup task, its index entry, and
 /// their share of partly filled pages.
@@ -26,7 +21,7 @@ const SET_ENTRY_BYTES: u64 = 16;
 /// The principal that is charged, if any, and the bytes.
 pub(crate) type Charge = (Option<PrincipalId>, u64);
 
-/// A principal without an entry in `Maps::accounts` has the default one.
+/// A principal without an entry in [`Accounts`] has the default one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Account {
     pub usage: Usage,
@@ -35,116 +30,34 @@ pub(crate) struct Account {
     pub quota_bytes: Option<u64>,
 }
 
-/// A map whose entries are charged.
+/// A map whose entries are charged. Only its table names it.
 pub(crate) struct ChargedMap {
-    kind: UsageKind,
-    select: fn(&mut Maps) -> &mut ByteMap,
+    pub kind: UsageKind,
+    pub select: fn(&mut Maps) -> &mut ByteMap,
     /// Takes a key and its value.
-    measure: fn(&[u8], &[u8]) -> Charge,
+    pub measure: fn(&[u8], &[u8]) -> Charge,
 }
 
-impl ChargedMap {
-    pub const RECORDS: Self =
-        Self { kind: UsageKind::Records, select: |maps| &mut maps.records, measure: measure_entry };
-    pub const NAMES: Self =
-        Self { kind: UsageKind::Names, select: |maps| &mut maps.names, measure: measure_owned };
-    pub const USED_NAMES: Self = Self {
-        kind: UsageKind::Names,
-        select: |maps| &mut maps.used_names,
-        measure: measure_unindexed,
-    };
-    pub const ADDITION_HISTORY: Self = Self {
-        kind: UsageKind::Names,
-        select: |maps| &mut maps.addition_history,
-        measure: measure_unindexed,
-    };
-    pub const RETIRED_NAMES: Self = Self {
-        kind: UsageKind::Names,
-        select: |maps| &mut maps.retired_names,
-        measure: measure_owned,
-    };
-    pub const HELD_CREDITS: Self = Self {
-        kind: UsageKind::Records,
-        select: |maps| &mut maps.held_credits,
-        measure: measure_held_credit,
-    };
-    pub const DEPOSIT_TOTALS: Self = Self {
-        kind: UsageKind::Records,
-        select: |maps| &mut maps.deposit_totals,
-        measure: measure_held_credit,
-    };
-    pub const PENDING_PAYMENTS: Self = Self {
-        kind: UsageKind::Names,
-        select: |maps| &mut maps.pending_payments,
-        measure: measure_owned,
-    };
-    pub const REFUNDS: Self =
-        Self { kind: UsageKind::Names, select: |maps| &mut maps.refunds, measure: measure_owned };
-    pub const PROGRAMS: Self = Self {
-        kind: UsageKind::Records,
-        select: |maps| &mut maps.programs,
-        measure: measure_owned,
-    };
-    pub const ARCHIVE: Self = Self {
-        kind: UsageKind::Names,
-        select: |maps| &mut maps.archive,
-        measure: |key, value| {
-            let info: DelegationInfo = ByteMap::decode_stored(value);
-            (Some(info.owner), count_retained_bytes(key, value))
-        },
-    };
-    pub const OUTCOMES: Self = Self {
-        kind: UsageKind::Outcomes,
-        select: |maps| &mut maps.outcomes,
-        measure: |key, value| {
-            let entry: OutcomeEntry = ByteMap::decode_stored(value);
-            (Some(entry.owner), count_retained_bytes(key, value))
-        },
-    };
-    pub const RECEIPTS: Self = Self {
-        kind: UsageKind::Receipts,
-        select: |maps| &mut maps.receipts,
-        measure: |key, value| {
-            let stored: StoredReceipt = ByteMap::decode_stored(value);
-            (stored.payer, count_retained_bytes(key, value))
-        },
-    };
-    const ALL: &[Self] = &[
-        Self::RECORDS,
-        Self::NAMES,
-        Self::USED_NAMES,
-        Self::RETIRED_NAMES,
-        Self::HELD_CREDITS,
-        Self::DEPOSIT_TOTALS,
-        Self::PENDING_PAYMENTS,
-        Self::ADDITION_HISTORY,
-        Self::REFUNDS,
-        Self::PROGRAMS,
-        Self::ARCHIVE,
-        Self::OUTCOMES,
-        Self::RECEIPTS,
-    ];
+define_map_set! {
+    struct Accounts {
+        /// `(principal)` to [`Account`].
+        accounts: ByteMap,
+    }
 }
 
-fn count_retained_bytes(key: &[u8], value: &[u8]) -> u64 {
+pub(crate) fn count_retained_bytes(key: &[u8], value: &[u8]) -> u64 {
     (key.len() + value.len()) as u64 + RETAINED_ENTRY_BYTES
 }
 
 /// Measures an entry whose key begins with its owner, as that of `encode_name` does.
-fn measure_owned(key: &[u8], value: &[u8]) -> Charge {
+pub(crate) fn measure_owned(key: &[u8], value: &[u8]) -> Charge {
     let owner = key.first_chunk().map(|&id| PrincipalId(u32::from_be_bytes(id)));
     (owner, count_retained_bytes(key, value))
 }
 
 /// As `measure_owned`, for an entry that has no task and no index.
-fn measure_unindexed(key: &[u8], value: &[u8]) -> Charge {
+pub(crate) fn measure_unindexed(key: &[u8], value: &[u8]) -> Charge {
     (measure_owned(key, value).0, (key.len() + value.len()) as u64 + SET_ENTRY_BYTES)
-}
-
-/// The key is also in a waiting list.
-fn measure_held_credit(key: &[u8], value: &[u8]) -> Charge {
-    let held: HeldCredit = ByteMap::decode_stored(value);
-    (Some(held.payer), key.len() as u64 + count_retained_bytes(key, value))
 }
 
 /// What a delegation's row adds to its owner's account.
@@ -186,12 +99,12 @@ impl State {
     pub fn recount_usage(&self) -> Self {
         let (mut state, mut maps) = (self.clone(), self.maps.clone());
         state.header.usage = Usage::default();
-        for [id] in self.maps.accounts.iterate_tuples(&[]) {
+        for [id] in self.maps.accounts.accounts.iterate_tuples(&[]) {
             state.update_account(PrincipalId(id as u32), |account| {
                 *account = Account { quota_bytes: account.quota_bytes, ..Account::default() };
             });
         }
-        for map in ChargedMap::ALL {
+        for map in CHARGED_MAPS.iter().copied().flatten() {
             let entries = (map.select)(&mut maps).iterate_from(&[]);
             state.add_charges(map.kind, entries.map(|(key, value)| (map.measure)(key, value)), 1);
         }
@@ -287,13 +200,13 @@ impl State {
         let (key, mut account) = (encode_tuple(&[id.0.into()]), self.get_account(id));
         update(&mut account);
         match account == Account::default() {
-            true => self.maps.accounts.remove(&key),
-            false => self.maps.accounts.insert_encoded(&key, &account),
+            true => self.maps.accounts.accounts.remove(&key),
+            false => self.maps.accounts.accounts.insert_encoded(&key, &account),
         }
     }
 
     pub(crate) fn get_account(&self, id: PrincipalId) -> Account {
-        self.maps.accounts.get_decoded(&encode_tuple(&[id.0.into()])).unwrap_or_default()
+        self.maps.accounts.accounts.get_decoded(&encode_tuple(&[id.0.into()])).unwrap_or_default()
     }
 
     fn to_quota(&self, account: &Account) -> Quota {

@@ -174,7 +174,7 @@ impl PendingBlock {
         self.update_lease(lease, |info| info.byte_count += value_bytes);
         self.log.push_event(lease, LeaseEvent::KeysAdded { number, additions });
         if !change.written.is_empty() {
-            self.record_name_writes(owner, &row.lineage.name);
+            self.state.record_name_writes(owner, &row.lineage.name);
         }
         if let Some(identity) = identity {
             let checksum = compute_content_digest(request) as u32;

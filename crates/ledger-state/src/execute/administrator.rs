@@ -7,7 +7,6 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::State;
-use crate::store::encode_tuple;
 
 /// The work per block of checking delegations after withdrawals, in comparisons of a key with a
 /// prefix. It covers 40,000 delegations of 50 keys in about 12 blocks.
@@ -32,7 +31,7 @@ impl PendingBlock {
         let info = self.state.find_info(latest, false).ok_or(Error::StaleDelegation(number))?;
         match info.end.map(|end| end.continuation) {
             None => {
-                self.state.maps.reclaimed.insert_tuple(&[latest.0]);
+                self.state.maps.indexes.insert_reclaimed(latest);
                 self.start_revocation(latest);
             }
             Some(Continuation::Resumable) => {
@@ -50,11 +49,9 @@ impl PendingBlock {
         number: DelegationNumber,
         continuation: Continuation,
     ) -> Continuation {
-        let key = encode_tuple(&[number.0]);
-        if self.state.maps.reclaimed.get_value(&key).is_none() {
+        if !self.state.maps.indexes.take_reclaimed(number) {
             return continuation;
         }
-        self.state.maps.reclaimed.remove(&key);
         match continuation {
             Continuation::Terminal(_) => continuation,
             Continuation::Resumable => {
@@ -64,30 +61,13 @@ impl PendingBlock {
         }
     }
 
-    /// Starts checking all of `owner`'s delegations against its present keys and permissions.
-    pub(super) fn start_withdrawal(&mut self, owner: PrincipalId) {
-        self.state.maps.withdrawals.insert_encoded(&encode_tuple(&[owner.0.into()]), &0u64);
-    }
-
     /// Revokes the delegations that their owners could no longer create, within a block's quota.
-    /// A delegation that moves meanwhile gets a greater number, so the scan still reaches it.
     pub(super) fn continue_withdrawals(&mut self) {
         let mut quota = WITHDRAWAL_QUOTA;
-        while quota > 0 {
-            let maps = &mut self.state.maps;
-            let Some([owner]) = maps.withdrawals.iterate_tuples(&[0]).next() else { return };
-            let key = encode_tuple(&[owner]);
-            let cursor: u64 = maps.withdrawals.get_decoded(&key).expect("it was listed");
-            let next_entry = maps.owner_delegations.iterate_tuples(&[owner, cursor]).next();
-            let mut work = REVOCATION_WORK;
-            match next_entry.filter(|&[entry_owner, _]| entry_owner == owner) {
-                Some([_, number]) => {
-                    maps.withdrawals.insert_encoded(&key, &(number + 1));
-                    work += self.revoke_if_forbidden(DelegationNumber(number));
-                }
-                None => maps.withdrawals.remove(&key),
-            }
-            quota = quota.saturating_sub(work);
+        while quota > 0 && self.state.maps.indexes.has_withdrawal() {
+            let number = self.state.maps.indexes.advance_withdrawal();
+            let work = number.map_or(0, |number| self.revoke_if_forbidden(number));
+            quota = quota.saturating_sub(REVOCATION_WORK + work);
         }
     }
 

@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use leasehold_protocol::{Affinity, LeaseId, LeaseInfo};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A client's delegations go to this many executors while those have room. Fewer would balance the
+/// A client's delegations go to this many executors while those have capacity. Fewer would balance the
 /// load worse, and lose more of one client's matches with one executor.
 pub(super) const AFFINITY_SET_SIZE: usize = 8;
+/// A client that fills this many sets is so large that the least loaded lease serves it as well.
+const MAX_AFFINITY_SETS: usize = 16;
 
 struct Member {
     lease: LeaseId,
@@ -43,7 +45,7 @@ impl AffinityOrders {
         self.orders.clear();
     }
 
-    /// Returns all leases, the preferred ones first. No host repeats until every host has appeared.
+    /// Returns the leases of the first sets, in order. No host repeats until every host has appeared.
     pub fn get_order(&mut self, affinity: Affinity) -> &[LeaseId] {
         self.orders.entry(affinity).or_insert_with(|| {
             let score = |member: &Member| {
@@ -59,7 +61,11 @@ impl AffinityOrders {
             };
             let mut rounds: Vec<(u32, LeaseId)> = order.into_iter().map(count_earlier).collect();
             rounds.sort_by_key(|&(round, _)| round);
-            rounds.into_iter().map(|(_, lease)| lease).collect()
+            rounds
+                .iter()
+                .take(MAX_AFFINITY_SETS * AFFINITY_SET_SIZE)
+                .map(|&(_, lease)| lease)
+                .collect()
         })
     }
 }

@@ -17,7 +17,6 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use super::key_changes::{KeyedResult, LockChanges, apply_keyed_checkpoint};
-use super::models::SlotModels;
 use crate::State;
 use crate::contents::Contents;
 use crate::delegation::Delegation;
@@ -25,6 +24,7 @@ use crate::effects::{ChangedRecords, DelegationChange};
 use crate::parallel::{PARALLEL_MIN_BYTES, map_inputs, run_concurrently};
 use crate::records::{PackedVersion, get_version_height, pack_version};
 use crate::store::{Row, SharedRow, Table};
+use crate::tables::models::SlotModels;
 use crate::usage::RowCharge;
 
 /// Decoding a checkpoint with a model takes about as long as this many bytes of plain ones.
@@ -47,7 +47,7 @@ impl CommitContext {
             lease,
             version: pack_version(state.get_height(), index),
             max_delegation_bytes: state.get_parameters().budget.get_max_delegation_bytes(),
-            models: state.get_slot_models(lease),
+            models: state.maps.models.get_slot_models(lease),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The registration, cordoning and expiry of leases.
 
 use leasehold_protocol::{
-    BlockVersion, Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry,
-    Height, LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
+    BlockVersion, Body, Continuation, Effect, End, EndReason, Error, Expiry, Height, LeaseEvent,
+    LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
 };
 
 use super::{PendingBlock, create_overload_error};
@@ -23,17 +23,10 @@ impl State {
         let infos = self.iterate_leases().map(|lease| &lease.info).filter(|info| is_overdue(info));
         let mut due: Vec<_> =
             infos.map(|info| (info.expiry_height, Expiry::Lease(info.id))).collect();
-        // Visits only the earliest revocation of each lease and owner.
-        let mut start = [0, 0];
-        while let Some([lease, owner, revoke_height, _]) =
-            self.maps.revocations.iterate_tuples(&start).next()
-        {
-            start = [lease, owner + 1];
-            let (lease, owner) = (LeaseId(lease), PrincipalId(owner as u32));
+        for (lease, owner, revoke_height) in self.maps.indexes.iterate_first_revocations() {
             let deadline = revoke_height + self.get_parameters().lease_ttl_blocks;
-            if deadline <= height.0 && self.find_lease(lease).is_some_and(|l| !is_overdue(&l.info))
-            {
-                due.push((Height(deadline), Expiry::Revoked { lease, owner }));
+            if deadline <= height && self.find_lease(lease).is_some_and(|l| !is_overdue(&l.info)) {
+                due.push((deadline, Expiry::Revoked { lease, owner }));
             }
         }
         due.sort_by_key(|&(deadline, _)| deadline);
@@ -44,18 +37,6 @@ impl State {
         let (chain_id, body) = (self.get_chain_id(), Body::Expire(expiry));
         Transaction { chain_id, signer: BUILDER_KEY, valid_until_height: height, nonce: 0, body }
             .leave_unsigned()
-    }
-
-    /// Returns the active delegations of a lease, or only those of one owner.
-    pub(super) fn list_lease_delegations(
-        &self,
-        lease: LeaseId,
-        owner: Option<PrincipalId>,
-    ) -> Vec<DelegationNumber> {
-        let prefix: Vec<u64> = [lease.0].into_iter().chain(owner.map(|id| id.0.into())).collect();
-        let entries = self.maps.lease_delegations.iterate_tuples::<3>(&prefix);
-        let entries = entries.take_while(|entry| entry.starts_with(&prefix));
-        entries.map(|[_, _, number]| DelegationNumber(number)).collect()
     }
 }
 
@@ -103,7 +84,7 @@ impl PendingBlock {
             renewal_height: self.get_height(),
             expiry_height,
             is_draining: false,
-            is_cordoned: self.state.maps.cordons.get_value(executor.as_bytes()).is_some(),
+            is_cordoned: self.state.maps.executors.is_cordoned(executor),
         };
         let lease = Lease {
             info,
@@ -122,10 +103,7 @@ impl PendingBlock {
     }
 
     pub(super) fn apply_cordon(&mut self, executor: &str, is_cordoned: bool) -> Effect {
-        match is_cordoned {
-            true => self.state.maps.cordons.insert(executor.as_bytes(), &[]),
-            false => self.state.maps.cordons.remove(executor.as_bytes()),
-        }
+        self.state.maps.executors.set_cordon(executor, is_cordoned);
         let named = self.state.iterate_leases().filter(|lease| lease.info.executor == executor);
         for id in named.map(|lease| lease.info.id).collect::<Vec<_>>() {
             self.update_lease(id, |info| info.is_cordoned = is_cordoned);
@@ -152,11 +130,11 @@ impl PendingBlock {
     pub(super) fn end_lease(&mut self, id: LeaseId) {
         self.fail_over_groups(id);
         let lease = self.state.leases.remove_row(id.0).expect("the caller found the lease");
-        self.state.remove_lease_models(id);
+        self.state.maps.models.remove_lease(id);
         if let Some(ranking) = &mut self.ranking {
             ranking.remove_lease(&self.state, &lease);
         }
-        let numbers = self.state.list_lease_delegations(id, None);
+        let numbers = self.state.maps.indexes.list_active(id);
         self.log.push_revert(&lease.info, EndReason::LeaseExpired, numbers.len());
         for number in numbers {
             let end = End {
@@ -194,13 +172,10 @@ impl PendingBlock {
     }
 
     fn revert_revoked(&mut self, lease: LeaseId, owner: PrincipalId) -> Result<(), Error> {
-        let prefix = [lease.0, owner.0.into()];
         let ttl_blocks = self.state.get_parameters().lease_ttl_blocks;
-        let entries = self.state.maps.revocations.iterate_tuples::<4>(&prefix);
-        let overdue = entries.take_while(|entry @ &[_, _, revoke_height, _]| {
-            entry.starts_with(&prefix) && revoke_height + ttl_blocks <= self.get_height().0
-        });
-        let numbers: Vec<_> = overdue.map(|[.., number]| DelegationNumber(number)).collect();
+        let revoked = self.state.maps.indexes.iterate_revoked(lease, owner);
+        let overdue = revoked.take_while(|&(height, _)| height + ttl_blocks <= self.get_height());
+        let numbers: Vec<_> = overdue.map(|(_, number)| number).collect();
         if numbers.is_empty() {
             return Err(Error::Invalid(format!(
                 "principal {owner} has no overdue revoked delegation on lease {lease}"

@@ -2,20 +2,19 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::limits::{
-    FEED_RETENTION_BLOCKS, OUTCOME_RETENTION_BLOCKS, RESUMABLE_BLOCKS,
-};
+use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
     AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, End, EndReason,
-    LeaseEvent, LeaseId, Outcome, OutcomeEntry, PrincipalId, ProgramStatus, SlotState,
+    LeaseEvent, LeaseId, Outcome, PrincipalId, ProgramStatus, SlotState,
 };
 
 use super::PendingBlock;
-use super::cleanup::{DELEGATION_WORK, Task};
+use super::cleanup::DELEGATION_WORK;
 use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
-use crate::store::{Row, SharedRow, encode_tuple};
-use crate::usage::{ChargedMap, RowCharge};
+use crate::store::{Row, SharedRow};
+use crate::tables::tasks::Task;
+use crate::usage::RowCharge;
 
 impl PendingBlock {
     /// Takes the next number. Returns it with the name of the lease's executor.
@@ -43,9 +42,9 @@ impl PendingBlock {
         let row = row.into_shared();
         self.log.push_event(lease, LeaseEvent::Granted(row.to_notice()));
         self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
-        self.index_delegation(&row);
-        self.state.maps.owner_delegations.insert_tuple(&row.get_owner_entry());
-        row.get_program_entry().inspect(|entry| self.state.maps.program_users.insert_tuple(entry));
+        self.state.maps.indexes.insert_active(&row);
+        self.state.maps.indexes.insert_owned(&row);
+        self.state.maps.programs.insert_user(&row);
         self.state.charge_row(owner, RowCharge::default(), (&row.row).into());
         self.state.delegations.insert_row(row);
         self.created_work += DELEGATION_WORK;
@@ -55,21 +54,6 @@ impl PendingBlock {
         if self.announced_owners.insert((lease, owner)) {
             let event = LeaseEvent::describe_owner(owner, self.state.get_principal(owner));
             self.log.push_event(lease, event);
-        }
-    }
-
-    /// Adds an active delegation to the indexes of its lease.
-    pub(super) fn index_delegation(&mut self, row: &Delegation) {
-        self.state.maps.lease_delegations.insert_tuple(&row.get_lease_entry());
-        if let Some(entry) = row.get_revocation_entry() {
-            self.state.maps.revocations.insert_tuple(&entry);
-        }
-    }
-
-    pub(super) fn unindex_delegation(&mut self, row: &Delegation) {
-        self.state.maps.lease_delegations.remove_tuple(&row.get_lease_entry());
-        if let Some(entry) = row.get_revocation_entry() {
-            self.state.maps.revocations.remove_tuple(&entry);
         }
     }
 
@@ -102,8 +86,7 @@ impl PendingBlock {
             reserved_until: None,
             reassignment_count: 0,
         });
-        let origin_key = encode_tuple(&[origin.0]);
-        self.state.maps.latest_numbers.insert_encoded(&origin_key, &assignment.number);
+        self.state.maps.archive.record_successor(assignment);
         assignment
     }
 
@@ -154,7 +137,7 @@ impl PendingBlock {
         };
         self.schedule_task(task, due_height, &number.0.to_be_bytes());
         let row = self.update_delegation(number, ChangedRecords::Locks, |row| row.end = Some(end));
-        self.unindex_delegation(&row);
+        self.state.maps.indexes.remove_active(&row);
         self.record_continuation(&row);
         row.assignment.lease
     }
@@ -199,26 +182,12 @@ impl PendingBlock {
         if row.is_resumable() {
             return;
         }
-        self.state.maps.owner_delegations.remove_tuple(&row.get_owner_entry());
-        row.get_program_entry().inspect(|entry| self.state.maps.program_users.remove_tuple(entry));
+        self.state.maps.indexes.remove_owned(row);
+        self.state.maps.programs.remove_user(row);
         let Some(End { continuation: Continuation::Terminal(outcome), .. }) = &row.end else {
             return;
         };
-        self.state.header.last_outcome_cursor += 1;
-        let (cursor, height) = (self.state.header.last_outcome_cursor, self.get_height());
-        let entry = OutcomeEntry {
-            cursor,
-            height,
-            owner: row.lineage.owner,
-            name: row.lineage.name.clone(),
-            number: row.get_number(),
-            committed_sequence: row.sequence,
-            outcome: outcome.clone(),
-        };
-        self.state.insert_charged(&ChargedMap::OUTCOMES, &encode_tuple(&[cursor]), &entry);
-        self.state.maps.owner_outcomes.insert_tuple(&[entry.owner.0.into(), cursor]);
-        let due_height = height + OUTCOME_RETENTION_BLOCKS;
-        self.schedule_task(Task::ForgetOutcome, due_height, &cursor.to_be_bytes());
+        self.state.append_outcome(row, outcome);
         self.state.remove_prefixes(&row.lineage.table);
         self.start_settlement(row, outcome);
     }

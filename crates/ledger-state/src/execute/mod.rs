@@ -9,10 +9,9 @@ mod administrator;
 mod affinity;
 mod change;
 mod checkpoint;
-pub(crate) mod cleanup;
+mod cleanup;
 mod commit;
 mod credits;
-mod executor_names;
 mod group;
 mod key_changes;
 mod lease;
@@ -32,22 +31,18 @@ mod write;
 
 use std::collections::BTreeSet;
 
-use leasehold_protocol::limits::RECEIPT_RETENTION_BLOCKS;
 use leasehold_protocol::{
     Block, BlockVersion, Body, Effect, Error, Height, LeaseId, PrincipalId, Receipt,
-    SignedTransaction, Transaction,
+    SignedTransaction,
 };
 
 use self::checkpoint::PreparedCommit;
-use self::cleanup::Task;
-pub(crate) use self::models::DecodedModels;
 use self::placement::LeaseRanking;
 use crate::effects::{EffectLog, IncludedTransaction};
 use crate::parallel::map_inputs;
 use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
-use crate::state::StoredReceipt;
 use crate::store::Digest;
-use crate::usage::ChargedMap;
+use crate::tables::receipts::StoredReceipt;
 use crate::{BlockEffects, State};
 
 /// A block in progress. Dropping it discards all of its changes.
@@ -63,6 +58,9 @@ pub struct PendingBlock {
     ranking: Option<LeaseRanking>,
     /// The leases whose feed has an owner's current keys in this block.
     announced_owners: BTreeSet<(LeaseId, PrincipalId)>,
+    /// The owners that have reported a whole lease as unreachable in this block.
+    reported_owners: BTreeSet<(LeaseId, PrincipalId)>,
+    changed_principals: BTreeSet<PrincipalId>,
     /// The cleanup work that this block has created: see [`cleanup`].
     created_work: usize,
     /// The payments that this block may still make without a charge: see [`settlement`].
@@ -85,7 +83,7 @@ impl State {
         if version >= BlockVersion::Four {
             state.header.history_digest = Digest::from_le_bytes(self.get_hash().0);
         }
-        state.index_models();
+        state.maps.models.index_models();
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
         if !self.uses_rules_of(BlockVersion::Three) && version >= BlockVersion::Three {
@@ -152,6 +150,8 @@ impl PendingBlock {
             log: EffectLog::default(),
             ranking: None,
             announced_owners: BTreeSet::new(),
+            reported_owners: BTreeSet::new(),
+            changed_principals: BTreeSet::new(),
             created_work: 0,
             checks_quotas: true,
         }
@@ -195,7 +195,8 @@ impl PendingBlock {
     /// Runs the cleanup, and returns the next state with the block that leads to it. The leader
     /// adds that block's `parent_hash`.
     pub fn finish(mut self, sealed_unix_ms: u64) -> (State, Block, BlockEffects) {
-        self.cancel_lapsed_reservations();
+        self.announce_changed_principals();
+        self.cancel_expired_reservations();
         self.continue_withdrawals();
         self.continue_settlements();
         self.run_cleanup();
@@ -267,8 +268,9 @@ impl PendingBlock {
 
     /// Changes with everything that a later transaction or a result can depend on.
     fn compute_fingerprint(&self) -> impl PartialEq + use<> {
-        let Self { state, log, announced_owners, created_work, .. } = self;
-        (state.get_hash(), log.count_entries(), announced_owners.len(), *created_work)
+        let work_counts = [self.created_work, self.payment_quota, self.prefix_key_count];
+        let owner_counts = [self.announced_owners.len(), self.reported_owners.len()];
+        (self.state.get_hash(), self.log.count_entries(), owner_counts, work_counts)
     }
 
     /// Executes the body, and stores the receipt. Only an expiry has no `signer`.
@@ -278,7 +280,7 @@ impl PendingBlock {
         signer: Option<PrincipalId>,
         prepared: Option<PreparedCommit>,
     ) -> Result<Receipt, Error> {
-        let Transaction { valid_until_height, ref body, .. } = signed.transaction;
+        let body = &signed.transaction.body;
         let fingerprint = self.compute_fingerprint();
         let result = match body {
             Body::Expire(expiry) => self.apply_expiry(expiry),
@@ -292,9 +294,7 @@ impl PendingBlock {
         let receipt = Receipt { height: self.get_height(), index: self.get_next_index(), result };
         let payer = signer.filter(|_| self.state.uses_rules_of(BlockVersion::Three));
         let stored = StoredReceipt { payer, receipt };
-        self.state.insert_charged(&ChargedMap::RECEIPTS, &signed.id.0, &stored);
-        let due_height = valid_until_height + RECEIPT_RETENTION_BLOCKS + 1;
-        self.schedule_task(Task::ForgetReceipt, due_height, &signed.id.0);
+        self.state.insert_receipt(signed, &stored);
         Ok(stored.receipt)
     }
 
@@ -335,7 +335,10 @@ impl PendingBlock {
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),
             Body::Administer { principal, changes } => self.apply_administer(principal, changes),
             Body::Cordon { executor, is_cordoned } => Ok(self.apply_cordon(executor, *is_cordoned)),
-            Body::RetireNames { prefix } => Ok(self.apply_retire_names(signer, prefix)),
+            Body::RetireNames { prefix } => {
+                self.state.retire_names(signer, prefix);
+                Ok(Effect::Done)
+            }
             Body::PublishModel { lease, slot, encoding } => {
                 self.apply_publish_model(*lease, *slot, encoding)
             }

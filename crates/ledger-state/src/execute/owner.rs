@@ -39,7 +39,8 @@ impl PendingBlock {
         lease: LeaseId,
     ) -> Result<Effect, Error> {
         self.state.get_live_lease(lease)?;
-        Ok(self.apply_revoke(owner, &self.state.list_lease_delegations(lease, Some(owner))))
+        let numbers: Vec<_> = self.state.maps.indexes.iterate_unrevoked(lease, owner).collect();
+        Ok(self.apply_revoke(owner, &numbers))
     }
 
     pub(super) fn apply_close(
@@ -127,14 +128,15 @@ impl PendingBlock {
     /// The delegation must be active.
     pub(super) fn start_revocation(&mut self, number: DelegationNumber) {
         // Repeating a revoke must not postpone its deadline.
-        if self.get_row(number).revoke_height.is_some() {
+        let row = self.get_row(number);
+        if row.revoke_height.is_some() {
             return;
         }
+        self.state.maps.indexes.remove_active(&row);
         let height = Some(self.get_height());
         let row =
             self.update_delegation(number, ChangedRecords::None, |row| row.revoke_height = height);
-        let entry = row.get_revocation_entry().expect("revoke_height is set");
-        self.state.maps.revocations.insert_tuple(&entry);
+        self.state.maps.indexes.insert_active(&row);
         self.log.push_event(row.assignment.lease, LeaseEvent::Revoked(number));
     }
 

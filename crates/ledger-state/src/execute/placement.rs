@@ -1,6 +1,6 @@
 //! Chooses the lease of a new delegation.
 //!
-//! That takes O(log n), unless many of the least loaded leases lack room for its bytes. The first
+//! That takes O(log n), unless many of the least loaded leases lack capacity for its bytes. The first
 //! delegation of each affinity in a block also sorts the leases.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,8 +19,6 @@ use crate::{Lease, State};
 /// `AFFINITY_SLACK_DELEGATIONS`, which keeps a client together while the cluster is nearly empty.
 const AFFINITY_SLACK_DIVISOR: u128 = 4;
 const AFFINITY_SLACK_DELEGATIONS: u64 = 32;
-/// A client that fills this many sets is so large that the least loaded lease serves it as well.
-const MAX_AFFINITY_SETS: usize = 16;
 
 /// The size of a delegation, or that of the largest one that a lease takes.
 #[derive(Clone, Copy)]
@@ -47,7 +45,7 @@ impl Delegation {
 #[derive(Default)]
 pub(super) struct LeaseRanking {
     height: Height,
-    /// The usable leases with their room, by the used fraction of their capacity.
+    /// The usable leases with their free capacity, by the used fraction of their capacity.
     by_load: BTreeMap<(u64, LeaseId), Size>,
     /// The sum of the loads in `by_load`.
     total_load: u128,
@@ -79,7 +77,7 @@ fn get_rank(info: &LeaseInfo) -> (u64, LeaseId) {
 }
 
 /// Returns `None` if the lease is not usable in block `height`.
-fn find_room(lease: &Lease, height: Height) -> Option<Size> {
+fn find_free_capacity(lease: &Lease, height: Height) -> Option<Size> {
     let value_bytes = lease.info.capacity_bytes.saturating_sub(lease.info.byte_count);
     (lease.is_usable(height) && value_bytes > 0)
         .then(|| Size { value_bytes, grant_bytes: lease.get_max_grant_bytes() })
@@ -110,9 +108,9 @@ impl LeaseRanking {
     }
 
     fn rank_lease(&mut self, lease: &Lease) {
-        if let Some(room) = find_room(lease, self.height) {
+        if let Some(free) = find_free_capacity(lease, self.height) {
             let rank = get_rank(&lease.info);
-            self.by_load.insert(rank, room);
+            self.by_load.insert(rank, free);
             self.total_load += u128::from(rank.0);
         }
     }
@@ -125,7 +123,7 @@ impl LeaseRanking {
     }
 
     /// Returns the least loaded lease of the first set in the affinity's order that has one with
-    /// room for `size`, and with a load near the mean.
+    /// capacity for `size`, and with a load near the mean.
     fn find_near_lease(
         &mut self,
         state: &State,
@@ -139,15 +137,14 @@ impl LeaseRanking {
         let mean_load = self.total_load / self.by_load.len() as u128;
         let rank_lease = |&id: &LeaseId| {
             let lease = state.find_lease(id).filter(|_| is_preferred(id))?;
-            let (room, rank) = (find_room(lease, self.height)?, get_rank(&lease.info));
+            let (free, rank) = (find_free_capacity(lease, self.height)?, get_rank(&lease.info));
             let slack = get_fraction(AFFINITY_SLACK_DELEGATIONS, lease.info.capacity.into());
             let max_load = mean_load + mean_load / AFFINITY_SLACK_DIVISOR + u128::from(slack);
-            let has_room =
-                size.value_bytes <= room.value_bytes && size.grant_bytes <= room.grant_bytes;
-            (has_room && u128::from(rank.0) <= max_load).then_some(rank)
+            let has_capacity =
+                size.value_bytes <= free.value_bytes && size.grant_bytes <= free.grant_bytes;
+            (has_capacity && u128::from(rank.0) <= max_load).then_some(rank)
         };
-        let mut sets =
-            self.orders.get_order(affinity).chunks(AFFINITY_SET_SIZE).take(MAX_AFFINITY_SETS);
+        let mut sets = self.orders.get_order(affinity).chunks(AFFINITY_SET_SIZE);
         sets.find_map(|set| set.iter().filter_map(rank_lease).min()).map(|(_, id)| id)
     }
 }
@@ -189,11 +186,11 @@ impl PendingBlock {
         }
         let named_ids = executor.and_then(|name| ranking.by_executor.get(name));
         let named = (named_ids.into_iter().flatten().rev())
-            .filter_map(|&id| Some((id, find_room(state.find_lease(id)?, height)?)));
+            .filter_map(|&id| Some((id, find_free_capacity(state.find_lease(id)?, height)?)));
         let others = (!request.placement.is_required).then_some(&ranking.by_load);
-        let others = others.into_iter().flatten().map(|(&(_, id), &room)| (id, room));
+        let others = others.into_iter().flatten().map(|(&(_, id), &free)| (id, free));
         let mut candidates =
-            named.chain(others).filter(|(_, room)| size.value_bytes <= room.value_bytes);
+            named.chain(others).filter(|(_, free)| size.value_bytes <= free.value_bytes);
         let has_preferred = candidates.clone().any(|(id, _)| is_preferred(id));
         if !has_preferred && candidates.clone().next().is_none() {
             return Err(match executor.filter(|_| request.placement.is_required) {
@@ -206,8 +203,8 @@ impl PendingBlock {
                 None => create_overload_error("no usable executor has free capacity".to_owned()),
             });
         }
-        let chosen = candidates.find(|&(id, room)| {
-            is_preferred(id) == has_preferred && size.grant_bytes <= room.grant_bytes
+        let chosen = candidates.find(|&(id, free)| {
+            is_preferred(id) == has_preferred && size.grant_bytes <= free.grant_bytes
         });
         let reason = "the executors are still loading earlier delegations";
         chosen.map(|(id, _)| id).ok_or_else(|| create_overload_error(reason.to_owned()))

@@ -8,7 +8,6 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::State;
-use crate::store::Row;
 
 /// A change of keys sends all of them to every lease.
 const MAX_PRINCIPAL_KEYS: usize = 2048;
@@ -22,7 +21,7 @@ impl State {
         name: &str,
         changes: &[PrincipalChange],
     ) -> Result<PrincipalInfo, Error> {
-        let existing: Option<PrincipalId> = self.maps.principal_names.get_decoded(name.as_bytes());
+        let existing = self.find_named_principal(name);
         let id = existing.unwrap_or(PrincipalId(self.principals.len() as u32));
         let mut principal = match (existing, changes.first()) {
             (Some(id), _) => self.get_principal(id).clone(),
@@ -77,22 +76,6 @@ impl State {
         }
         Ok(())
     }
-
-    /// Returns whether the principal existed with other keys or permissions.
-    pub(crate) fn store_principal(&mut self, info: PrincipalInfo) -> bool {
-        let old = self.principals.get_row(info.id.0.into()).map(|old| &old.principal);
-        let has_changed = old.is_some_and(|old| *old != info.principal);
-        let maps = &mut self.maps;
-        old.into_iter()
-            .flat_map(|old| &old.keys)
-            .for_each(|key| maps.principal_keys.remove(&key.0));
-        for key in &info.principal.keys {
-            maps.principal_keys.insert_encoded(&key.0, &info.id);
-        }
-        maps.principal_names.insert_encoded(info.principal.name.as_bytes(), &info.id);
-        self.principals.insert_row(info.into_shared());
-        has_changed
-    }
 }
 
 impl PendingBlock {
@@ -115,15 +98,23 @@ impl PendingBlock {
             |change: &_| matches!(change, PrincipalChange::Withdraw(Permission::Write(_)));
         let is_withdrawal = changed.principal.keys.is_empty() || changes.iter().any(loses_prefix);
         if is_withdrawal && self.state.uses_rules_of(BlockVersion::Three) {
-            self.start_withdrawal(changed.id);
+            self.state.maps.indexes.start_withdrawal(changed.id);
         }
-        let event = LeaseEvent::describe_owner(changed.id, &changed.principal);
+        let id = changed.id;
         if self.state.store_principal(changed) {
+            self.changed_principals.insert(id);
+        }
+        Ok(Effect::Done)
+    }
+
+    /// Runs once per block, because each event has all keys of its principal.
+    pub(super) fn announce_changed_principals(&mut self) {
+        for &id in &self.changed_principals {
+            let event = LeaseEvent::describe_owner(id, self.state.get_principal(id));
             for lease in self.state.iterate_leases() {
                 self.log.push_event(lease.info.id, event.clone());
             }
         }
-        Ok(Effect::Done)
     }
 }
 

@@ -61,7 +61,7 @@ impl PendingBlock {
                 self.state.header.default_quota_bytes = limit_bytes
             }
             QuotaChange::Principal { ref name, limit_bytes } => {
-                let id = self.state.maps.principal_names.get_decoded(name.as_bytes());
+                let id = self.state.find_named_principal(name);
                 let id = id.ok_or_else(|| Error::NotFound(format!("principal {name:?}")))?;
                 self.state.update_account(id, |account| account.quota_bytes = limit_bytes);
             }

@@ -28,7 +28,7 @@ fn count_batch_delegations(budget: &Budget, write_count: u32) -> usize {
 }
 
 impl Delegation {
-    /// Counts the reassignments in a row that a short life has followed, as of `height`.
+    /// Returns `reassignment_count`, or 0 if the delegation has lasted `STABLE_BLOCKS` at `height`.
     fn count_reassignments(&self, height: Height) -> u8 {
         let is_stable = height >= self.assignment.start_height + STABLE_BLOCKS;
         if is_stable { 0 } else { self.reassignment_count }
@@ -48,38 +48,37 @@ impl PendingBlock {
         }
         // The longest lease that a chain may have still makes its records writable in time.
         let spare_blocks = MAX_LEASE_TTL_BLOCKS - self.state.get_parameters().lease_ttl_blocks;
-        let lapse_height = lease.expiry_height.min(self.get_height()) + spare_blocks;
-        self.state.update_charged_row(number, |row| row.reserved_until = Some(lapse_height));
-        self.state.maps.reservations.insert_tuple(&[lapse_height.0, number.0]);
+        let reserved_until = lease.expiry_height.min(self.get_height()) + spare_blocks;
+        self.state.update_charged_row(number, |row| row.reserved_until = Some(reserved_until));
+        self.state.maps.indexes.insert_reservation(reserved_until, number);
     }
 
     /// Unlocks the delegation's records, if they are reserved. Returns whether they were.
     pub(super) fn cancel_reservation(&mut self, number: DelegationNumber) -> bool {
         let row = self.state.find_delegation(number);
-        let Some(lapse_height) = row.and_then(|row| row.reserved_until) else { return false };
-        self.state.maps.reservations.remove_tuple(&[lapse_height.0, number.0]);
+        let Some(reserved_until) = row.and_then(|row| row.reserved_until) else { return false };
+        self.state.maps.indexes.remove_reservation(reserved_until, number);
         self.update_delegation(number, ChangedRecords::Locks, |row| row.reserved_until = None);
         true
     }
 
-    pub(super) fn cancel_lapsed_reservations(&mut self) {
+    pub(super) fn cancel_expired_reservations(&mut self) {
         let height = self.get_height();
-        let entries = self.state.maps.reservations.iterate_tuples(&[]);
-        let lapsed = entries.map_while(|[until, number]| (until <= height.0).then_some(number));
-        for number in lapsed.collect::<Vec<_>>() {
-            self.cancel_reservation(DelegationNumber(number));
+        let entries = self.state.maps.indexes.iterate_reservations();
+        let expired = entries.map_while(|(until, number)| (until <= height).then_some(number));
+        for number in expired.collect::<Vec<_>>() {
+            self.cancel_reservation(number);
         }
     }
 
     /// Returns transactions for the oldest reservations, which together cost at most `write_count`.
     pub fn list_reassignments(&self, mut write_count: u32) -> Vec<SignedTransaction> {
         let budget = self.state.get_parameters().budget;
-        let mut numbers =
-            self.state.maps.reservations.iterate_tuples(&[]).map(|[_, number]| number);
+        let mut numbers = self.state.maps.indexes.iterate_reservations().map(|(_, number)| number);
         let create_next = || {
             let max_writes = write_count.min(budget.get_max_transaction_writes());
             let max_count = count_batch_delegations(&budget, max_writes);
-            let batch: Vec<_> = numbers.by_ref().take(max_count).map(DelegationNumber).collect();
+            let batch: Vec<_> = numbers.by_ref().take(max_count).collect();
             batch.first()?;
             let transaction = self.state.create_expiry(self.get_height(), Expiry::Reassign(batch));
             write_count =

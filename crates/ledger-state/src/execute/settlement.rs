@@ -14,12 +14,12 @@ use leasehold_protocol::{
 };
 
 use super::change::Conflicts;
-use super::cleanup::Task;
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::{LineageKey, Payment};
 use crate::records::{RecordReader, RecordView, RecordWrite};
+use crate::tables::tasks::Task;
 
 /// A payment takes 2 to 5 µs.
 const BLOCK_PAYMENTS: usize = 8192;

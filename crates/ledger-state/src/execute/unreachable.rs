@@ -1,8 +1,8 @@
 //! An owner's report of an unreachable executor, and the executor's revoke that may follow it.
 
 use leasehold_protocol::{
-    Assignment, DelegationNumber, Effect, Error, LeaseEvent, PrincipalId, UnreachableReport,
-    UnreachableRevoke,
+    Assignment, BlockVersion, DelegationNumber, Effect, Error, LeaseEvent, LeaseId, PrincipalId,
+    UnreachableReport, UnreachableRevoke,
 };
 
 use super::PendingBlock;
@@ -15,8 +15,16 @@ impl PendingBlock {
     ) -> Result<Effect, Error> {
         let assignments = match report {
             UnreachableReport::Delegations(numbers) => self.list_revocable(owner, numbers),
-            UnreachableReport::Lease(lease) => {
-                self.list_revocable(owner, &self.state.list_lease_delegations(*lease, Some(owner)))
+            &UnreachableReport::Lease(lease) => {
+                // It costs one write for any number of events, so a block has them only once.
+                if self.reported_owners.contains(&(lease, owner)) {
+                    return Ok(Effect::Batch { failures: Vec::new() });
+                }
+                let assignments: Vec<_> = self.iterate_unrevoked(lease, owner).collect();
+                if !assignments.is_empty() && self.state.uses_rules_of(BlockVersion::Four) {
+                    self.reported_owners.insert((lease, owner));
+                }
+                assignments
             }
         };
         for Assignment { number, lease, .. } in require_any(assignments)? {
@@ -32,9 +40,9 @@ impl PendingBlock {
         let &UnreachableRevoke { lease, owner, height, ref numbers } = revoke;
         let mut assignments = match numbers {
             Some(numbers) => self.list_revocable(owner, numbers),
-            None => {
-                self.list_revocable(owner, &self.state.list_lease_delegations(lease, Some(owner)))
-            }
+            None => (self.iterate_unrevoked(lease, owner))
+                .take_while(|assignment| assignment.start_height <= height)
+                .collect(),
         };
         assignments
             .retain(|assignment| assignment.lease == lease && assignment.start_height <= height);
@@ -42,6 +50,15 @@ impl PendingBlock {
             self.start_revocation(assignment.number);
         }
         Ok(Effect::Batch { failures: Vec::new() })
+    }
+
+    fn iterate_unrevoked(
+        &self,
+        lease: LeaseId,
+        owner: PrincipalId,
+    ) -> impl Iterator<Item = Assignment> {
+        let numbers = self.state.maps.indexes.iterate_unrevoked(lease, owner);
+        numbers.map(|number| self.get_row(number).assignment)
     }
 
     /// Returns those of `numbers` that are active, belong to `owner` and are not revoked.

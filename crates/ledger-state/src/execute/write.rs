@@ -20,8 +20,7 @@ use crate::delegation::Delegation;
 use crate::lineage::Lineage;
 use crate::payments::LineageKey;
 use crate::records::{PackedVersion, RecordView, get_version_height};
-use crate::state::{NameEntry, encode_name};
-use crate::usage::ChargedMap;
+use crate::tables::names::NameEntry;
 
 /// The records of a `Delegate` after its operations.
 struct InitialRecords {
@@ -147,7 +146,7 @@ impl PendingBlock {
             !change.written.is_empty() || !self.state.uses_rules_of(BlockVersion::Three);
         let lineage_digest = self.state.compute_request_digest(owner, request);
         let entry = NameEntry { origin: assignment.origin, lineage_digest, has_writes };
-        self.state.insert_charged(&ChargedMap::NAMES, &encode_name(owner, &request.name), &entry);
+        self.state.insert_name(owner, name, &entry);
         let row = Delegation {
             lineage: Arc::new(Lineage::new(owner, name.clone(), table.clone())),
             assignment,

@@ -8,11 +8,10 @@ use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{AdditionStatus, DelegationNumber, Error, ReturnCause};
 use serde::{Deserialize, Serialize};
 
-use super::LineageKey;
+use super::{ADDITION_HISTORY, LineageKey};
 use crate::State;
 use crate::delegation::Delegation;
 use crate::store::Digest;
-use crate::usage::ChargedMap;
 
 /// Follows the lineage in an entry's key.
 #[derive(Serialize)]
@@ -40,13 +39,18 @@ fn encode_key(lineage: LineageKey, subject: &Subject) -> Vec<u8> {
 }
 
 impl State {
+    /// Removes up to `max_count` entries of the encoded `LineageKey`, and returns their number.
+    pub(crate) fn forget_additions(&mut self, lineage_key: &[u8], max_count: usize) -> usize {
+        self.remove_charged_range(&ADDITION_HISTORY, lineage_key, max_count)
+    }
+
     pub(crate) fn find_addition_request(
         &self,
         lineage: LineageKey,
         identity: Digest,
     ) -> Option<AdditionRequest> {
         let key = encode_key(lineage, &Subject::Request(identity.to_le_bytes()));
-        self.maps.addition_history.get_decoded(&key)
+        self.maps.payments.addition_history.get_decoded(&key)
     }
 
     pub(crate) fn record_addition_request(
@@ -56,12 +60,12 @@ impl State {
         request: &AdditionRequest,
     ) {
         let key = encode_key(lineage, &Subject::Request(identity.to_le_bytes()));
-        self.insert_charged(&ChargedMap::ADDITION_HISTORY, &key, request);
+        self.insert_charged(&ADDITION_HISTORY, &key, request);
     }
 
     pub(crate) fn record_declined_addition(&mut self, lineage: LineageKey, addition: u32) {
         let key = encode_key(lineage, &Subject::Declined(addition));
-        self.insert_charged(&ChargedMap::ADDITION_HISTORY, &key, &());
+        self.insert_charged(&ADDITION_HISTORY, &key, &());
     }
 
     /// Follows the outcome of `row`. Returns whether its lineage has any entry.
@@ -70,10 +74,10 @@ impl State {
         if !row.lineage.additions.is_empty() {
             let first = row.lineage.table.get_addition_count() + 1;
             let key = encode_key(lineage, &Subject::FirstUncovered);
-            self.insert_charged(&ChargedMap::ADDITION_HISTORY, &key, &first);
+            self.insert_charged(&ADDITION_HISTORY, &key, &first);
         }
         let prefix = lineage.encode();
-        let first = self.maps.addition_history.iterate_from(&prefix).next();
+        let first = self.maps.payments.addition_history.iterate_from(&prefix).next();
         first.is_some_and(|(key, _)| key.starts_with(&prefix))
     }
 
@@ -97,7 +101,7 @@ impl State {
         {
             return Ok(AdditionStatus::Pending);
         }
-        let history = &self.maps.addition_history;
+        let history = &self.maps.payments.addition_history;
         let get_key = |subject| encode_key(LineageKey { owner: info.owner, origin }, &subject);
         let first_uncovered: Option<u32> = history.get_decoded(&get_key(Subject::FirstUncovered));
         Ok(if history.get_value(&get_key(Subject::Declined(addition))).is_some() {

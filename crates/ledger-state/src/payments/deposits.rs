@@ -9,10 +9,9 @@ use std::sync::Arc;
 use leasehold_protocol::{CommittedState, add_to_balance};
 use serde::{Deserialize, Serialize};
 
-use super::{HeldCredit, LineageKey, Payment};
+use super::{DEPOSIT_TOTALS, HeldCredit, LineageKey, PENDING_PAYMENTS, Payment};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::usage::ChargedMap;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PendingPayments {
@@ -27,7 +26,7 @@ pub(crate) struct PendingPayments {
 impl State {
     /// By ascending addition.
     pub(crate) fn list_pending_payments(&self, lineage: LineageKey) -> Vec<PendingPayments> {
-        self.maps.pending_payments.get_decoded(&lineage.encode()).unwrap_or_default()
+        self.maps.payments.pending_payments.get_decoded(&lineage.encode()).unwrap_or_default()
     }
 
     pub(crate) fn append_pending_payments(&mut self, lineage: LineageKey, new: PendingPayments) {
@@ -37,7 +36,7 @@ impl State {
         self.update_deposit_totals(lineage, &new, 1);
         let mut all = self.list_pending_payments(lineage);
         all.push(new);
-        self.insert_charged(&ChargedMap::PENDING_PAYMENTS, &lineage.encode(), &all);
+        self.insert_charged(&PENDING_PAYMENTS, &lineage.encode(), &all);
     }
 
     /// Removes and returns those of the additions up to `last_addition`. The caller accounts for
@@ -51,9 +50,9 @@ impl State {
         let kept = taken.split_off(taken.partition_point(|it| it.addition <= last_addition));
         match (taken.is_empty(), kept.is_empty()) {
             (true, _) => {}
-            (false, true) => self.remove_charged(&ChargedMap::PENDING_PAYMENTS, &lineage.encode()),
+            (false, true) => self.remove_charged(&PENDING_PAYMENTS, &lineage.encode()),
             (false, false) => {
-                self.insert_charged(&ChargedMap::PENDING_PAYMENTS, &lineage.encode(), &kept);
+                self.insert_charged(&PENDING_PAYMENTS, &lineage.encode(), &kept);
             }
         }
         taken.iter().for_each(|payments| self.update_deposit_totals(lineage, payments, -1));
@@ -85,9 +84,13 @@ impl State {
         sign: i128,
     ) {
         for Payment { target, amount, .. } in &payments.deposits {
-            let (key, map) = (target.as_bytes(), &ChargedMap::DEPOSIT_TOTALS);
-            let old =
-                self.maps.deposit_totals.get_decoded(key).map_or(0, |it: HeldCredit| it.amount);
+            let (key, map) = (target.as_bytes(), &DEPOSIT_TOTALS);
+            let old = self
+                .maps
+                .payments
+                .deposit_totals
+                .get_decoded(key)
+                .map_or(0, |it: HeldCredit| it.amount);
             match old.strict_add_signed(sign * i128::from(*amount)) {
                 0 => self.remove_charged(map, key),
                 amount => {

@@ -7,10 +7,10 @@ use leasehold_protocol::limits::RESUMABLE_BLOCKS;
 use leasehold_protocol::{CreditHold, DelegationNumber, PrincipalId, decode_balance};
 use serde::{Deserialize, Serialize};
 
+use super::HELD_CREDITS;
 use crate::State;
 use crate::records::RecordView;
 use crate::store::{ByteMap, Cursor, encode_tuple};
-use crate::usage::ChargedMap;
 
 /// The sum of the held credits of one record.
 #[derive(Serialize, Deserialize)]
@@ -31,8 +31,8 @@ impl<'a> HeldAmounts<'a> {
     pub fn new(state: &'a State) -> Self {
         let create_cursor = |map: &'a ByteMap| (map.len() > 0).then(|| map.create_cursor());
         Self {
-            credits: create_cursor(&state.maps.held_credits),
-            deposits: create_cursor(&state.maps.deposit_totals),
+            credits: create_cursor(&state.maps.payments.held_credits),
+            deposits: create_cursor(&state.maps.payments.deposit_totals),
         }
     }
 
@@ -53,11 +53,11 @@ fn encode_waiting_entry(origin: DelegationNumber, key: &str) -> Vec<u8> {
 
 impl State {
     pub(crate) fn has_held_credits(&self) -> bool {
-        self.maps.held_credits.len() > 0
+        self.maps.payments.held_credits.len() > 0
     }
 
     pub(crate) fn find_held_credit(&self, key: &str) -> Option<HeldCredit> {
-        self.maps.held_credits.get_decoded(key.as_bytes())
+        self.maps.payments.held_credits.get_decoded(key.as_bytes())
     }
 
     /// Replaces the held credit of `key`. `awaited` is the delegation whose end or release of the
@@ -69,12 +69,12 @@ impl State {
         awaited: Option<DelegationNumber>,
     ) {
         if let Some(origin) = awaited {
-            self.maps.waiting_credits.insert(&encode_waiting_entry(origin, key), &[]);
+            self.maps.payments.waiting_credits.insert(&encode_waiting_entry(origin, key), &[]);
         }
         if held.amount > 0 {
-            self.insert_charged(&ChargedMap::HELD_CREDITS, key.as_bytes(), held);
-        } else if self.maps.held_credits.get_value(key.as_bytes()).is_some() {
-            self.remove_charged(&ChargedMap::HELD_CREDITS, key.as_bytes());
+            self.insert_charged(&HELD_CREDITS, key.as_bytes(), held);
+        } else if self.maps.payments.held_credits.get_value(key.as_bytes()).is_some() {
+            self.remove_charged(&HELD_CREDITS, key.as_bytes());
         }
     }
 
@@ -84,18 +84,19 @@ impl State {
         origin: DelegationNumber,
     ) -> impl Iterator<Item = &str> {
         let prefix = encode_tuple(&[origin.0]);
-        let entries = self.maps.waiting_credits.iterate_from(&prefix);
+        let entries = self.maps.payments.waiting_credits.iterate_from(&prefix);
         entries.map_while(move |(entry, _)| entry.strip_prefix(&prefix[..]).map(decode_key))
     }
 
     pub(crate) fn remove_waiting_key(&mut self, origin: DelegationNumber, key: &str) {
-        self.maps.waiting_credits.remove(&encode_waiting_entry(origin, key));
+        self.maps.payments.waiting_credits.remove(&encode_waiting_entry(origin, key));
     }
 
     /// Yields the keys from `start` on that have a held credit or a pending deposit, in order.
     pub(crate) fn iterate_held_keys(&self, start: &str) -> impl Iterator<Item = &str> + use<'_> {
-        let [mut credits, mut deposits] = [&self.maps.held_credits, &self.maps.deposit_totals]
-            .map(|map| map.iterate_from(start.as_bytes()).map(|(key, _)| key).peekable());
+        let [mut credits, mut deposits] =
+            [&self.maps.payments.held_credits, &self.maps.payments.deposit_totals]
+                .map(|map| map.iterate_from(start.as_bytes()).map(|(key, _)| key).peekable());
         std::iter::from_fn(move || {
             let key = *credits.peek().into_iter().chain(deposits.peek()).min()?;
             credits.next_if_eq(&key);

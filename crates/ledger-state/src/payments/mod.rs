@@ -8,7 +8,7 @@ mod deposits;
 mod held_credits;
 mod refunds;
 
-use leasehold_protocol::{DelegationNumber, PrincipalId};
+use leasehold_protocol::{DelegationNumber, PrincipalId, UsageKind};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::additions::AdditionRequest;
@@ -16,6 +16,59 @@ pub(crate) use self::deposits::PendingPayments;
 pub(crate) use self::held_credits::{HeldAmounts, HeldCredit};
 use crate::delegation::Delegation;
 use crate::state::encode_owner;
+use crate::store::{ByteMap, define_map_set};
+use crate::usage::{Charge, ChargedMap, count_retained_bytes, measure_owned, measure_unindexed};
+
+define_map_set! {
+    struct Payments {
+        /// Key to [`HeldCredit`].
+        held_credits: ByteMap,
+        /// The set of `(origin)` followed by a key of that name's delegations that has a held credit.
+        waiting_credits: ByteMap,
+        /// [`LineageKey`] to the list of refunds, until they run.
+        refunds: ByteMap,
+        /// [`LineageKey`] to the list of [`PendingPayments`].
+        pending_payments: ByteMap,
+        /// Key to the sum of its pending deposits, as a [`HeldCredit`].
+        deposit_totals: ByteMap,
+        /// See [`additions`].
+        addition_history: ByteMap,
+    }
+}
+
+const HELD_CREDITS: ChargedMap = ChargedMap {
+    kind: UsageKind::Records,
+    select: |maps| &mut maps.payments.held_credits,
+    measure: measure_held_credit,
+};
+const DEPOSIT_TOTALS: ChargedMap = ChargedMap {
+    kind: UsageKind::Records,
+    select: |maps| &mut maps.payments.deposit_totals,
+    measure: measure_held_credit,
+};
+const PENDING_PAYMENTS: ChargedMap = ChargedMap {
+    kind: UsageKind::Names,
+    select: |maps| &mut maps.payments.pending_payments,
+    measure: measure_owned,
+};
+const REFUNDS: ChargedMap = ChargedMap {
+    kind: UsageKind::Names,
+    select: |maps| &mut maps.payments.refunds,
+    measure: measure_owned,
+};
+const ADDITION_HISTORY: ChargedMap = ChargedMap {
+    kind: UsageKind::Names,
+    select: |maps| &mut maps.payments.addition_history,
+    measure: measure_unindexed,
+};
+pub(crate) const CHARGED_MAPS: &[ChargedMap] =
+    &[HELD_CREDITS, DEPOSIT_TOTALS, PENDING_PAYMENTS, REFUNDS, ADDITION_HISTORY];
+
+/// The key is also in a waiting list.
+fn measure_held_credit(key: &[u8], value: &[u8]) -> Charge {
+    let held: HeldCredit = ByteMap::decode_stored(value);
+    (Some(held.payer), key.len() as u64 + count_retained_bytes(key, value))
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Payment {

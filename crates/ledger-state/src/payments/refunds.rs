@@ -2,20 +2,19 @@
 //!
 //! The source of each is locked by the lineage. The entry is removed when they run, or by a finish.
 
-use super::{LineageKey, Payment};
+use super::{LineageKey, Payment, REFUNDS};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::usage::ChargedMap;
 
 impl State {
     pub(crate) fn list_refunds(&self, lineage: LineageKey) -> Vec<Payment> {
-        self.maps.refunds.get_decoded(&lineage.encode()).unwrap_or_default()
+        self.maps.payments.refunds.get_decoded(&lineage.encode()).unwrap_or_default()
     }
 
     pub(crate) fn append_refunds(&mut self, lineage: LineageKey, refunds: Vec<Payment>) {
         if !refunds.is_empty() {
             let all = [self.list_refunds(lineage), refunds].concat();
-            self.insert_charged(&ChargedMap::REFUNDS, &lineage.encode(), &all);
+            self.insert_charged(&REFUNDS, &lineage.encode(), &all);
         }
     }
 
@@ -28,7 +27,7 @@ impl State {
         let (taken, kept): (Vec<_>, _) =
             self.list_refunds(lineage).into_iter().partition(is_selected);
         if !taken.is_empty() {
-            self.remove_charged(&ChargedMap::REFUNDS, &lineage.encode());
+            self.remove_charged(&REFUNDS, &lineage.encode());
             self.append_refunds(lineage, kept);
         }
         taken
@@ -37,7 +36,7 @@ impl State {
     /// Whether the lineage has refunds or pending deposits.
     pub(crate) fn has_refunds(&self, lineage: LineageKey) -> bool {
         let key = lineage.encode();
-        [&self.maps.refunds, &self.maps.pending_payments]
+        [&self.maps.payments.refunds, &self.maps.payments.pending_payments]
             .iter()
             .any(|it| it.get_value(&key).is_some())
     }

@@ -7,8 +7,11 @@ use leasehold_protocol::{
 };
 
 use super::*;
-use crate::execute::cleanup::Task;
-use crate::state::{Chain, Header, NameEntry, StoredReceipt};
+use crate::state::{Chain, Header};
+use crate::tables::Maps;
+use crate::tables::names::NameEntry;
+use crate::tables::receipts::StoredReceipt;
+use crate::tables::tasks::Task;
 use crate::usage::Account;
 
 /// Shows the framing, the pages, the encoding of a record, and the state hash.
@@ -30,9 +33,10 @@ fn encode_first_state() -> io::Result<Vec<u8>> {
 
 #[test]
 fn state_format_is_pinned() {
+    let names: Vec<_> = Maps::default().list_maps().into_iter().map(|(name, _)| name).collect();
     Format::new("state", VERSION)
         .add_sample("first state", encode_first_state().unwrap())
-        .add_text("maps", Maps::NAMES.join(" "))
+        .add_text("maps", names.join(" "))
         .add_text("tasks", format!("{:?}", Task::ALL))
         .add_type::<(Chain, Header, StateHash)>("header")
         .add_type::<PrincipalInfo>("principal")

@@ -20,7 +20,6 @@ use serde::de::DeserializeOwned;
 use self::frames::{Frame, read_frame, read_frames, write_last_frame, write_section};
 use self::sharing::{RowDecoder, RowEncoder, SharedParts};
 use crate::delegation::Delegation;
-use crate::state::Maps;
 use crate::store::{ByteMap, Digest, Page, Row, Table};
 use crate::{Lease, State};
 
@@ -28,7 +27,7 @@ const MAGIC: [u8; 7] = *b"LSHDSTA";
 /// The state hash covers it.
 pub(crate) const VERSION: u8 = 3;
 
-/// The sections below `Maps::COUNT` are the pages of those maps.
+/// The lower sections are the pages of the maps, in the order of `Maps::list_maps`.
 const SECTION_HEADER: u8 = 128;
 const SECTION_PRINCIPALS: u8 = 129;
 const SECTION_LEASES: u8 = 130;
@@ -78,7 +77,7 @@ impl State {
         write_section(&mut output, SECTION_DELEGATIONS, rows, |row, frame| {
             encoder.encode_row(row, frame);
         })?;
-        for (section, map) in (0..).zip(self.maps.list_fields()) {
+        for (section, (_, map)) in (0..).zip(self.maps.list_maps()) {
             write_section(&mut output, section, map.iterate_pages(), Page::encode)?;
         }
         write_last_frame(&mut output)?;
@@ -113,11 +112,12 @@ fn write_rows<'a, R: Serialize + 'a>(
 fn read_state(input: &mut impl Read) -> io::Result<State> {
     let (chain, header, expected_hash) = read_header(input)?;
     let mut state = State::new(chain, header);
-    let mut pages: [Pages; Maps::COUNT] = std::array::from_fn(|_| Pages::default());
+    let names: Vec<_> = state.maps.list_maps().into_iter().map(|(name, _)| name).collect();
+    let mut pages: Vec<_> = names.iter().map(|_| Pages::default()).collect();
     let decode_elements = |section, input: &[u8]| {
         Elements::<PrincipalInfo, Lease, (Delegation, SharedParts)>::decode(
             section,
-            Maps::COUNT,
+            names.len(),
             input,
         )
     };
@@ -136,8 +136,8 @@ fn read_state(input: &mut impl Read) -> io::Result<State> {
         }
         Ok(())
     })?;
-    for (map, pages) in state.maps.list_fields_mut().into_iter().zip(pages) {
-        *map = pages.into_map()?;
+    for (name, pages) in names.iter().zip(pages) {
+        *state.maps.get_raw_map(name) = pages.into_map()?;
     }
     check_hash(state.get_hash(), expected_hash)?;
     Ok(state)

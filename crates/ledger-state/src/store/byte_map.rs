@@ -137,6 +137,12 @@ impl ByteMap {
         self.remove(&encode_tuple(fields));
     }
 
+    /// Yields the second fields, from `start` on, of the pairs whose first field is `first`.
+    pub fn iterate_second_fields(&self, first: u64, start: u64) -> impl Iterator<Item = u64> {
+        let pairs = self.iterate_tuples(&[first, start]);
+        pairs.map_while(move |[key, field]| (key == first).then_some(field))
+    }
+
     /// Yields the tuples of `N` fields from `start` on.
     pub fn iterate_tuples<'a, const N: usize>(
         &'a self,

@@ -5,12 +5,15 @@
 //! not meant to resist chosen collisions.
 
 mod byte_map;
+mod map_set;
 mod page;
 mod table;
 mod tree;
 
 pub use byte_map::{ByteMap, Cursor, encode_tuple};
 use leasehold_protocol::wire::append_value;
+pub use map_set::MapSet;
+pub(crate) use map_set::define_map_set;
 pub use page::Page;
 use serde::Serialize;
 pub use table::{Row, SharedRow, Table};

@@ -88,12 +88,26 @@ impl<R: Row> Table<R> {
 
     /// Yields the rows by ascending ID.
     pub fn iterate_rows(&self) -> impl Iterator<Item = &R> {
-        let mut stack = Vec::from_iter(&self.root);
+        self.iterate_rows_from(0)
+    }
+
+    /// Yields the rows whose ID is at least `start`, by ascending ID.
+    pub fn iterate_rows_from(&self, start: u64) -> impl Iterator<Item = &R> {
+        // Each node has its shift, and the part of `start` that still applies to it.
+        let root = self.root.as_ref().filter(|_| self.spans_id(start));
+        let mut stack = Vec::from_iter(root.map(|node| (node, self.root_shift, start)));
         let leaves = std::iter::from_fn(move || {
             loop {
-                match stack.pop()?.as_ref() {
-                    Node::Branch(children) => stack.extend(children.iter().rev().flatten()),
-                    Node::Leaf(rows) => return Some(rows.iter().flatten()),
+                let (node, shift, start) = stack.pop()?;
+                let first = get_slot_index(start, shift);
+                match node.as_ref() {
+                    Node::Branch(children) => {
+                        stack.extend((first..FANOUT).rev().filter_map(|index| {
+                            let start = if index == first { start } else { 0 };
+                            Some((children[index].as_ref()?, shift - LEVEL_BITS, start))
+                        }))
+                    }
+                    Node::Leaf(rows) => return Some(rows[first..].iter().flatten()),
                 }
             }
         });
@@ -203,6 +217,8 @@ mod tests {
         let original = table.clone();
         assert!(ids.iter().all(|&id| table.remove_row(id).is_some_and(|shared| shared.row == id)));
         assert_eq!((table.root.is_none(), table.len(), table.get_digest()), (true, 0, 0));
-        assert!(original.iterate_rows().eq(&ids));
+        for start in [0, 1, 16, 17, 4096, u64::MAX] {
+            assert!(original.iterate_rows_from(start).eq(ids.iter().filter(|&&id| id >= start)));
+        }
     }
 }

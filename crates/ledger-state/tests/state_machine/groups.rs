@@ -243,3 +243,31 @@ fn promotes_the_standby_when_the_primarys_executor_restarts() {
     pair.ledger.submit(EXECUTOR, register).unwrap();
     assert_eq!((pair.get_info().assignment.lease, pair.get_info().end), (pair.standby, None));
 }
+
+#[test]
+fn standbys_of_a_large_fleet_are_on_other_hosts_and_spread_over_all_leases() {
+    const LEASE_COUNT: usize = 320;
+    let mut ledger = Ledger::new();
+    let create_registration = |index| {
+        let mut body = create_register(&format!("executor-{index}"), 100);
+        if let Body::Register { address, .. } = &mut body {
+            *address = format!("host-{}:1", index / 16);
+        }
+        (EXECUTOR, body)
+    };
+    ledger.submit_all((0..LEASE_COUNT).map(create_registration).collect());
+    let create_request = |index: usize| {
+        let key = index.to_string();
+        (OWNER, Body::Delegate(Delegate { has_standby: true, ..create_delegate(&key, &[&key]) }))
+    };
+    ledger.submit_all((0..LEASE_COUNT).map(create_request).collect());
+    let get_host = |id| ledger.state.find_lease(id).unwrap().info.get_host();
+    let (mut counts, group_count) = ([0; LEASE_COUNT], ledger.state.iterate_groups().count());
+    for group in ledger.state.iterate_groups() {
+        let candidate = list_candidates(&ledger, group.id)[0];
+        assert_ne!(get_host(candidate), get_host(group.primary));
+        counts[candidate.0 as usize - 1] += 1;
+    }
+    assert!(group_count >= LEASE_COUNT);
+    assert!(counts.iter().all(|&count| count <= 4), "{counts:?}");
+}

@@ -179,3 +179,18 @@ fn administer_is_atomic_and_keeps_an_administrator() {
         .submit(NEW_KEY, create_administer("administrator", &[RemoveKey(ADMINISTRATOR)]))
         .unwrap();
 }
+
+#[test]
+fn lease_gets_one_event_for_all_changes_of_a_principal_in_a_block() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    let added = [10, 11, 12].map(|byte| PublicKey([byte; 32]));
+    let add_key = |key| {
+        let changes = vec![PrincipalChange::AddKey(key)];
+        (ADMINISTRATOR, Body::Administer { principal: "owner".to_owned(), changes })
+    };
+    ledger.submit_all(added.map(add_key).into());
+    assert_matches!(
+        &ledger.get_events(first.lease)[..],
+        [LeaseEvent::OwnerKeys { keys, .. }] if keys[1..] == added
+    );
+}

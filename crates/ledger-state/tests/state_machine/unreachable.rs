@@ -41,3 +41,13 @@ fn executor_revokes_only_delegations_that_it_has_seen_on_its_own_lease() {
     assert_matches!(ledger.submit(EXECUTOR, revoke(lease, None)), Err(Error::NotFound(_)));
     assert_eq!(ledger.get_effects().get_write_count(), 0);
 }
+
+#[test]
+fn repeated_report_of_a_lease_adds_no_event_to_its_block() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    let report = (OWNER, Body::ReportUnreachable(UnreachableReport::Lease(first.lease)));
+    for _ in 0..2 {
+        assert!(ledger.submit_all(vec![report.clone(); 3]).iter().all(Result::is_ok));
+        assert_eq!(ledger.get_events(first.lease), [LeaseEvent::ReportedUnreachable(first.number)]);
+    }
+}

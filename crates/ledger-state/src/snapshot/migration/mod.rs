@@ -3,8 +3,6 @@
 //! Nodes migrate at different heights, and then replay the blocks of earlier versions. They reach
 //! one state because migrating and replaying commute: a replayed block has its original effects,
 //! and writes only such new state as this module derives.
-//!
-//! The maps of each version are the first ones of `Maps`, so a new map goes at the end.
 
 mod version_1;
 mod version_2;
@@ -22,8 +20,9 @@ use super::sharing::{RowDecoder, SharedParts};
 use super::{Elements, Pages, check_hash, insert_rows, read_header, to_io_error};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::state::{NameEntry, StoredReceipt};
 use crate::store::{ByteMap, Digest, compute_digest};
+use crate::tables::names::NameEntry;
+use crate::tables::receipts::StoredReceipt;
 
 /// The sums of the old digests of the principals, the leases and the delegations.
 type TableDigests = [Digest; 3];
@@ -33,13 +32,15 @@ pub(super) fn read_version_1(input: &mut impl Read) -> io::Result<State> {
     let mut state = State::new(chain, version_2::Header::from(header).into());
     let convert_row = |row: version_1::Delegation| Ok((row.compute_digest(), row.into()));
     let digests =
-        read_sections::<version_1::Lease, _>(input, &mut state, version_1::MAP_COUNT, convert_row)?;
+        read_sections::<version_1::Lease, _>(input, &mut state, version_1::MAP_NAMES, convert_row)?;
     check_hash(compute_version_1_hash(&header, digests, &state), hash)?;
 
     let maps = &mut state.maps;
-    convert_values::<version_1::NameEntry, version_2::NameEntry>(&mut maps.names)?;
-    convert_values::<version_1::DelegationInfo, version_2::DelegationInfo>(&mut maps.archive)?;
-    convert_values::<protocol::Receipt, version_2::StoredReceipt>(&mut maps.receipts)?;
+    convert_values::<version_1::NameEntry, version_2::NameEntry>(maps.get_raw_map("names"))?;
+    convert_values::<version_1::DelegationInfo, version_2::DelegationInfo>(
+        maps.get_raw_map("archive"),
+    )?;
+    convert_values::<protocol::Receipt, version_2::StoredReceipt>(maps.get_raw_map("receipts"))?;
     count_lease_bytes(&mut state)?;
     state.header.last_dropped_cursor = state.get_oldest_outcome_cursor().saturating_sub(1);
     state.header.last_unattributed_cursor = state.header.last_dropped_cursor;
@@ -54,8 +55,12 @@ pub(super) fn read_version_2(input: &mut impl Read) -> io::Result<State> {
         let (lineage, contents) = decoder.load_parts(parts)?;
         Ok((row.compute_digest(&lineage, &contents), row.into_current(&lineage, contents)))
     };
-    let digests =
-        read_sections::<version_2::Lease, _>(input, &mut state, version_2::MAP_COUNT, convert_row)?;
+    let digests = read_sections::<version_2::Lease, _>(
+        input,
+        &mut state,
+        &version_2::MAP_NAMES,
+        convert_row,
+    )?;
     check_hash(compute_version_2_hash(&header, digests, &state), hash)?;
     migrate_version_2(state, hash)
 }
@@ -63,10 +68,13 @@ pub(super) fn read_version_2(input: &mut impl Read) -> io::Result<State> {
 /// `state` has current rows, and the maps of version 2. Derives what that version lacks.
 fn migrate_version_2(mut state: State, hash: StateHash) -> io::Result<State> {
     let maps = &mut state.maps;
-    convert_values::<version_2::NameEntry, NameEntry>(&mut maps.names)?;
-    convert_values::<version_2::DelegationInfo, protocol::DelegationInfo>(&mut maps.archive)?;
-    convert_values::<version_2::StoredReceipt, StoredReceipt>(&mut maps.receipts)?;
-    convert_values::<version_2::GroupInfo, protocol::GroupInfo>(&mut maps.groups)?;
+    convert_values::<version_2::NameEntry, NameEntry>(maps.get_raw_map("names"))?;
+    convert_values::<version_2::DelegationInfo, protocol::DelegationInfo>(
+        maps.get_raw_map("archive"),
+    )?;
+    convert_values::<version_2::StoredReceipt, StoredReceipt>(maps.get_raw_map("receipts"))?;
+    convert_values::<version_2::GroupInfo, protocol::GroupInfo>(maps.get_raw_map("groups"))?;
+    maps.indexes.separate_revoked();
     state.recorded_hash = Some(hash);
     Ok(state.recount_usage())
 }
@@ -76,17 +84,18 @@ fn migrate_version_2(mut state: State, hash: StateHash) -> io::Result<State> {
 fn read_sections<L, D>(
     input: &mut impl Read,
     state: &mut State,
-    map_count: usize,
+    names: &[&str],
     mut convert_row: impl FnMut(D) -> Result<(Digest, Delegation), Error>,
 ) -> io::Result<TableDigests>
 where
     L: Serialize + DeserializeOwned + Into<version_2::Lease> + Send,
     D: DeserializeOwned + Send,
 {
-    let mut pages: Vec<_> = (0..map_count).map(|_| Pages::default()).collect();
+    let mut pages: Vec<_> = names.iter().map(|_| Pages::default()).collect();
     let (mut lease_digest, mut delegation_digest): (Digest, Digest) = (0, 0);
-    let decode_elements =
-        |section, input: &[u8]| Elements::<PrincipalInfo, L, D>::decode(section, map_count, input);
+    let decode_elements = |section, input: &[u8]| {
+        Elements::<PrincipalInfo, L, D>::decode(section, names.len(), input)
+    };
     read_frames(input, decode_elements, |elements| {
         match elements {
             Elements::Pages(more) => pages[more.map_index].append_pages(more),
@@ -106,8 +115,8 @@ where
         }
         Ok(())
     })?;
-    for (map, pages) in state.maps.list_fields_mut().into_iter().zip(pages) {
-        *map = pages.into_map()?;
+    for (name, pages) in names.iter().zip(pages) {
+        *state.maps.get_raw_map(name) = pages.into_map()?;
     }
     Ok([state.principals.get_digest(), lease_digest, delegation_digest])
 }
@@ -145,8 +154,7 @@ fn compute_version_1_hash(
     tables: TableDigests,
     state: &State,
 ) -> StateHash {
-    let maps = state.maps.list_fields().map(ByteMap::get_digest);
-    let maps = maps.first_chunk::<{ version_1::MAP_COUNT }>().expect("no map is ever removed");
+    let maps = version_1::MAP_NAMES.map(|name| get_map_digest(state, name));
     StateHash(compute_digest(&(header, tables, maps)).to_le_bytes())
 }
 
@@ -155,8 +163,12 @@ fn compute_version_2_hash(
     tables: TableDigests,
     state: &State,
 ) -> StateHash {
-    let maps = state.maps.list_fields().map(ByteMap::get_digest);
-    StateHash(compute_digest(&(header, tables, &maps[..version_2::MAP_COUNT])).to_le_bytes())
+    let maps = version_2::MAP_NAMES.map(|name| get_map_digest(state, name));
+    StateHash(compute_digest(&(header, tables, &maps[..])).to_le_bytes())
+}
+
+fn get_map_digest(state: &State, name: &str) -> Digest {
+    state.maps.clone().get_raw_map(name).get_digest()
 }
 
 fn count_lease_bytes(state: &mut State) -> io::Result<()> {

@@ -18,7 +18,7 @@ use crate::delegation;
 use crate::records::PackedVersion;
 use crate::store::{Digest, compute_digest};
 
-pub const MAP_COUNT: usize = 14;
+pub const MAP_NAMES: &[&str; 14] = version_2::MAP_NAMES.first_chunk().expect("it has more maps");
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Header {

@@ -18,9 +18,46 @@ use serde::{Deserialize, Serialize};
 
 use crate::contents::Contents;
 use crate::store::{Digest, compute_digest};
+use crate::tables::{names, receipts};
 use crate::{delegation, lineage, state};
 
-pub const MAP_COUNT: usize = 34;
+/// In the order of their sections.
+pub const MAP_NAMES: [&str; 34] = [
+    "records",
+    "latest_numbers",
+    "names",
+    "archive",
+    "lease_delegations",
+    "owner_delegations",
+    "revocations",
+    "outcomes",
+    "owner_outcomes",
+    "receipts",
+    "tasks",
+    "principal_keys",
+    "principal_names",
+    "cordons",
+    "prefixes",
+    "accounts",
+    "executor_names",
+    "reclaimed",
+    "withdrawals",
+    "models",
+    "lease_models",
+    "dropped_outcomes",
+    "used_names",
+    "retired_names",
+    "restores",
+    "held_credits",
+    "waiting_credits",
+    "refunds",
+    "groups",
+    "lease_groups",
+    "group_members",
+    "reservations",
+    "programs",
+    "program_users",
+];
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Header {
@@ -350,7 +387,7 @@ pub struct NameEntry {
     pub has_writes: bool,
 }
 
-impl From<NameEntry> for state::NameEntry {
+impl From<NameEntry> for names::NameEntry {
     fn from(old: NameEntry) -> Self {
         Self { origin: old.origin, lineage_digest: old.lineage_digest, has_writes: old.has_writes }
     }
@@ -362,7 +399,7 @@ pub struct StoredReceipt {
     pub receipt: Receipt,
 }
 
-impl From<StoredReceipt> for state::StoredReceipt {
+impl From<StoredReceipt> for receipts::StoredReceipt {
     fn from(old: StoredReceipt) -> Self {
         Self { payer: old.payer, receipt: old.receipt }
     }

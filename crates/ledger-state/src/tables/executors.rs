@@ -6,17 +6,39 @@
 use leasehold_protocol::{Error, LeaseId, Permission, PrincipalId};
 
 use crate::State;
-use crate::store::ByteMap;
+use crate::store::{ByteMap, define_map_set};
+
+define_map_set! {
+    struct Executors {
+        /// Name to [`Registration`].
+        executor_names: ByteMap,
+        /// The set of cordoned names.
+        cordons: ByteMap,
+    }
+}
 
 /// Beyond this many names per possible lease, a new name replaces its principal's least recent one.
 const NAMES_PER_LEASE: usize = 4;
 
-/// An entry of `Maps::executor_names`: the name's last registration.
+/// A name's last registration.
 type Registration = (PrincipalId, LeaseId);
+
+impl Executors {
+    pub fn is_cordoned(&self, name: &str) -> bool {
+        self.cordons.get_value(name.as_bytes()).is_some()
+    }
+
+    pub fn set_cordon(&mut self, name: &str, is_cordoned: bool) {
+        match is_cordoned {
+            true => self.cordons.insert(name.as_bytes(), &[]),
+            false => self.cordons.remove(name.as_bytes()),
+        }
+    }
+}
 
 impl State {
     /// Records that `signer` registers `lease` under `name`, unless another principal owns it.
-    pub(super) fn claim_executor_name(
+    pub(crate) fn claim_executor_name(
         &mut self,
         name: &str,
         signer: PrincipalId,
@@ -28,16 +50,16 @@ impl State {
     }
 
     fn check_executor_name(&self, name: &str, signer: PrincipalId) -> Result<(), Error> {
-        let find_named = |name: &str| self.maps.principal_names.get_decoded(name.as_bytes());
-        let exact: Option<PrincipalId> = find_named(name);
+        let exact = self.find_named_principal(name);
         if exact == Some(signer) {
             return Ok(());
         }
         let host = name
             .rsplit_once('-')
             .filter(|(_, number)| number.parse::<u16>().is_ok())
-            .and_then(|(host, _)| find_named(host));
-        let registration = self.maps.executor_names.get_decoded::<Registration>(name.as_bytes());
+            .and_then(|(host, _)| self.find_named_principal(host));
+        let registration =
+            self.maps.executors.executor_names.get_decoded::<Registration>(name.as_bytes());
         let previous = registration.map(|(principal, _)| principal);
         let live = self.iterate_leases().find(|lease| lease.info.executor == name);
         // If principals `a` and `a-1` exist, `a` may use the name `a-1` until the other does.
@@ -56,7 +78,7 @@ impl State {
 
     fn record_executor_name(&mut self, name: &str, signer: PrincipalId, lease: LeaseId) {
         let max_count = NAMES_PER_LEASE * self.get_parameters().max_leases as usize;
-        let names = &mut self.maps.executor_names;
+        let names = &mut self.maps.executors.executor_names;
         if names.len() >= max_count && names.get_value(name.as_bytes()).is_none() {
             let own_names = names.iterate_from(&[]).filter_map(|(name, value)| {
                 let (principal, lease): Registration = ByteMap::decode_stored(value);

@@ -1,0 +1,69 @@
+//! The maps of the state, grouped into tables.
+//!
+//! A table's maps are private to its module, which alone knows their encodings, and keeps their
+//! indexes and charges consistent. The rules of transactions are in [`crate::execute`].
+//!
+//! In a map's description, a parenthesized key is a tuple of `encode_tuple`.
+
+pub mod archive;
+pub mod executors;
+pub mod groups;
+pub mod indexes;
+pub mod models;
+pub mod names;
+pub mod outcomes;
+pub mod principals;
+pub mod programs;
+pub mod receipts;
+pub mod tasks;
+
+use crate::store::{ByteMap, MapSet, define_map_set};
+use crate::usage::ChargedMap;
+use crate::{generation, payments, prefixes, records, usage};
+
+define_map_set! {
+    struct Maps {
+        pub records: records::RecordMap,
+        pub prefixes: prefixes::Prefixes,
+        pub payments: payments::Payments,
+        pub indexes: indexes::DelegationIndexes,
+        pub archive: archive::Archive,
+        pub names: names::Names,
+        pub outcomes: outcomes::Outcomes,
+        pub receipts: receipts::Receipts,
+        pub tasks: tasks::Tasks,
+        pub principals: principals::PrincipalIndexes,
+        pub accounts: usage::Accounts,
+        pub executors: executors::Executors,
+        pub groups: groups::Groups,
+        pub models: models::Models,
+        pub programs: programs::Programs,
+        pub restores: generation::Restores,
+    }
+}
+
+pub const CHARGED_MAPS: &[&[ChargedMap]] = &[
+    records::CHARGED_MAPS,
+    payments::CHARGED_MAPS,
+    archive::CHARGED_MAPS,
+    names::CHARGED_MAPS,
+    outcomes::CHARGED_MAPS,
+    receipts::CHARGED_MAPS,
+    programs::CHARGED_MAPS,
+];
+
+impl Maps {
+    /// Returns each map with its name, in the order of the snapshot's sections.
+    pub fn list_maps(&self) -> Vec<(&'static str, &ByteMap)> {
+        let mut maps = Vec::with_capacity(size_of::<Self>() / size_of::<ByteMap>());
+        self.append_maps("", &mut maps);
+        maps
+    }
+
+    /// Bypasses the tables, and so is only for loading a state.
+    pub fn get_raw_map(&mut self, name: &str) -> &mut ByteMap {
+        let mut maps = Vec::new();
+        self.append_maps_mut("", &mut maps);
+        maps.into_iter().find(|map| map.0 == name).expect("a map has this name").1
+    }
+}
