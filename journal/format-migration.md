@@ -25,3 +25,14 @@ overlapping transfers, unbounded durations, one executor name under two principa
   parameter gets the new hash, and is refused: the other nodes would have migrated with the default.
 - The older process-level fixture compared the state hashes of later empty blocks with recorded ones. No new format can match those. It now compares the
   five nodes with each other, one of which fetches an old snapshot from a peer, and the records and outcomes with the release's own output.
+
+## The second migration
+
+Version 1 converts to the frozen layouts of version 2, and those to the current ones, so a new field has one default. A test traces the frozen copies and
+compares them with the released pin, which also catches a change to a type that they use without a copy.
+
+The fixture of `a5ade5c` has 164 random blocks and 8 snapshots. It continues from the followers' state, also in the 15 blocks in which the leader diverged.
+
+A restored chain was identified by the state hash of its backup after the change of principals and counters. Computing that in the old format would need
+a backward conversion of every row, and the old sizes of all charged values. It is now identified by the backup's own hash and the changes, which no format
+affects. The cost: on the upgrade, a node of a restored chain records its identity anew instead of checking it.
