@@ -44,3 +44,26 @@ fn deploys_and_calls_a_program_on_the_command_line() {
         Ok(())
     });
 }
+
+/// Validating such a module in full takes seconds: each of the targets has 1,000 results.
+#[test]
+fn seals_blocks_while_it_refuses_modules_that_are_slow_to_validate() {
+    run_system(keep_defaults, async |system| {
+        let (results, targets) = ("i32 ".repeat(1000), "0 ".repeat(127_000));
+        let function = format!("(func (result {results}) unreachable (br_table {targets}))");
+        let module = wat::parse_str(format!("(module {})", function.repeat(4)))?;
+        let first_height = system.client.get_height().await?;
+        let deployments = (0..8).map(|_| system.client.deploy_program(&module));
+        for result in futures_util::future::join_all(deployments).await {
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains("use fewer parameters and results"), "{message}");
+        }
+        let last_height = system.wait_for_blocks(2).await?;
+        let blocks = system.fetch_blocks(first_height..=last_height)?;
+        for [previous, next] in blocks.array_windows() {
+            let interval_ms = next.sealed_unix_ms - previous.sealed_unix_ms;
+            assert!(interval_ms < 4000, "block {} took {interval_ms} ms", next.height);
+        }
+        Ok(())
+    });
+}
