@@ -32,29 +32,20 @@ async fn pay_next_matches(client: &Client, owner: &PrincipalInfo) -> Result<()> 
     let cursor = stored.get_integer(CURSOR).expect("the cursor is an integer");
     let entries = client.follow_outcomes(Some(owner.id), cursor).next_outcomes(1000).await?;
     let is_writable = |key: &str| check_key(key).is_ok() && owner.principal.may_write(key);
-    let get_pool = |name: &str| format!("{name}/pool");
-    let keys = entries.iter().map(|entry| get_pool(&entry.name)).filter(|key| is_writable(key));
-    let pools = client.read(keys).await?;
-
+    let pool_keys: Vec<_> = entries.iter().map(|entry| format!("{}/pool", entry.name)).collect();
+    let pools = client.read(pool_keys.iter().filter(|key| is_writable(key))).await?;
     // The cursor advances with the payments, under a guard, so a repeat is refused as a whole.
-    let last_cursor = entries[entries.len() - 1].cursor;
-    let guarded = Transaction::new().expect_unchanged(&stored);
-    let (mut payments, mut report) = (guarded.put(CURSOR, last_cursor.to_le_bytes()), Vec::new());
-    for entry in &entries {
-        let pool = get_pool(&entry.name);
-        let Some(amount @ 1..) = pools.get_integer(&pool) else { continue };
+    let last_cursor = entries[entries.len() - 1].cursor.to_le_bytes();
+    let mut payments = Transaction::new().expect_unchanged(&stored).put(CURSOR, last_cursor);
+    for (entry, pool) in entries.iter().zip(&pool_keys) {
         if let Outcome::Finished { result } = &entry.outcome
             && let Some(winner) = str::from_utf8(result).ok().filter(|key| is_writable(key))
-            && pools.get_record(&pool).is_some_and(|record| record.delegation.is_none())
+            && let Some(amount @ 1..) = pools.get_integer(pool)
+            && pools.get_record(pool).is_some_and(|record| record.delegation.is_none())
         {
             // If the winner is in another match, the ledger holds the credit until that ends.
-            payments = payments.credit(&pool, winner, amount);
-            report.push(format!("paid {amount} from {pool:?} to {winner:?}"));
-        } else {
-            report.push(format!("left {amount} in {pool:?} after {:?}", entry.outcome));
+            payments = payments.credit(pool, winner, amount);
         }
     }
-    client.write(payments).await?;
-    report.iter().for_each(|line| println!("{line}"));
-    Ok(())
+    client.write(payments).await.map(drop)
 }

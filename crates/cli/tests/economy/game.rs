@@ -19,6 +19,7 @@ const MAX_PLAYER_COUNT: usize = 5;
 const UNIT_COUNT: usize = 5;
 const PURCHASE_PRICE: u64 = 2;
 const ENTRY_FEE: u64 = 10;
+const LATE_FEE: u64 = 4;
 pub const RAKE: u64 = 1;
 /// A server that resumes by itself waits this long, so that the marketplace gets to trade first.
 const RESUME_DELAY: Duration = Duration::from_millis(1200);
@@ -41,6 +42,15 @@ struct Match {
     pool: u64,
     /// The keys of the live units, each of which holds one gold.
     units: VecDeque<String>,
+    /// Those whose ledger transaction took effect.
+    joins: Vec<Join>,
+}
+
+/// A player joins, one of the match's wallets buys from another, and pays a fee into the match.
+struct Join {
+    key: String,
+    buyer: usize,
+    seller: usize,
 }
 
 pub async fn run_game_server(
@@ -61,6 +71,7 @@ pub async fn run_game_server(
             accounts: Vec::new(),
             pool: 0,
             units: VecDeque::new(),
+            joins: Vec::new(),
         };
         let committed_count = match game.start_match(&run, &client, &mut random).await {
             Ok(handle) => {
@@ -88,7 +99,10 @@ impl Match {
     ) -> Result<Delegation, Error> {
         let accounts = sample(random, run.population.account_count, PLAYER_COUNT);
         let locked_wallet = random.random_bool(0.25).then(|| get_wallet_key(self.wallets[0]));
-        let keys = accounts.iter().map(get_account_key).chain([self.pool_key.clone()]);
+        let keys = accounts
+            .iter()
+            .map(get_account_key)
+            .chain([self.pool_key.clone(), self.get_late_pool_key()]);
         let mut builder = client.delegate(&self.name).keys(keys.chain(locked_wallet));
         for &wallet in &self.wallets {
             builder = builder.fee(get_wallet_key(wallet), &self.pool_key, ENTRY_FEE);
@@ -96,6 +110,10 @@ impl Match {
         let builder = builder.prefix(format!("{}/unit/", self.name));
         let builder = builder.standby(random.random_bool(0.3)).reassign(random.random_bool(0.3));
         builder.auto_resume(true).replay(self.recovery == Recovery::Replay).await
+    }
+
+    fn get_late_pool_key(&self) -> String {
+        format!("{}/late-pool", self.name)
     }
 
     fn load_state(&mut self, state: &State) {
@@ -149,6 +167,9 @@ impl Match {
             run.count_event("successors");
         }
         run.count_event(if is_finished { "finished matches" } else { "refunded matches" });
+        if is_finished {
+            self.record_late_fees(run, handle).await?;
+        }
         let mut committed_count = u64::from(is_finished);
         for tick in applied {
             match tick.committed().await {
@@ -160,7 +181,14 @@ impl Match {
         Ok(committed_count)
     }
 
-    /// A player joins, and one of the match's wallets buys from another in the same transaction.
+    async fn submit_join(&self, handle: &Delegation, index: usize) -> Result<Arc<State>, Error> {
+        let Join { key, buyer, seller } = &self.joins[index];
+        let [buyer, seller] = [*buyer, *seller].map(get_wallet_key);
+        let purchase = Transaction::new().credit(&buyer, seller, PURCHASE_PRICE);
+        let request = handle.add_keys([key]).transaction(purchase).request_id(index.to_string());
+        request.fee(buyer, self.get_late_pool_key(), LATE_FEE).await
+    }
+
     async fn add_player(
         &mut self,
         run: &Run,
@@ -170,22 +198,37 @@ impl Match {
         let key = get_account_key(random.random_range(0..run.population.account_count));
         let (buyer, seller) =
             (self.wallets[1], random.random_range(0..run.population.wallet_count));
-        let purchase = Transaction::new().credit(
-            get_wallet_key(buyer),
-            get_wallet_key(seller),
-            PURCHASE_PRICE,
-        );
-        match handle.add_keys([&key]).transaction(purchase).await {
+        self.joins.push(Join { key: key.clone(), buyer, seller });
+        match self.submit_join(handle, self.joins.len() - 1).await {
             Ok(state) => self.accounts.push((key.clone(), Account::decode(state.get_value(&key)))),
             // The purchase took effect. The player is in the state that follows the rollback.
             Err(Error::Incomplete { .. }) => run.count_event("incomplete joins"),
+            Err(Error::Refused(Refusal::JoinRefunded { .. })) => run.count_event("refunded joins"),
             Err(Error::Refused(
                 Refusal::Delegated { .. } | Refusal::StaleDelegation(_) | Refusal::Ending(_),
-            )) => return Ok(()),
+            )) => {
+                self.joins.pop();
+                return Ok(());
+            }
             Err(error) => bail!("{key} did not join {}: {error}", self.name),
         }
         run.record_payments([(buyer, -(PURCHASE_PRICE as i64)), (seller, PURCHASE_PRICE as i64)]);
         run.count_event("joins");
+        Ok(())
+    }
+
+    /// Repeats each join of the finished match, which charges nothing, and tells whether its fee stayed.
+    async fn record_late_fees(&self, run: &Run, handle: &Delegation) -> Result<()> {
+        for (index, join) in self.joins.iter().enumerate() {
+            match self.submit_join(handle, index).await {
+                Err(Error::Refused(Refusal::AlreadyAdded { .. })) => {
+                    run.record_payments([(join.buyer, -(LATE_FEE as i64))]);
+                    run.count_event("late fees");
+                }
+                Err(Error::Refused(Refusal::JoinRefunded { .. })) => {}
+                result => bail!("a repeated join of {} gave {result:?}", self.name),
+            }
+        }
         Ok(())
     }
 

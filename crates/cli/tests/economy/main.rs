@@ -128,6 +128,7 @@ async fn pays_each_match_once_and_duplicates_nothing_under_random_faults() -> Re
     for name in [
         "successors",
         "joins",
+        "late fees",
         "leaves",
         "trades",
         "audited blocks",

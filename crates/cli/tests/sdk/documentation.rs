@@ -67,7 +67,7 @@ async fn completes_the_tutorial_although_its_executor_is_killed() -> Result<()> 
         with_timeout(async { tokio::join!(tutorial::play_match(client, 40), kill_executor) }).await;
     killed.and(played.map_err(Into::into))?;
     assert_eq!(fixture.read_integer("wallet/ann").await?, 90);
-    assert_eq!(fixture.read_integer("wallet/bob").await?, 10);
+    assert_eq!(fixture.read_integer("wallet/bob").await?, 110);
     Ok(())
 }
 
@@ -83,9 +83,14 @@ async fn runs_the_game_server_marketplace_and_token_examples() -> Result<()> {
 
     client.write(Transaction::new().put("sword", "ann").add("bob", 30).add("eve", 30)).await?;
     let sellers_match = client.delegate("ann's match").keys(["ann"]).await?;
-    let sell = |buyer| marketplace::sell_item(client, "sword", "ann", buyer, 30);
-    let (is_sold_to_bob, is_sold_to_eve) = tokio::try_join!(sell("bob"), sell("eve"))?;
-    assert_ne!(is_sold_to_bob, is_sold_to_eve);
+    let sell = |buyer| client.write(marketplace::create_sale("sword", "ann", buyer, 30));
+    let (sale_to_bob, sale_to_eve) = tokio::join!(sell("bob"), sell("eve"));
+    assert_ne!(sale_to_bob.is_ok(), sale_to_eve.is_ok());
+    client.write(Transaction::new().put("item/sword", "wallet/ann").add("wallet/bob", 30)).await?;
+    marketplace::trade_sword(client, &sellers_match).await?;
+    let records = client.read(["wallet/bob", "item/sword"]).await?;
+    assert_eq!(records.get_integer("wallet/bob"), Some(25));
+    assert_eq!(records.get_value("item/sword"), Some(&b"wallet/ann"[..]));
     sellers_match.finish(Transaction::new()).await?;
     assert_eq!(fixture.read_integer("ann").await?, 30);
 

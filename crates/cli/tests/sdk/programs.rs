@@ -44,7 +44,10 @@ async fn players_call_a_program_that_finishes_with_a_credit() -> Result<()> {
     let writer = keyless.join(game.issue_token(4, &options)?).await?;
     assert_error_code(writer.call(b"x").await, "unauthorized");
     assert_error_code(client.attach("m").slot(9).replay(true).await, "invalid");
-    assert_error_code(client.delegate("m").keys(["pool"]).slot(9).replay(true).await, "invalid");
+    let repeat =
+        || client.delegate("m").keys(["pool"]).fee("wallet", "pool", 10).slot(9).replay(true);
+    assert_error_code(repeat().program(hash, PERIOD).await, "invalid");
+    assert_error_code(repeat().await, "name_conflict");
     assert_error_code(client.remove_program(hash).await, "invalid");
 
     with_timeout(player.call(b"f").await?.committed()).await?;

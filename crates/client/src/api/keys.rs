@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::{
-    self as protocol, AddKeys, AdditionStatus, Answer, Body, DelegationNumber, Effect, KeyList,
-    Query,
+    self as protocol, AddKeys, AdditionStatus, Answer, Body, Continuation, DelegationNumber,
+    Effect, End, KeyList, Query,
 };
 
 use crate::{Committed, Delegation, Error, ReadOptions, Result, State, Transaction};
@@ -16,6 +16,9 @@ use crate::{Committed, Delegation, Error, ReadOptions, Result, State, Transactio
 /// The executor reads an addition from the ledger as soon as it has the block.
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(5);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(200);
+
+const PENDING_CAUSE: &str = "no executor has taken them yet; they join if the delegation continues, \
+    and the fees are refunded if it ends first";
 
 /// What runs on the ledger together with a lock.
 #[derive(Clone, Default)]
@@ -186,17 +189,27 @@ async fn wait_for_addition(
                         "they joined and paid, but then {cause}"
                     )));
                 }
+                // The handle continues only after its caller has dealt with this error.
+                (_, Err(error)) if !is_final_end(&error) => {
+                    return Err(describe_unusable(PENDING_CAUSE));
+                }
                 _ => delay = MAX_POLL_DELAY,
             }
         }
         if client.driver.read_clock() >= deadline {
-            return Err(describe_unusable(
-                "no executor has taken them yet; they join if the delegation continues, and are \
-                 refunded if it ends first, so repeat the request to learn which",
-            ));
+            return Err(describe_unusable(PENDING_CAUSE));
         }
         client.driver.sleep_until(client.driver.read_clock() + delay).await;
         delay = MAX_POLL_DELAY.min(delay * 2);
+    }
+}
+
+fn is_final_end(error: &Error) -> bool {
+    match error {
+        Error::Ended(info) => {
+            matches!(info.end, Some(End { continuation: Continuation::Terminal(_), .. }))
+        }
+        error => matches!(error, Error::Conflict(_)),
     }
 }
 
