@@ -125,13 +125,13 @@ impl Harness {
         };
         self.respond(LedgerResponse::FeedBlock { id: self.feed_id, block, leader: Some(0) });
         self.run_tasks();
-        let credit = Credit {
+        let credit = WriteCredit {
             height: self.height + 1,
             write_count: 800,
             large_write_count: 0,
             deadline_in_us: 390_000,
         };
-        self.respond(LedgerResponse::Credit(credit));
+        self.respond(LedgerResponse::WriteCredit(credit));
     }
 
     fn open_match(&mut self, index: usize, token: &bytes::Bytes) {

@@ -13,7 +13,7 @@ use leasehold_consensus::{Entry, Term};
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
-use leasehold_protocol::{Credit, Error, NodeIndex, Time, TransactionId};
+use leasehold_protocol::{Error, NodeIndex, Time, TransactionId, WriteCredit};
 
 use crate::builder::{Allotment, Builder, OPEN_DURATION, OpenBlock, Outcome};
 use crate::{BlockRecord, Command, Output, PerClass, Requester};
@@ -142,8 +142,11 @@ impl Leader {
                 outputs.extend(credits.into_iter().map(
                     |Allotment { connection, write_count, large_write_count }| {
                         let credit =
-                            Credit { height, write_count, large_write_count, deadline_in_us };
-                        Output::Respond { connection, response: LedgerResponse::Credit(credit) }
+                            WriteCredit { height, write_count, large_write_count, deadline_in_us };
+                        Output::Respond {
+                            connection,
+                            response: LedgerResponse::WriteCredit(credit),
+                        }
                     },
                 ));
                 Phase::Open(block)

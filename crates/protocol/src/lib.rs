@@ -6,7 +6,6 @@
 mod block;
 mod budget;
 mod checkpoint;
-mod credit;
 mod delegation;
 mod error;
 mod feed;
@@ -36,11 +35,11 @@ mod transaction;
 mod unreachable;
 pub mod varint;
 pub mod wire;
+mod write_credit;
 
 pub use block::*;
 pub use budget::*;
 pub use checkpoint::*;
-pub use credit::*;
 pub use delegation::*;
 pub use error::*;
 pub use feed::*;
@@ -65,3 +64,4 @@ pub use time::*;
 pub use token::*;
 pub use transaction::*;
 pub use unreachable::*;
+pub use write_credit::*;

@@ -1,4 +1,4 @@
-//! Credits to records, which never wait for a lock. They are unrelated to a lease's write credits.
+//! Credits to records, which never wait for a lock.
 //!
 //! A list of credits, such as those of a final checkpoint or a declared refund, has the encoding
 //! of operations.

@@ -133,7 +133,7 @@ impl ExecutorNode {
             (Payload::Accept(nonce), Some(voter), _) => {
                 self.engine.handle_ledger_connected(voter, nonce, now);
             }
-            (Payload::Response(LedgerResponse::Credit(_)), ..)
+            (Payload::Response(LedgerResponse::WriteCredit(_)), ..)
                 if context.network.credit_fault_counts[self.process] > 0 => {}
             (Payload::Response(response), Some(voter), _) => {
                 context.write_trace(self.process, format_args!("<- {voter} {response:?}"));

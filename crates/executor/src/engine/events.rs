@@ -59,7 +59,7 @@ impl Engine {
                 self.voters.loader.handle_parts(id, parts, now);
                 self.voters.continue_transfers(now);
             }
-            LedgerResponse::Credit(credit) => {
+            LedgerResponse::WriteCredit(credit) => {
                 if let Some((checkpointer, mut context)) = self.borrow_checkpointer(now) {
                     checkpointer.accept_credit(&mut context, credit);
                 }

@@ -196,13 +196,13 @@ impl Fixture {
 
     pub fn send_credit(&mut self) {
         let height = self.state.get_height() + 1;
-        let credit = Credit {
+        let credit = WriteCredit {
             height,
             write_count: self.credit,
             large_write_count: self.large_credit,
             deadline_in_us: 140_000,
         };
-        self.respond(self.leader, LedgerResponse::Credit(credit));
+        self.respond(self.leader, LedgerResponse::WriteCredit(credit));
     }
 
     fn respond(&mut self, node: NodeIndex, response: LedgerResponse) {

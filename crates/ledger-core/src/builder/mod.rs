@@ -6,17 +6,15 @@
 //! credited commits, and fills what is left with the transactions that arrived in between.
 
 mod commit_queue;
-mod credits;
 mod fair_queue;
 mod leases;
 mod shares;
+mod write_credits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use commit_queue::{CommitKind, CommitQueue, QueuedCommit};
-pub(crate) use credits::Allotment;
-use credits::Credits;
 use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
 use leasehold_protocol::limits::{BLOCK_TIME, LEADER_GRACE_BLOCKS};
@@ -24,6 +22,8 @@ use leasehold_protocol::{
     Block, Body, Demand, Error, LeaseId, Parameters, PrincipalId, Receipt, SignedTransaction,
     StateHash, Time, TransactionId,
 };
+pub(crate) use write_credits::Allotment;
+use write_credits::WriteCredits;
 
 use crate::{BlockRecord, Class, ConnectionId, PerClass};
 
@@ -91,7 +91,7 @@ pub(crate) struct Builder {
     /// Has the classes whose transactions clients submit.
     queues: BTreeMap<Class, FairQueue<SignedTransaction>>,
     commits: CommitQueue,
-    credits: Credits,
+    credits: WriteCredits,
     /// The guaranteed writes that each class has not used, while it has had a backlog.
     deficits: PerClass<u32>,
     /// A moving average of the writes per block that each of `queues` supplied.
@@ -111,7 +111,7 @@ impl Builder {
             parameters,
             queues: classes.map(|class| (class, FairQueue::new(block_writes))).into(),
             commits: CommitQueue::new(block_writes),
-            credits: Credits::default(),
+            credits: WriteCredits::default(),
             deficits: PerClass::default(),
             average_writes: PerClass::default(),
             backlog_writes: 0,

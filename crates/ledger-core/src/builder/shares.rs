@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use leasehold_protocol::Time;
 use leasehold_protocol::limits::BLOCK_TIME;
 
-use super::credits::Purpose;
+use super::write_credits::Purpose;
 use super::{Allowance, Builder, OPEN_DURATION, OpenBlock};
 use crate::Class;
 

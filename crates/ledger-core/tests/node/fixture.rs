@@ -251,7 +251,7 @@ impl Node {
             LedgerResponse::FeedBlock { .. } => "feed_block",
             LedgerResponse::Received { .. } => "received",
             LedgerResponse::GrantParts { .. } => "grant_parts",
-            LedgerResponse::Credit(_) => "credit",
+            LedgerResponse::WriteCredit(_) => "credit",
             LedgerResponse::BackupChunk { .. } | LedgerResponse::Operated { .. } => "operation",
         };
         self.take_responses(connection).into_iter().map(get_kind).collect()

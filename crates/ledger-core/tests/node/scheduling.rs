@@ -24,7 +24,7 @@ fn report_demand(node: &mut Node, urgent_writes: u64, round_writes: u64) {
 
 fn take_credit(node: &mut Node) -> u32 {
     let credits = node.take_responses(EXECUTOR).into_iter().map(|response| match response {
-        LedgerResponse::Credit(credit) => credit.write_count,
+        LedgerResponse::WriteCredit(credit) => credit.write_count,
         _ => 0,
     });
     credits.sum()

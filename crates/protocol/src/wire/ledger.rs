@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Consistency, Credit, Demand, Error, FeedBlock, GrantRange, Height, LeaseId, NodeIndex,
-    NodeStatus, PublicKey, Query, Receipt, StateHash, WatchBlock, WatchFilter,
+    Answer, Consistency, Demand, Error, FeedBlock, GrantRange, Height, LeaseId, NodeIndex,
+    NodeStatus, PublicKey, Query, Receipt, StateHash, WatchBlock, WatchFilter, WriteCredit,
 };
 
 /// Chosen by the client. Responses repeat it, and may arrive in any order.
@@ -130,7 +130,7 @@ pub enum LedgerResponse {
         block: FeedBlock,
         leader: Option<NodeIndex>,
     },
-    Credit(Credit),
+    WriteCredit(WriteCredit),
     /// The node closes the connection after this message.
     Disconnect(Error),
     BackupChunk {

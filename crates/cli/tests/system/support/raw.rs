@@ -82,7 +82,7 @@ pub async fn send_refused_commit(connection: &mut NodeConnection, commit: Bytes)
         let mut response = connection.send_request(&request).await;
         while let Ok(
             LedgerResponse::FeedBlock { .. }
-            | LedgerResponse::Credit(_)
+            | LedgerResponse::WriteCredit(_)
             | LedgerResponse::Received { .. },
         ) = response
         {

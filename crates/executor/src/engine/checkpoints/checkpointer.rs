@@ -6,7 +6,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Commit, Credit, Ending, Height, LeaseId, SizeClass, Time, Transaction,
+    Body, Commit, Ending, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
 };
 
 use super::commits::{Commits, SentCheckpoint, SentCommit};
@@ -195,7 +195,7 @@ impl Checkpointer {
         self.min_write_count > 0
     }
 
-    pub fn accept_credit(&mut self, context: &mut CommitContext<'_>, credit: Credit) {
+    pub fn accept_credit(&mut self, context: &mut CommitContext<'_>, credit: WriteCredit) {
         if credit.height <= context.height {
             return;
         }

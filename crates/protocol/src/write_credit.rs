@@ -101,7 +101,7 @@ pub struct DemandBucket {
 
 /// The leader's permission to send commits for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Credit {
+pub struct WriteCredit {
     pub height: Height,
     /// Includes the write of a renewal, if one is due.
     pub write_count: u32,

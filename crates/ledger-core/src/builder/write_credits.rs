@@ -59,7 +59,7 @@ pub(crate) struct Allotment {
 }
 
 #[derive(Default)]
-pub(super) struct Credits {
+pub(super) struct WriteCredits {
     accounts: BTreeMap<LeaseId, Account>,
     /// For each `Purpose`, the writes recently granted to small checkpoints less those granted to
     /// large ones. Small ones go first while it is negative, so they always get half if they need it.
@@ -108,7 +108,7 @@ impl Account {
     }
 }
 
-impl Credits {
+impl WriteCredits {
     pub fn record_demand(
         &mut self,
         now: Time,
@@ -257,7 +257,12 @@ mod tests {
 
     const NOW: Time = Time::ZERO;
 
-    fn report(credits: &mut Credits, lease: u64, min_write_count: u32, buckets: &[(u32, u64)]) {
+    fn report(
+        credits: &mut WriteCredits,
+        lease: u64,
+        min_write_count: u32,
+        buckets: &[(u32, u64)],
+    ) {
         let to_bucket = |&(weighted_age_ms, write_count): &(u32, u64)| DemandBucket {
             weighted_age_ms,
             milliwrites: write_count * MILLIWRITES,
@@ -269,7 +274,7 @@ mod tests {
         credits.record_demand(NOW, LeaseId(lease), lease, demand);
     }
 
-    fn plan_block(credits: &mut Credits, write_count: u32, may_skip: bool) -> Vec<(u64, u32)> {
+    fn plan_block(credits: &mut WriteCredits, write_count: u32, may_skip: bool) -> Vec<(u64, u32)> {
         credits.begin_block(NOW, |_| true);
         credits.grant_demand(NOW, Purpose::Periodic, Allowance { write_count, may_skip });
         let allotments = credits.issue_credits(Height(1), 0).into_iter();
@@ -278,7 +283,7 @@ mod tests {
 
     #[test]
     fn serves_the_oldest_work_across_executors_and_continues_without_a_new_report() {
-        let mut credits = Credits::default();
+        let mut credits = WriteCredits::default();
         report(&mut credits, 1, 1, &[(3000, 10), (1000, 50)]);
         report(&mut credits, 2, 1, &[(2000, 20), (500, 50)]);
         assert_eq!(plan_block(&mut credits, 40, true), [(1, 20), (2, 20)]);
@@ -288,7 +293,7 @@ mod tests {
 
     #[test]
     fn limits_an_executor_that_did_not_use_its_credit_to_one_checkpoint() {
-        let mut credits = Credits::default();
+        let mut credits = WriteCredits::default();
         report(&mut credits, 1, 2, &[(9000, 500)]);
         report(&mut credits, 2, 1, &[(1000, 500)]);
         assert_eq!(plan_block(&mut credits, 100, true), [(1, 100)]);
@@ -298,7 +303,7 @@ mod tests {
 
     #[test]
     fn never_grants_less_than_the_first_checkpoint_needs() {
-        let mut credits = Credits::default();
+        let mut credits = WriteCredits::default();
         report(&mut credits, 1, 130, &[(9000, 130)]);
         report(&mut credits, 2, 1, &[(1000, 500)]);
         assert_eq!(plan_block(&mut credits, 100, false), []);
@@ -308,7 +313,7 @@ mod tests {
 
     /// Returns the writes of leases 1 and 2 over 100 blocks.
     fn share_blocks(small_age_ms: u32, small_writes: u64, large_age_ms: u32) -> [u32; 2] {
-        let (mut credits, mut totals) = (Credits::default(), [0; 2]);
+        let (mut credits, mut totals) = (WriteCredits::default(), [0; 2]);
         for _ in 0..100 {
             report(&mut credits, 1, 1, &[(small_age_ms, small_writes)]);
             report(&mut credits, 2, 130, &[(large_age_ms, 100_000)]);
@@ -330,7 +335,7 @@ mod tests {
 
     #[test]
     fn distributes_exactly_the_spare_writes() {
-        let mut credits = Credits::default();
+        let mut credits = WriteCredits::default();
         (1..=7).for_each(|lease| report(&mut credits, lease, 0, &[]));
         for (height, spare_writes) in [(1, 3), (2, 7), (3, 100)] {
             credits.begin_block(NOW, |_| true);
