@@ -12,6 +12,7 @@ use crate::run_simulation;
 
 /// Besides every fault, a suite is expected to reach these.
 const RARE_PATHS: &[&str] = &[
+    "client.addition_repeated",
     "client.applied_without_ack",
     "client.buffer_full",
     "client.bulk_burst",
@@ -56,6 +57,7 @@ const RARE_PATHS: &[&str] = &[
     "executor.standby_detached",
     "executor.suspended",
     "fee.declined",
+    "fee.deposit_returned",
     "fee.earned",
     "fee.overtaken_by_finish",
     "fee.refunded",

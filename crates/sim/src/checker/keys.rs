@@ -3,12 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leasehold_ledger_core::BlockRecord;
 use leasehold_ledger_state::State;
 use leasehold_protocol::{
-    AddKeys, Answer, Body, Checkpoint, Commit, Continuation, Delegate, DelegationNumber, Effect,
-    Error, KeyList, LeaseEvent, Operation, Query, SignedTransaction, TransactionId,
-    decode_operations,
+    AddKeys, Answer, Body, Checkpoint, Continuation, Delegate, DelegationNumber, Effect, KeyList,
+    Operation, Query, decode_operations,
 };
 
 use super::find_delegation;
@@ -33,41 +31,20 @@ pub struct KeyHistory {
     pub declined_keys: BTreeSet<String>,
 }
 
-/// Yields the checkpoints of the included transaction `id` that took effect.
-fn iterate_committed<'a>(
-    block: &BlockRecord,
-    id: TransactionId,
-    commit: &'a Commit,
-) -> impl Iterator<Item = &'a Checkpoint> {
-    let get_failures = |event| match event {
-        LeaseEvent::Committed { id: other, failures, .. } if other == id => Some(failures),
-        _ => None,
-    };
-    let events = block.effects.to_feed_block(commit.lease).events;
-    let failures = events.into_iter().find_map(get_failures).expect("the feed shows each commit");
-    for (number, error) in &failures {
-        assert!(
-            matches!(error, Error::StaleDelegation(_)),
-            "checkpoints: the ledger refuses one of delegation {number}: {error}"
-        );
-    }
-    commit.checkpoints.iter().filter(move |it| failures.iter().all(|(n, _)| *n != it.delegation))
-}
-
 fn get_origin(state: &State, number: DelegationNumber) -> DelegationNumber {
     find_delegation(state, number).expect("a delegation is retained").assignment.origin
 }
 
 impl KeyHistory {
-    pub(super) fn check_block(&mut self, previous_state: &State, block: &BlockRecord) {
-        let state = block.effects.get_state();
+    pub(super) fn check_block(
+        &mut self,
+        [previous_state, state]: [&State; 2],
+        transactions: &[(Body, Effect)],
+    ) {
         let mut unlocked = BTreeSet::new();
-        for (record, included) in block.transactions.iter().zip(block.effects.get_transactions()) {
-            let Ok(effect) = &included.receipt.result else { continue };
-            let signed = SignedTransaction::decode(record.encoding.clone());
-            let body = signed.expect("an included transaction decodes").transaction.body;
+        for (body, effect) in transactions {
             let unpaid_keys;
-            let written = match (&body, effect) {
+            let written = match (body, effect) {
                 (Body::Write { keys, .. }, _) => vec![keys],
                 (
                     Body::Delegate(Delegate { keys, unlocked_keys, .. }),
@@ -83,8 +60,8 @@ impl KeyHistory {
                     self.pending_additions.insert(id, request.keys.clone());
                     vec![&request.keys, &unpaid_keys]
                 }
-                (Body::Commit(commit), _) if !commit.checkpoints.is_empty() => {
-                    for checkpoint in iterate_committed(block, record.id, commit) {
+                (Body::Commit(commit), _) => {
+                    for checkpoint in &commit.checkpoints {
                         let keys = self.follow_checkpoint(previous_state, checkpoint);
                         unlocked.extend(keys.into_iter().map(|key| (checkpoint.delegation, key)));
                     }

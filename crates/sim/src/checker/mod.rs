@@ -1,6 +1,7 @@
 //! Checks the promises against a global view of the run. A violation panics, and its message
 //! starts with the name of the property.
 
+mod commits;
 mod failovers;
 mod fees;
 mod keys;
@@ -97,7 +98,8 @@ impl Checker {
             infos.iter().for_each(|info| self.check_end_cause(info));
             self.check_delegations(now, counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
-            self.model.check_block(&previous_state, &block, counters);
+            let transactions = self.decode_transactions(&block);
+            self.model.check_block(&previous_state, (&block, &transactions), counters);
         }
         // A live lease's executor may need any of these blocks, from any node.
         let base_height = view.get_height() - view.blocks.len() as u64;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use leasehold_ledger_core::BlockRecord;
 use leasehold_ledger_state::State;
-use leasehold_protocol::{Answer, KeyList, Query, Records, WatchFilter};
+use leasehold_protocol::{Answer, Body, Effect, KeyList, Query, Records, WatchFilter};
 
 use super::fees::Fees;
 use super::keys::{Deposit, KeyHistory};
@@ -130,6 +130,10 @@ impl Model {
         }
     }
 
+    pub fn is_included(&self, id: TransferId) -> bool {
+        self.transfers[id].is_included
+    }
+
     pub fn get_transfer_count(&self) -> usize {
         self.transfers.len()
     }
@@ -170,7 +174,7 @@ impl Model {
     pub(super) fn check_block(
         &mut self,
         previous_state: &State,
-        block: &BlockRecord,
+        (block, transactions): (&BlockRecord, &[(Body, Effect)]),
         counters: &mut Counters,
     ) {
         let changes = block.effects.to_watch_block(&WatchFilter::Prefix("marks/".to_owned()));
@@ -179,10 +183,10 @@ impl Model {
             self.diff_marks(key, value.unwrap_or_default(), &mut included);
         }
         let accounts = read_records(block.effects.get_state(), &self.query);
-        self.keys.check_block(previous_state, block);
+        let states = [previous_state, block.effects.get_state()];
+        self.keys.check_block(states, transactions);
         included.into_iter().for_each(|id| self.include_transfer(id));
         let pools = block.effects.to_watch_block(&WatchFilter::Prefix("pool/".to_owned()));
-        let states = [previous_state, block.effects.get_state()];
         for (payer, amount) in self.fees.check_block(states, &pools.keys, &self.keys, counters) {
             self.balances[payer] += amount;
         }

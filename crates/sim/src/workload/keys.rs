@@ -84,6 +84,19 @@ impl Workload {
             refunds,
             request_id: String::new(),
         };
+        self.additions.push((id, request.clone()));
         self.submit_body(context, now, Body::AddKeys(request), Request::DirectWrite(id));
+    }
+
+    /// Sends an addition again that has taken effect. Its trade must not run twice, although its
+    /// keys may have been released.
+    pub(super) fn repeat_addition(&mut self, context: &mut Context, now: Time) {
+        let recent = &self.additions[self.additions.len().saturating_sub(8)..];
+        if let Some((id, request)) = recent.choose(&mut context.rng)
+            && context.checker.model.is_included(*id)
+        {
+            context.increment_counter("client.addition_repeated");
+            self.submit_body(context, now, Body::AddKeys(request.clone()), Request::Control);
+        }
     }
 }

@@ -17,8 +17,8 @@ use leasehold_client_core::{Core, HandleId, Reply, Submitted};
 use leasehold_client_core::{Error, ReadOptions, RequestOptions, Transaction};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, Consistency, Delegate, Height, KeyList, Query, SigningKey, Time, TransactionKind,
-    WatchFilter,
+    AddKeys, Body, Consistency, Delegate, Height, KeyList, Query, SigningKey, Time,
+    TransactionKind, WatchFilter,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -68,6 +68,8 @@ pub struct Workload {
     pub core: Core,
     handles: BTreeMap<HandleId, Handle>,
     requests: BTreeMap<RequestId, Request>,
+    /// Every addition that this client has requested, with its trade.
+    additions: Vec<(TransferId, AddKeys)>,
     max_handles: usize,
     is_watching: bool,
     /// Whether a match that began after the faults stopped has finished.
@@ -131,6 +133,7 @@ impl Workload {
             core,
             handles: BTreeMap::new(),
             requests: BTreeMap::new(),
+            additions: Vec::new(),
             max_handles: context.rng.random_range(1..=5),
             is_watching: false,
             has_finished_last_match: false,
@@ -168,6 +171,7 @@ impl Workload {
             210..230 if context.cluster.program_probability > 0.0 => {
                 self.change_programs(context, now)
             }
+            230..245 => self.repeat_addition(context, now),
             204..207 => self.restore_quotas(context, now),
             200..203 if !self.is_watching => self.start_watch(context, now),
             _ => {}
