@@ -20,7 +20,9 @@ pub struct Deposit {
 
 #[derive(Default)]
 pub struct KeyHistory {
-    /// The additions that no checkpoint covers yet, by their delegation's origin and their number.
+    /// Each addition is its delegation's origin and its number.
+    additions: BTreeSet<(DelegationNumber, u32)>,
+    /// The keys of those that no checkpoint covers yet.
     pending_additions: BTreeMap<(DelegationNumber, u32), KeyList>,
     /// The transfers of those additions to keys that their delegation held already.
     pending_deposits: BTreeMap<(DelegationNumber, u32), Vec<Deposit>>,
@@ -52,6 +54,10 @@ impl KeyHistory {
                 ) => vec![keys, unlocked_keys],
                 (Body::AddKeys(request), &Effect::KeysAdded { delegation, addition_count }) => {
                     let id = (get_origin(state, delegation), addition_count);
+                    // A repeated request gets the effect of the first.
+                    if !self.additions.insert(id) {
+                        continue;
+                    }
                     let deposits = self.list_deposits(previous_state, request, id.0, &unlocked);
                     let is_unpaid = |key: &&str| deposits.iter().all(|it| it.target != *key);
                     unpaid_keys = KeyList::new(request.unlocked_keys.iter().filter(is_unpaid))
