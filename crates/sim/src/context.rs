@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_consensus::Message;
-use leasehold_protocol::{Checkpoint, DelegationNumber, Height, LeaseId, Time};
+use leasehold_ledger_core::View;
+use leasehold_protocol::{Checkpoint, DelegationNumber, Height, LeaseId, SignedTransaction, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -149,6 +150,23 @@ impl Context {
 
     pub fn increment_counter(&mut self, name: &'static str) {
         *self.counters.entry(name).or_default() += 1;
+    }
+
+    /// Prints the transactions of the blocks that no other node has published.
+    pub fn trace_new_blocks(&self, view: &View) {
+        let blocks = view
+            .blocks
+            .iter()
+            .filter(|it| self.is_tracing && it.height > self.checker.get_height());
+        for block in blocks {
+            for (record, included) in
+                block.transactions.iter().zip(block.effects.get_transactions())
+            {
+                let body = SignedTransaction::decode(record.encoding.clone())
+                    .map(|it| it.transaction.body);
+                self.write_trace(view.node.into(), format_args!("{:?} {body:?}", included.receipt));
+            }
+        }
     }
 
     pub fn write_trace(&self, process: ProcessIndex, message: fmt::Arguments) {

@@ -369,6 +369,7 @@ impl LedgerNode {
             Output::Publish(view) => {
                 // Any other view has the genesis state or a released one, and serves nobody.
                 if view.is_recovered || view.position != LogPosition::default() {
+                    context.trace_new_blocks(&view);
                     context.checker.check_view(context.now, &view, &mut context.counters);
                 }
                 let waiting = self.sessions.iter().filter(|(_, session)| session.needs_view());

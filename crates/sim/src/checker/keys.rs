@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_ledger_state::State;
 use leasehold_protocol::{
-    AddKeys, Answer, Body, Checkpoint, Continuation, Delegate, DelegationNumber, Effect, KeyList,
-    Operation, Query, decode_operations,
+    AddKeys, Answer, Body, Checkpoint, Continuation, Delegate, DelegationInfo, DelegationNumber,
+    Effect, KeyList, KeyTable, Operation, Query, decode_operations,
 };
 
 use super::find_delegation;
@@ -35,6 +35,18 @@ pub struct KeyHistory {
 
 fn get_origin(state: &State, number: DelegationNumber) -> DelegationNumber {
     find_delegation(state, number).expect("a delegation is retained").assignment.origin
+}
+
+fn find_latest(state: &State, origin: DelegationNumber) -> DelegationInfo {
+    let answer = state.answer_query(&Query::DelegationByOrigin(origin));
+    let Ok(Answer::Delegations(mut found)) = answer else { unreachable!("{answer:?}") };
+    found.pop().flatten().expect("a delegation is retained")
+}
+
+fn read_key_table(state: &State, number: DelegationNumber) -> KeyTable {
+    let answer = state.answer_query(&Query::Checkpoint(number));
+    let Ok(Answer::Checkpoint(Some(committed))) = answer else { unreachable!("{answer:?}") };
+    committed.keys
 }
 
 impl KeyHistory {
@@ -80,9 +92,7 @@ impl KeyHistory {
                 .for_each(|keys| check_locks([previous_state, state], keys, &unlocked));
         }
         let has_outcome = |&(origin, _): &_, _: &mut _| {
-            let answer = state.answer_query(&Query::DelegationByOrigin(origin));
-            let Ok(Answer::Delegations(mut found)) = answer else { unreachable!("{answer:?}") };
-            let end = found.pop().flatten().and_then(|info| info.end);
+            let end = find_latest(state, origin).end;
             end.is_some_and(|end| matches!(end.continuation, Continuation::Terminal(_)))
         };
         let overtaken = self.pending_deposits.extract_if(.., has_outcome);
@@ -101,15 +111,13 @@ impl KeyHistory {
         origin: DelegationNumber,
         unlocked: &BTreeSet<(DelegationNumber, String)>,
     ) -> Vec<Deposit> {
+        // It may have been resumable before this block, and then had no locks.
+        let number = find_latest(previous_state, origin).assignment.number;
+        let table = read_key_table(previous_state, number);
         let is_held = |key: &str| {
-            let query = Query::Records(KeyList::new([key]).expect("the key is valid"));
-            let holder = read_records(previous_state, &query).metadata[0].delegation;
             let mut added = self.pending_additions.range((origin, 0)..(origin, u32::MAX));
             added.any(|(_, keys)| keys.iter().any(|it| it == key))
-                || holder.is_some_and(|(number, _)| {
-                    get_origin(previous_state, number) == origin
-                        && !unlocked.contains(&(number, key.to_owned()))
-                })
+                || table.find_key(key).is_some() && !unlocked.contains(&(number, key.to_owned()))
         };
         let keys: Vec<_> = request.keys.iter().chain(request.unlocked_keys.iter()).collect();
         let to_deposit = |operation| {
@@ -129,10 +137,9 @@ impl KeyHistory {
         checkpoint: &Checkpoint,
     ) -> Vec<String> {
         let Some(changes) = &checkpoint.key_changes else { return Vec::new() };
-        let answer = previous_state.answer_query(&Query::Checkpoint(checkpoint.delegation));
-        let Ok(Answer::Checkpoint(Some(base))) = answer else { unreachable!("{answer:?}") };
+        let table = read_key_table(previous_state, checkpoint.delegation);
         let to_text = |key: &leasehold_protocol::EncodedKey| {
-            key.to_text(&base.keys).expect("the checkpoint is valid")
+            key.to_text(&table).expect("the checkpoint is valid")
         };
         let mut unlocked: Vec<_> = changes.released.iter().map(|(key, _)| to_text(key)).collect();
         let inserted: Vec<_> = changes.inserted.iter().map(to_text).collect();

@@ -205,8 +205,9 @@ impl Model {
             let balance = balance - accounts.metadata[account].held_credit as i64;
             assert!(
                 balance >= 0 && values[account] == Some(&balance.to_le_bytes()),
-                "conservation: at height {}, account {account} should have balance {balance}",
-                block.height
+                "conservation: at height {}, account {account} should have balance {balance}, not {:?}",
+                block.height,
+                values[account]
             );
             assert!(
                 (0..=1).contains(&item_count)
