@@ -9,7 +9,7 @@ use leasehold_protocol::wire::{
 };
 use rand::Rng;
 
-use crate::cluster::{ProcessIndex, parse_address};
+use crate::cluster::{EXECUTORS, ProcessIndex, parse_address};
 use crate::context::Context;
 use crate::genesis::CHAIN_ID;
 use crate::network::{ConnectionId, Payload, Side};
@@ -17,7 +17,7 @@ use crate::workload::Workload;
 
 struct Link {
     id: core::ConnectionId,
-    is_ledger: bool,
+    server: ProcessIndex,
     /// The simulated handshake replaces the first frame.
     has_skipped_hello: bool,
     /// The bytes of the next frame that have arrived in segments.
@@ -48,7 +48,7 @@ impl ClientNode {
 
     pub fn handle_timeout(&mut self, context: &mut Context, now: Time) {
         self.workload.core.handle_timeout(now);
-        self.workload.handle_results(context);
+        self.workload.handle_results(context, None);
         self.workload.take_step(context, now);
     }
 
@@ -60,7 +60,7 @@ impl ClientNode {
         payload: Payload,
     ) {
         let Some(link) = self.links.get_mut(&connection) else { return };
-        let id = link.id;
+        let (id, server) = (link.id, link.server);
         let mut input = Vec::new();
         match payload {
             Payload::Accept(nonce) => append_frame(&mut input, |output| {
@@ -85,22 +85,23 @@ impl ClientNode {
         let (first, second) = input.split_at(context.rng.random_range(0..input.len()));
         self.workload.core.handle_input(now, id, first);
         self.workload.core.handle_input(now, id, second);
+        self.workload.handle_results(context, Some(server));
     }
 
     pub fn flush_outputs(&mut self, context: &mut Context) {
-        self.workload.handle_results(context);
+        self.workload.handle_results(context, None);
         while let Some(action) = self.workload.core.poll_action() {
             match action {
                 Action::Connect(id, peer) => {
-                    let (server, is_ledger) = match peer {
-                        Peer::Ledger(node) => (node.into(), true),
-                        Peer::Executor { address, .. } => (parse_address(&address), false),
+                    let server = match peer {
+                        Peer::Ledger(node) => node.into(),
+                        Peer::Executor { address, .. } => parse_address(&address),
                     };
                     let connection = context.open_connection(self.process, server);
                     context.write_trace(self.process, format_args!("c{connection} to p{server}"));
                     self.links.insert(
                         connection,
-                        Link { id, is_ledger, has_skipped_hello: false, received_bytes: 0 },
+                        Link { id, server, has_skipped_hello: false, received_bytes: 0 },
                     );
                 }
                 Action::Transmit(id) => self.transmit_output(context, id),
@@ -125,7 +126,7 @@ impl ClientNode {
             if !std::mem::replace(&mut link.has_skipped_hello, true) {
                 continue;
             }
-            if !link.is_ledger {
+            if EXECUTORS.contains(&link.server) {
                 context.send_payload(connection, Side::Client, Payload::Frame(frame.to_vec()));
                 continue;
             }

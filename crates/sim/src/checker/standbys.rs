@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use leasehold_client_core::{Event, HandleId, State, TransactionNumber};
-use leasehold_protocol::{DelegationNumber, Sequence};
+use leasehold_protocol::{DelegationNumber, Height, Sequence};
 
 use super::Checker;
-use crate::cluster::ProcessIndex;
+use crate::cluster::{ProcessIndex, parse_executor_name};
 
 type Handle = (ProcessIndex, HandleId);
 
@@ -22,8 +22,8 @@ struct Revealed {
 struct HandleHistory {
     /// The last sequence that the handle was shown.
     position: Option<(DelegationNumber, Sequence)>,
-    /// For each pending read, what any client had been shown when it began.
-    reads: VecDeque<(DelegationNumber, Sequence)>,
+    /// For each pending read, what any client had been shown when it began, and the height then.
+    reads: VecDeque<((DelegationNumber, Sequence), Height)>,
 }
 
 #[derive(Default)]
@@ -36,7 +36,8 @@ impl Checker {
     /// Called when a handle that follows `number` has accepted a read.
     pub fn record_read(&mut self, handle: Handle, number: DelegationNumber) {
         let sequence = self.outputs.delegations.entry(number).or_default().sequence;
-        self.outputs.handles.entry(handle).or_default().reads.push_back((number, sequence));
+        let read = ((number, sequence), self.get_height());
+        self.outputs.handles.entry(handle).or_default().reads.push_back(read);
     }
 
     /// A restarted client reuses its handle IDs.
@@ -45,7 +46,37 @@ impl Checker {
         self.revokes.remove_client(client);
     }
 
-    pub fn check_output(&mut self, handle: Handle, event: &Event) {
+    /// The standby of a deposed primary has stopped acknowledging, so that primary can answer no
+    /// later read. After a planned switch it is the standby, and serves until its feed shows that.
+    fn check_read_server(
+        &self,
+        number: DelegationNumber,
+        start_height: Height,
+        server: ProcessIndex,
+    ) {
+        let has_role = |height: u64| {
+            let info = super::find_delegation(self.get_state_at(Height(height)), number);
+            info.filter(|info| info.end.is_none()).is_none_or(|info| {
+                info.standby
+                    .iter()
+                    .chain([&info.executor])
+                    .any(|name| parse_executor_name(name) == server)
+            })
+        };
+        assert!(
+            (start_height.0..=self.get_height().0).any(has_role),
+            "P6: executor {server} answers a read of delegation {number} that began after its failover"
+        );
+    }
+
+    /// `sender` is the process whose message caused the event, if one did.
+    pub fn check_output(&mut self, handle: Handle, event: &Event, sender: Option<ProcessIndex>) {
+        if let (Event::Snapshot(state), Some(server)) = (event, sender)
+            && let Some(&(_, start_height)) =
+                self.outputs.handles.get(&handle).and_then(|it| it.reads.front())
+        {
+            self.check_read_server(state.delegation, start_height, server);
+        }
         let history = self.outputs.handles.entry(handle).or_default();
         let (number, sequence) = match event {
             &Event::Applied {
@@ -73,7 +104,9 @@ impl Checker {
             Event::Opened(state) | Event::Snapshot(state) => {
                 let (number, sequence) = (state.delegation, state.sequence);
                 let read = matches!(event, Event::Snapshot(_)).then(|| history.reads.pop_front());
-                for (earlier, min_sequence) in read.flatten().into_iter().chain(history.position) {
+                for (earlier, min_sequence) in
+                    read.flatten().map(|it| it.0).into_iter().chain(history.position)
+                {
                     assert!(
                         earlier != number || sequence >= min_sequence,
                         "P6: delegation {number} shows sequence {sequence} after {min_sequence}"

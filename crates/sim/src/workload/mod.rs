@@ -231,10 +231,10 @@ impl Workload {
         self.is_watching = true;
     }
 
-    /// Passes everything that the SDK reports to the checker.
-    pub fn handle_results(&mut self, context: &mut Context) {
+    /// Passes everything that the SDK reports to the checker. `sender` has caused it, if present.
+    pub fn handle_results(&mut self, context: &mut Context, sender: Option<ProcessIndex>) {
         for (id, event) in self.core.drain_events().collect::<Vec<_>>() {
-            context.checker.check_output((self.process, id), &event);
+            context.checker.check_output((self.process, id), &event, sender);
             self.handle_event(context, id, event);
         }
         while let Some((id, reply)) = self.core.poll_reply() {
