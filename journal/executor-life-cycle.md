@@ -50,6 +50,17 @@ the remainder of the period was simpler, but would delay the tick by the whole o
 **A tick's error travels in checkpoints,** because the delegation's view comes from the ledger. A checkpoint may therefore have no transaction.
 A match causes at most one such checkpoint in 5 s, and none while the text stays the same.
 
+## Fixing a live match
+
+A failed program used to abandon its match, so a second of exceeding the fuel lost it for good. It is now resumable, like a revoked one, which needed no
+new state: the message is the row's `program_error`. Logged blocks of the previous release still abandon. A resume that names another program fails if a
+successor without it exists, since the usual idempotent answer would report a fix that did not happen.
+
+A call's fuel could have travelled with each acknowledgement. That costs every call bytes, and shows nothing of ticks, which are what exceeds the limit.
+`program run` instead runs any module on a match's checkpoint, so it also tries a fix before it is deployed. `TestMatch` runs native code, and cannot count fuel.
+
+The fault counters are per program hash, and are kept for an hour, because the failure of a program's last match unloads its module before the next scrape.
+
 ## Left open
 
 A match that its host cannot run moves to the next executor of its affinity order. Two such hosts can pass it back and forth, every 2 s or so,

@@ -47,6 +47,9 @@ const CLIENT_COMMANDS = {
     return [assignment.number, executor, standby ?? "-"];
   },
   deploy: async (path) => [await client.deployProgram(await readFile(path))],
+  async resume_with(number, program, fuel) {
+    return [(await client.resume(Number(number), { program, fuel: Number(fuel) })).number];
+  },
   async outcome(expectedName) {
     for await (const { name, outcome } of client.followOutcomes()) {
       if (name !== expectedName) continue;
@@ -64,6 +67,7 @@ const CLIENT_COMMANDS = {
       program: options.program,
       tickMs: options.tick_hz && 1000 / Number(options.tick_hz),
       randomSeed: options.seed && BigInt(options.seed),
+      fuel: options.fuel && Number(options.fuel),
       executor: options.executor,
       checkpointIntervalMs: Number(options.interval_ms ?? 1000),
       autoResume: "auto_resume" in options || undefined,

@@ -75,6 +75,10 @@ public sealed class Client(ClientOptions options) : IDisposable
     public Task RemoveProgramAsync(string hash, CancellationToken cancellation = default) =>
         CallAsync<object?>("remove_program", new() { ["hash"] = hash }, cancellation);
 
+    /// <summary>Starts the successor of a resumable delegation, optionally with another program or fuel, and returns its number. The name's handles and tokens continue on it.</summary>
+    public async Task<ulong> ResumeAsync(ulong delegation, string? program = null, int? fuel = null, CancellationToken cancellation = default) =>
+        (await CallAsync<Fields>("resume", new() { ["delegation"] = delegation, ["program"] = program, ["fuel"] = fuel }, cancellation).ConfigureAwait(false)).Get<ulong>("number");
+
     /// <summary>Refuses every new name of this key's principal with the prefix, for good, which frees quota.</summary>
     public Task RetireNamesAsync(string prefix, CancellationToken cancellation = default) =>
         CallAsync<object?>("retire_names", new() { ["prefix"] = prefix }, cancellation);

@@ -100,6 +100,9 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>A public seed for the program's random numbers, for tests and replays. Anyone can then predict them.</summary>
     public ulong? RandomSeed { get; set; }
 
+    /// <summary>The fuel of each call: 1,000,000 by default, and at most the chain's <c>max_call_fuel</c>.</summary>
+    public int? Fuel { get; set; }
+
     /// <summary>Runs atomically with the lock. It may also name undelegated records, without locking them.</summary>
     public Transaction? Transaction { get; set; }
 
@@ -135,6 +138,7 @@ public sealed class DelegateOptions : HandleOptions
         fields["program"] = Program;
         fields["tick_ns"] = TickPeriod;
         fields["random_seed"] = RandomSeed;
+        fields["fuel"] = Fuel;
         fields["transaction"] = Transaction;
         fields["fees"] = Fees.Select(fee => fee.ToFields());
         fields["refunds"] = Refunds.Select(refund => refund.ToFields());

@@ -52,7 +52,7 @@ public sealed class DelegationInfo(Fields details)
     /// <summary><c>finished</c>, <c>timed_out</c>, <c>moved</c>, <c>revoked</c>, <c>lease_expired</c>, <c>program_failed</c>, or null while active.</summary>
     public string? EndReason => End?.Get<string>("reason");
 
-    /// <summary>Why its program's ticks were not applied, as of the last checkpoint, or null.</summary>
+    /// <summary>Why its program has failed, or why its ticks were not applied as of the last checkpoint, or null.</summary>
     public string? ProgramError => Details.Get<string?>("program_error");
 
     private Fields? End => Details.Get<Fields?>("end");

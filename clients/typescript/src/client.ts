@@ -8,7 +8,7 @@ import { Handle } from "./handle.js";
 import type { ClientOptions, DelegateOptions, HandleOptions } from "./options.js";
 import { Records, type RecordsFields } from "./records.js";
 import { toBytes, Transaction } from "./transaction.js";
-import type { DelegationInfo, LeaseInfo, OutcomeEntry, Receipt } from "./types.js";
+import type { Assignment, DelegationInfo, LeaseInfo, OutcomeEntry, Receipt } from "./types.js";
 
 /** Conflicting updates spread their next attempts over about one block. */
 const MAX_UPDATE_BACKOFF_MS = 400;
@@ -174,6 +174,17 @@ export class Client {
   /** Removes a program that no delegation uses, which frees its quota. */
   async removeProgram(hash: string): Promise<void> {
     await this.#call("remove_program", { hash });
+  }
+
+  /**
+   * Starts the successor of a resumable delegation, optionally with another program or fuel.
+   * The name's handles and tokens continue on it.
+   */
+  async resume(
+    delegation: number,
+    change: Pick<DelegateOptions, "program" | "fuel"> = {},
+  ): Promise<Assignment> {
+    return this.#call("resume", { delegation, ...change });
   }
 
   /** Refuses every new name of this key's principal with `prefix`, for good, which frees quota. */

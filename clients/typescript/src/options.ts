@@ -65,6 +65,8 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   tickMs?: number;
   /** A public seed for the program's random numbers, for tests. Anyone can then predict them. */
   randomSeed?: number | bigint;
+  /** The fuel of each call: 1,000,000 by default, and at most the chain's `max_call_fuel`. */
+  fuel?: number;
   /** The executor that must take the delegation. The least loaded by default. */
   executor?: string;
   /** Replicates the delegation to a second executor, so that the failure of one loses nothing. */

@@ -90,7 +90,7 @@ export interface DelegationInfo {
   standby: string | null;
   /** It has reverted, and its records stay locked while the ledger reassigns it. */
   isReserved: boolean;
-  /** Why its program's ticks were not applied, as of the last checkpoint. */
+  /** Why its program has failed, or why its ticks were not applied as of the last checkpoint. */
   programError: string | null;
   terms: {
     endHeight: number;
@@ -103,6 +103,7 @@ export interface DelegationInfo {
       tickMs: number | null;
       tickNs: number | null;
       randomSeed: bigint | null;
+      fuel: number;
     } | null;
   };
   revokeHeight: number | null;

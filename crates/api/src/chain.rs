@@ -80,6 +80,8 @@ pub struct Parameters {
     pub lease_ttl_blocks: u64,
     pub max_leases: u32,
     pub max_checkpoint_interval_s: u32,
+    /// The most fuel per call that a delegation's program may have.
+    pub max_call_fuel: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -129,6 +131,7 @@ impl Parameters {
             lease_ttl_blocks: parameters.lease_ttl_blocks,
             max_leases: parameters.max_leases,
             max_checkpoint_interval_s: parameters.max_checkpoint_interval_s,
+            max_call_fuel: parameters.max_call_fuel,
         }
     }
 }

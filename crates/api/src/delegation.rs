@@ -58,7 +58,10 @@ pub struct Delegation {
     /// The public seed of its program's random numbers, in decimal. Without one, they are secret.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub random_seed: Option<String>,
-    /// Why the program's ticks were not applied, as of the last checkpoint.
+    /// The fuel of each of the program's calls.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fuel: Option<u32>,
+    /// Why the program has failed, or why its ticks were not applied as of the last checkpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub program_error: Option<String>,
     /// Set if the name ended with this delegation.
@@ -237,6 +240,7 @@ impl From<&DelegationInfo> for Delegation {
                 .terms
                 .program
                 .and_then(|program| Some(program.random_seed?.to_string())),
+            fuel: info.terms.program.map(|program| program.fuel_limit),
             program_error: info.program_error.clone(),
             outcome: match continuation {
                 Some(Continuation::Terminal(outcome)) => Some(outcome.into()),

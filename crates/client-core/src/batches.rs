@@ -232,7 +232,11 @@ impl Batches {
             let mut avoiding = placement.clone();
             avoiding.avoid.extend(executors.list_avoided_leases(now));
             self.queue_chunks(&key, &members, |delegations, chunk| {
-                let body = Body::Resume { delegations, placement: avoiding.clone() };
+                let body = Body::Resume {
+                    delegations,
+                    placement: avoiding.clone(),
+                    program_change: Default::default(),
+                };
                 (body, Purpose::Resume(placement.clone(), chunk))
             });
         }

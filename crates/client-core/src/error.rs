@@ -43,7 +43,7 @@ pub enum Error {
     )]
     CheckpointExpired { delegation: DelegationNumber, sequence: Sequence },
     /// The delegation ended, and the handle has no successor to continue on.
-    #[error("delegation {} is no longer active", .0.assignment.number)]
+    #[error("delegation {} is no longer active{}", .0.assignment.number, describe_program_error(.0))]
     Ended(Arc<DelegationInfo>),
     #[error("delegation {} cannot be resumed, because these keys changed: {:?}", .0.delegation, .0.changed_keys)]
     Conflict(Arc<Conflict>),
@@ -52,6 +52,10 @@ pub enum Error {
     BufferFull { buffered_bytes: usize, limit: usize },
     #[error("{0}")]
     Configuration(String),
+}
+
+fn describe_program_error(info: &DelegationInfo) -> String {
+    info.program_error.as_ref().map(|error| format!(": {error}")).unwrap_or_default()
 }
 
 impl Error {

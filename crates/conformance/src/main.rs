@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::future::IntoFuture;
 use std::time::Duration;
 
-use leasehold_client::protocol::{EndReason, Outcome};
+use leasehold_client::protocol::{EndReason, Outcome, ProgramChange};
 use leasehold_client::{
     Applied, Client, Delegation, Event, EventStream, HandleBuilder, Result, Rule, State,
     TokenOptions, Transaction,
@@ -64,6 +64,15 @@ impl Adapter {
                 let module = std::fs::read(path).expect("the suite names an existing file");
                 Ok(client.deploy_program(&module).await?.to_string())
             }
+            ["resume_with", number, hash, fuel] => {
+                let change = ProgramChange {
+                    hash: Some(parse_word(hash)),
+                    fuel_limit: Some(parse_word(fuel)),
+                };
+                let successor =
+                    client.resume_with_program(parse_word(number), Default::default(), change);
+                Ok(successor.await?.number.to_string())
+            }
             ["outcome", name] => {
                 let mut feed = client.follow_outcomes(None, None);
                 loop {
@@ -102,6 +111,7 @@ impl Adapter {
                         ("program", hash) => builder.program(parse_word(hash), tick_period),
                         ("tick_hz", _) => builder,
                         ("seed", seed) => builder.random_seed(parse_word(seed)),
+                        ("fuel", fuel) => builder.fuel(parse_word(fuel)),
                         ("replay", _) => builder.replay(true),
                         ("subscribe", _) => builder.subscribe(),
                         _ => panic!("the option {option} is unknown"),

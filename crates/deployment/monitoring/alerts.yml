@@ -68,6 +68,34 @@ groups:
         annotations:
           summary: "{{ $value }} delegations asked for a standby and have none."
 
+      # A program's series appears with its first fault, which `increase` alone would miss.
+      - record: leasehold:recent_program_faults
+        expr: >-
+          sum by (job, program, kind) (
+            (leasehold_executor_program_faults_total unless leasehold_executor_program_faults_total offset 5m)
+            or increase(leasehold_executor_program_faults_total[5m])
+          ) > 0
+
+      - alert: LeaseholdProgramFailed
+        expr: leasehold:recent_program_faults{kind="failed_match"}
+        labels: { severity: critical }
+        annotations:
+          summary: "Matches of program {{ $labels.program }} have stopped. Resume them within 10 minutes."
+
+      - alert: LeaseholdProgramTrapping
+        expr: leasehold:recent_program_faults{kind="trap"}
+        labels: { severity: warning }
+        annotations:
+          summary: "Calls of program {{ $labels.program }} trap."
+
+      # One failover misses a few ticks, and counts for only 5 minutes.
+      - alert: LeaseholdTicksMissed
+        expr: leasehold:recent_program_faults{kind="missed_tick"}
+        for: 6m
+        labels: { severity: warning }
+        annotations:
+          summary: "Matches of program {{ $labels.program }} keep missing ticks."
+
       - alert: LeaseholdVoterMissing
         expr: >-
           max by (job) (leasehold_ledger_current_voters and on (job, instance) leasehold:leader) < 5

@@ -49,6 +49,12 @@ tests:
       - { series: 'leasehold_ledger_divergences_total{job="faulty", node="since-its-start"}', values: 1x120 }
       - { series: 'leasehold_ledger_disputed{job="healthy", instance="a"}', values: 0x119 1 }
       - { series: 'leasehold_ledger_disputed{job="faulty", instance="a"}', values: 0x100 1x20 }
+      - { series: 'leasehold_executor_program_faults_total{job="healthy", program="other", kind="trap"}', values: 0x120 }
+      - { series: 'leasehold_executor_program_faults_total{job="healthy", program="a", kind="failed_match"}', values: 2x120 }
+      - { series: 'leasehold_executor_program_faults_total{job="healthy", program="a", kind="missed_tick"}', values: _x56 0x3 9x60 }
+      - { series: 'leasehold_executor_program_faults_total{job="faulty", program="a", kind="failed_match"}', values: _x100 1x20 }
+      - { series: 'leasehold_executor_program_faults_total{job="faulty", program="a", kind="trap"}', values: 5x100 15x20 }
+      - { series: 'leasehold_executor_program_faults_total{job="faulty", program="a", kind="missed_tick"}', values: 0+3x120 }
     promql_expr_test:
       - expr: count by (alertname, job, node) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -59,6 +65,9 @@ tests:
           - { labels: '{alertname="LeaseholdStateNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdQuotaNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdDelegationsReverted", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdProgramFailed", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdProgramTrapping", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdTicksMissed", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdVoterMissing", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdNodeDiverged", job="faulty", node="repaired"}', value: 1 }
           - { labels: '{alertname="LeaseholdNodeDiverged", job="faulty", node="since-its-start"}', value: 1 }

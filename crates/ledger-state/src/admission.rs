@@ -82,6 +82,7 @@ impl State {
             Body::Delegate(request) => {
                 self.check_placement(&request.placement)?;
                 self.check_duration(request.duration_blocks)?;
+                self.check_fuel(request.program.map(|program| program.fuel_limit))?;
                 check_delegate(request)
             }
             Body::AddKeys(request) => {
@@ -102,7 +103,8 @@ impl State {
             | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. })
             | Body::Revoke(numbers)
             | Body::Close(numbers) => check_batch(numbers.iter().copied()),
-            Body::Resume { delegations, placement } => {
+            Body::Resume { delegations, placement, program_change } => {
+                self.check_fuel(program_change.fuel_limit)?;
                 self.check_placement(placement)?;
                 check_batch(delegations.iter().copied())
             }
@@ -142,6 +144,13 @@ impl State {
             size: to_seconds(block_count).max(to_seconds(MAX_DURATION_BLOCKS) + 1),
             limit: to_seconds(MAX_DURATION_BLOCKS),
         })
+    }
+
+    fn check_fuel(&self, fuel_limit: Option<u32>) -> Result<(), Error> {
+        let Some(fuel) = fuel_limit else { return Ok(()) };
+        check_positive("the fuel of a call", fuel.into())?;
+        let subject = "the fuel of a call, which the chain's max_call_fuel bounds,";
+        check_limit(subject, fuel as usize, self.get_parameters().max_call_fuel as usize)
     }
 
     fn check_placement(&self, placement: &Placement) -> Result<(), Error> {

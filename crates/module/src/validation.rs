@@ -24,7 +24,7 @@ const MAX_CHECKED_VALUES: usize = 1 << 20;
 type Signature = (&'static [ValType], &'static [ValType]);
 
 const BYTES_ARGUMENT: Signature = (&[I32, I32], &[]);
-const IMPORTS: [(&str, Signature); 10] = [
+const IMPORTS: [(&str, Signature); 11] = [
     ("get_key", (&[I32, I32], &[I32])),
     ("find_key", (&[I32, I32], &[I32])),
     ("create_record", (&[I32, I32, I32, I32], &[])),
@@ -35,6 +35,7 @@ const IMPORTS: [(&str, Signature); 10] = [
     ("reject", BYTES_ARGUMENT),
     ("panic", BYTES_ARGUMENT),
     ("log_message", BYTES_ARGUMENT),
+    ("get_remaining_fuel", (&[], &[I32])),
 ];
 
 /// Checks a module for deployment, in a time that is linear in its size.

@@ -138,6 +138,11 @@ impl Context {
         value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         value ^ (value >> 31)
     }
+
+    /// Returns the fuel that this call has left, so that a search can stop before it traps.
+    pub fn get_remaining_fuel(&self) -> u32 {
+        self.host.get_remaining_fuel()
+    }
 }
 
 /// Exports a [`Program`] from the WebAssembly module.

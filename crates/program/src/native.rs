@@ -1,5 +1,6 @@
 //! Runs a program natively, for unit tests.
 
+use std::cell::Cell;
 use std::marker::PhantomData;
 
 use crate::{Context, Program, Result, Tick};
@@ -11,6 +12,9 @@ type Record = (String, Option<Vec<u8>>);
 pub struct TestMatch<P> {
     /// What ticks report as [`Tick::period_ms`]. It starts as 100.
     pub period_ms: u32,
+    /// The fuel of each call. Native code uses none, so only each [`Context::get_remaining_fuel`]
+    /// takes 200, and a loop that watches it ends. It starts as 1,000,000.
+    pub fuel: u32,
     state: Host,
     sequence: u64,
     tick_number: u64,
@@ -23,7 +27,14 @@ impl<P: Program> TestMatch<P> {
         let records: Vec<_> =
             records.into_iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect();
         let state = Host { original_count: records.len(), records, ..Host::default() };
-        Self { period_ms: 100, state, sequence: 0, tick_number: 0, program: PhantomData }
+        Self {
+            period_ms: 100,
+            fuel: 1_000_000,
+            state,
+            sequence: 0,
+            tick_number: 0,
+            program: PhantomData,
+        }
     }
 
     /// Returns the program's reply, which is empty if it set none.
@@ -59,6 +70,7 @@ impl<P: Program> TestMatch<P> {
             return Err("the match has finished".into());
         }
         let sequence = self.sequence + 1;
+        self.state.remaining_fuel.set(self.fuel);
         let mut context = Context { host: self.state.clone(), sequence, random_state: sequence };
         handle(&mut context)?;
         context.host.apply_effects()?;
@@ -77,6 +89,7 @@ pub(crate) struct Host {
     credits: Vec<(usize, String, u64)>,
     result: Option<Vec<u8>>,
     reply: Vec<u8>,
+    remaining_fuel: Cell<u32>,
 }
 
 impl Host {
@@ -156,5 +169,10 @@ impl Host {
 
     pub fn log(&self, message: &str) {
         eprintln!("{message}");
+    }
+
+    pub fn get_remaining_fuel(&self) -> u32 {
+        self.remaining_fuel.update(|fuel| fuel.saturating_sub(200));
+        self.remaining_fuel.get()
     }
 }

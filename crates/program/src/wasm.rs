@@ -22,6 +22,7 @@ unsafe extern "C" {
     safe fn reply(value: *const u8, length: usize);
     safe fn reject(message: *const u8, length: usize);
     safe fn panic(message: *const u8, length: usize);
+    safe fn get_remaining_fuel() -> u32;
     #[link_name = "log_message"]
     safe fn log(message: *const u8, length: usize);
 }
@@ -151,5 +152,9 @@ impl Host {
 
     pub fn log(&self, message: &str) {
         log(message.as_ptr(), message.len());
+    }
+
+    pub fn get_remaining_fuel(&self) -> u32 {
+        get_remaining_fuel()
     }
 }

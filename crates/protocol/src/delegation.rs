@@ -31,8 +31,14 @@ pub struct DelegationInfo {
     pub standby: Option<String>,
     /// The delegation is resumable, but its records stay locked while the ledger reassigns it.
     pub is_reserved: bool,
-    /// Why its program's ticks were not applied, as of the last checkpoint.
+    /// Why its program has failed, or why its ticks were not applied as of the last checkpoint.
     pub program_error: Option<String>,
+}
+
+impl DelegationInfo {
+    pub fn has_program_failed(&self) -> bool {
+        self.end.as_ref().is_some_and(|end| end.reason == EndReason::ProgramFailed)
+    }
 }
 
 /// What a client needs to find a delegation on its executor.
@@ -106,7 +112,7 @@ pub enum AbandonCause {
     KeysChanged(Vec<String>),
     /// An administrator revoked or closed it.
     Reclaimed,
-    /// Its program could not be compiled, or kept trapping with this message.
+    /// Its program could not be compiled, or kept trapping with this message, and it was not resumed.
     ProgramFailed(String),
 }
 

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{LEADER_GRACE_BLOCKS, MAX_LEASE_TTL_BLOCKS, RENEWAL_BLOCKS};
+use crate::limits::{
+    DEFAULT_FUEL, LEADER_GRACE_BLOCKS, MAX_FUEL, MAX_LEASE_TTL_BLOCKS, RENEWAL_BLOCKS,
+};
 use crate::{Budget, ChainId, Error, FileHash, Principal};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub struct Parameters {
     pub max_state_bytes: u64,
     /// The initial quota of each principal. An administrator can change it.
     pub default_quota_bytes: u64,
+    /// The most fuel per call that an owner may ask for.
+    pub max_call_fuel: u32,
 }
 
 impl Default for Parameters {
@@ -43,6 +47,7 @@ impl Default for Parameters {
             max_state_bytes: 16 << 30,
             // One owner of 100,000 matches, 20 million records and a day of outcomes needs 7 GB.
             default_quota_bytes: 8 << 30,
+            max_call_fuel: 10 * DEFAULT_FUEL,
         }
     }
 }
@@ -53,6 +58,8 @@ impl Parameters {
         let ttl_range = RENEWAL_BLOCKS + LEADER_GRACE_BLOCKS..=MAX_LEASE_TTL_BLOCKS;
         let problem = if !ttl_range.contains(&self.lease_ttl_blocks) {
             format!("lease_ttl_blocks is {}, outside {ttl_range:?}", self.lease_ttl_blocks)
+        } else if !(DEFAULT_FUEL..=MAX_FUEL).contains(&self.max_call_fuel) {
+            format!("max_call_fuel is {}, outside {DEFAULT_FUEL}..={MAX_FUEL}", self.max_call_fuel)
         } else if budget.max_delegations_per_write == 0 {
             "max_delegations_per_write is 0".to_owned()
         } else if budget.max_write_bytes < 256 {

@@ -51,6 +51,8 @@ pub const MIN_TICK_PERIOD: Duration = Duration::from_millis(10);
 pub const MAX_TICK_PERIOD: Duration = Duration::from_millis(u32::MAX as u64);
 /// The fuel of one call: about one unit per WebAssembly instruction.
 pub const DEFAULT_FUEL: u32 = 1_000_000;
+/// The most that a chain may allow. A call is never interrupted, and must not cost a lease.
+pub const MAX_FUEL: u32 = 100_000_000;
 
 /// A frame that a server accepts.
 pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_TRANSACTION_BYTES + 1024;

@@ -53,6 +53,21 @@ pub struct ProgramTerms {
     pub fuel_limit: u32,
 }
 
+/// What a resume replaces in the successor's `ProgramTerms`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramChange {
+    pub hash: Option<ProgramHash>,
+    pub fuel_limit: Option<u32>,
+}
+
+impl ProgramChange {
+    pub fn apply_to(self, terms: ProgramTerms) -> ProgramTerms {
+        let (hash, fuel_limit) =
+            (self.hash.unwrap_or(terms.hash), self.fuel_limit.unwrap_or(terms.fuel_limit));
+        ProgramTerms { hash, fuel_limit, ..terms }
+    }
+}
+
 /// What a checkpoint says of its delegation's program. It replaces the previous checkpoint's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramStatus {
@@ -81,7 +96,7 @@ impl ProgramTerms {
                     "the tick period is {period:?}, but must be from {MIN_TICK_PERIOD:?} to {MAX_TICK_PERIOD:?}"
                 )))
             }
-            _ => check_limit("the fuel of a call", self.fuel_limit as usize, DEFAULT_FUEL as usize),
+            _ => Ok(()),
         }
     }
 }

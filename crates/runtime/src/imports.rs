@@ -50,7 +50,8 @@ pub(crate) fn create_linker(engine: &Engine) -> Result<Linker<HostState>> {
         .func_wrap(IMPORT_MODULE, "reply", set_reply)?
         .func_wrap(IMPORT_MODULE, "reject", set_rejection)?
         .func_wrap(IMPORT_MODULE, "panic", raise_panic)?
-        .func_wrap(IMPORT_MODULE, "log_message", log_message)?;
+        .func_wrap(IMPORT_MODULE, "log_message", log_message)?
+        .func_wrap(IMPORT_MODULE, "get_remaining_fuel", get_remaining_fuel)?;
     Ok(linker)
 }
 
@@ -180,4 +181,10 @@ fn log_message(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> 
     let lines = &mut caller.data_mut().effects.log_lines;
     lines.extend((lines.len() < MAX_LOG_LINES).then_some(line));
     Ok(())
+}
+
+fn get_remaining_fuel(mut caller: Caller<'_>) -> Result<u32> {
+    get_memory(&caller)?;
+    charge_fuel(&mut caller, IMPORT_FUEL)?;
+    Ok(caller.get_fuel()?.try_into().unwrap_or(u32::MAX))
 }

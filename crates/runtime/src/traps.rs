@@ -32,7 +32,7 @@ pub(crate) fn describe_trap(error: &wasmtime::Error, context: TrapContext) -> Er
         }
         (_, Some(Trap::OutOfFuel)) => (
             format!("the call used more than {} units of fuel", context.fuel_limit),
-            "End the loop, spread the work over several ticks, or build with --release. An inlined function appears as its caller",
+            "End the loop, spread the work over several ticks, build with --release, or raise --fuel. An inlined function appears as its caller",
         ),
         (_, Some(Trap::StackOverflow)) => (
             format!("call stack exhausted at {} KiB", MAX_STACK_BYTES / 1024),

@@ -34,6 +34,8 @@ async Task<object> RunCommandAsync(string[] words)
             return $"{info.Number} {info.Executor} {info.Standby ?? "-"}";
         case ["deploy", var path]:
             return await client.DeployProgramAsync(File.ReadAllBytes(path));
+        case ["resume_with", var number, var program, var fuel]:
+            return await client.ResumeAsync(ulong.Parse(number), program, int.Parse(fuel));
         case ["outcome", var name]:
             await foreach (var entry in client.FollowOutcomesAsync())
                 if (entry.Name == name) return $"{entry.Outcome} {(entry.Result is { } result ? FormatValue(result) : "")}";
@@ -49,6 +51,7 @@ async Task<object> RunCommandAsync(string[] words)
                 Program = options.GetValueOrDefault("program"),
                 TickPeriod = options.TryGetValue("tick_hz", out var rate) ? TimeSpan.FromSeconds(1) / int.Parse(rate) : null,
                 RandomSeed = options.TryGetValue("seed", out var seed) ? ulong.Parse(seed) : null,
+                Fuel = options.TryGetValue("fuel", out var fuelLimit) ? int.Parse(fuelLimit) : null,
                 Executor = options.GetValueOrDefault("executor"),
                 CheckpointInterval = TimeSpan.FromMilliseconds(int.Parse(options.GetValueOrDefault("interval_ms", "1000"))),
                 AutoResume = options.ContainsKey("auto_resume") ? true : null,

@@ -146,6 +146,23 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
       assert.equal(view.random_seed, `${seed}`);
     });
 
+    test(`${sdk} resumes a failed match with more fuel, and refunds on abandonment`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/fuel`];
+      const hash = await run(`deploy ${RACE_PROGRAM}`);
+      await run(`write add:${key}/wallet:5`);
+      const options = `program=${hash},tick_hz=50,fuel=1,auto_resume,fee=${key}/wallet:${key}/pool:5`;
+      const number = await run(`delegate game ${key} ${key},${key}/pool ${options}`);
+      assert.equal(await run("event game ended"), "program_failed");
+      assert.equal(await run(`read ${key}/wallet`), toInteger(0));
+      await assert.rejects(run(`resume_with ${number} ${"0".repeat(64)} 1`), { code: "not_found" });
+      await run(`resume_with ${number} ${hash} 2000000`);
+      await run(`attach second ${key}`);
+      assert.match(await run("call second roll"), /^rolled/);
+      await run("revoke second");
+      await run("abandon second");
+      assert.equal(await run(`read ${key}/wallet`), toInteger(5));
+    });
+
     test(`${sdk} fences a holder, and revokes, resumes and abandons`, async (context) => {
       const [run, key] = [await startOwner(context, sdk), `${sdk}/owner`];
       await run(`delegate first ${key} ${key} auto_resume`);

@@ -55,6 +55,9 @@ pub struct DelegateArguments {
     /// can then predict them [default: secret seeds]
     #[arg(long, value_name = "N", requires = "program")]
     random_seed: Option<u64>,
+    /// The fuel of each call, up to the chain's max_call_fuel [default: 1000000]
+    #[arg(long, value_name = "N", requires = "program")]
+    fuel: Option<u32>,
 }
 
 /// What `delegate` and `add-keys` run together with the lock.
@@ -93,6 +96,12 @@ pub struct ResumeArguments {
     /// Use this executor, or fail [default: the least loaded]
     #[arg(long, value_name = "NAME")]
     executor: Option<String>,
+    /// Continue with this program: a hash that `program deploy` printed [default: the same]
+    #[arg(long, value_name = "HASH")]
+    program: Option<leasehold_protocol::ProgramHash>,
+    /// Continue with this fuel per call [default: the same]
+    #[arg(long, value_name = "N")]
+    fuel: Option<u32>,
 }
 
 #[derive(Args)]
@@ -122,6 +131,9 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
     }
     if let Some(seed) = arguments.random_seed {
         builder = builder.random_seed(seed);
+    }
+    if let Some(fuel) = arguments.fuel {
+        builder = builder.fuel(fuel);
     }
     builder = builder.transaction(arguments.payments.build_transfers()?);
     for prefix in arguments.prefixes {
@@ -172,7 +184,10 @@ async fn print_revoked_delegation(context: &Context, number: DelegationNumber) -
 
 pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArguments) -> Result {
     let placement = require_executor(arguments.executor);
-    print_result(context, context.client.resume(arguments.number, placement).await?.number).await
+    let change =
+        leasehold_protocol::ProgramChange { hash: arguments.program, fuel_limit: arguments.fuel };
+    let successor = context.client.resume_with_program(arguments.number, placement, change).await?;
+    print_result(context, successor.number).await
 }
 
 pub(super) async fn extend_delegation(context: &Context, arguments: ExtendArguments) -> Result {
@@ -274,6 +289,7 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
         delegation.program.clone().map(|hash| ("program", hash)),
         delegation.tick_period_ms.as_ref().map(|period_ms| ("tick", format!("{period_ms} ms"))),
         delegation.random_seed.clone().map(|seed| ("random seed", seed)),
+        delegation.fuel.map(|fuel| ("fuel", format!("{fuel} per call"))),
         (delegation.program_error.as_ref())
             .map(|error| ("program error", error.replace(char::is_control, " "))),
         Some(("state", format_state(delegation))),

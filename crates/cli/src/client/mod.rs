@@ -44,7 +44,7 @@ pub enum ClientCommand {
     ReleaseKeys(Invocation<writer::ReleaseKeysArguments>),
     /// Send an input to a delegation's program, and print its reply.
     Call(Invocation<writer::CallArguments>),
-    /// Deploy, list and remove programs: game rules that run on the executor.
+    /// Deploy, list, try and remove programs: game rules that run on the executor.
     #[command(subcommand)]
     Program(ProgramCommand),
     /// Finish a delegation, and wait until its records are writable.
@@ -120,6 +120,7 @@ impl ClientCommand {
             Self::Program(ProgramCommand::List(invocation)) => {
                 invocation.run(programs::list_programs)
             }
+            Self::Program(ProgramCommand::Run(invocation)) => invocation.run(programs::run_program),
             Self::Program(ProgramCommand::Remove(invocation)) => {
                 invocation.run(programs::remove_program)
             }

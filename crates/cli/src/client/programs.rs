@@ -1,14 +1,18 @@
 //! The commands that manage programs.
 
+use std::ffi::OsString;
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
-use leasehold_protocol::ProgramHash;
-use leasehold_protocol::limits::MAX_MODULE_BYTES;
+use leasehold_client::ReadOptions;
+use leasehold_protocol::limits::{DEFAULT_FUEL, MAX_MODULE_BYTES};
+use leasehold_protocol::{Answer, DelegationNumber, ProgramHash, Query, SlotIndex};
+use leasehold_runtime::{Call, Cause, CompileError, Output, Program, derive_call_seed};
 use serde_json::json;
 
-use super::output::{Failure, Result};
+use super::output::{Failure, Result, format_value};
+use super::writer::decode_input;
 use super::{Context, Invocation, NoArguments};
 
 #[derive(Subcommand)]
@@ -17,6 +21,9 @@ pub enum ProgramCommand {
     Deploy(Invocation<DeployArguments>),
     /// List the programs of the profile's principal.
     List(Invocation<NoArguments>),
+    /// Run one tick or input of a module here, on a delegation's last checkpoint, and print its fuel.
+    /// It changes nothing.
+    Run(Invocation<RunArguments>),
     /// Remove a program that no active or resumable delegation names.
     Remove(Invocation<HashArgument>),
 }
@@ -33,9 +40,28 @@ pub struct HashArgument {
     hash: ProgramHash,
 }
 
-pub(super) async fn deploy_program(context: &Context, arguments: DeployArguments) -> Result {
-    let (path, mut module) = (arguments.file.display(), Vec::new());
-    std::fs::File::open(&arguments.file)
+#[derive(Args)]
+pub struct RunArguments {
+    /// A .wasm file, which need not be deployed.
+    file: PathBuf,
+    /// The number of the active or resumable delegation whose records the call gets.
+    number: DelegationNumber,
+    /// The bytes that the program receives [default: run tick 1]
+    input: Option<OsString>,
+    /// INPUT is base64.
+    #[arg(long, requires = "input")]
+    base64: bool,
+    /// The slot that sends INPUT.
+    #[arg(long, default_value_t = 0, requires = "input")]
+    slot: SlotIndex,
+    /// The limit on the call's fuel [default: the delegation's]
+    #[arg(long, value_name = "N")]
+    fuel: Option<u32>,
+}
+
+fn read_module(file: &Path) -> Result<Vec<u8>> {
+    let (path, mut module) = (file.display(), Vec::new());
+    std::fs::File::open(file)
         .and_then(|file| file.take(MAX_MODULE_BYTES as u64 + 1).read_to_end(&mut module))
         .map_err(|error| Failure::invalid(format!("cannot read {path}: {error}")))?;
     if module.len() > MAX_MODULE_BYTES {
@@ -44,9 +70,57 @@ pub(super) async fn deploy_program(context: &Context, arguments: DeployArguments
         );
         return Err(Failure::new("too_large", message));
     }
+    Ok(module)
+}
+
+pub(super) async fn deploy_program(context: &Context, arguments: DeployArguments) -> Result {
+    let module = read_module(&arguments.file)?;
     let hash = context.client.deploy_program(&module).await?;
     let result = json!({ "hash": hash, "byte_count": module.len() });
     context.output.print_value(&result, |_| hash.to_string())
+}
+
+pub(super) async fn run_program(context: &Context, arguments: RunArguments) -> Result {
+    let RunArguments { file, number, input, base64, slot, fuel } = arguments;
+    let input = input.map(|input| decode_input(&input, base64)).transpose()?;
+    let mut program = Program::compile(&read_module(&file)?).map_err(|error| match error {
+        CompileError::Program(error) => Failure::from(leasehold_client::Error::from(error)),
+        CompileError::Host(reason) => Failure::new("unavailable", reason),
+    })?;
+    let terms = context.client.get_delegation(number).await?.terms.program;
+    let query = context.client.query(Query::Checkpoint(number), ReadOptions::default());
+    let (_, Answer::Checkpoint(Some(state))) = query.await? else {
+        let message = format!("the ledger no longer has the checkpoint of delegation {number}");
+        return Err(Failure::new("not_found", message));
+    };
+    let period = terms.and_then(|terms| terms.get_tick_period()).unwrap_or_default();
+    let (sequence, public_seed) = (state.sequence + 1, terms.and_then(|terms| terms.random_seed));
+    let fuel_limit = fuel.or(terms.map(|terms| terms.fuel_limit)).unwrap_or(DEFAULT_FUEL);
+    let call = Call {
+        cause: match &input {
+            Some(input) => Cause::Input { slot, input },
+            None => Cause::Tick { number: 1, elapsed_periods: 1, period },
+        },
+        sequence,
+        random_seed: public_seed.map_or_else(rand::random, |seed| derive_call_seed(seed, sequence)),
+        fuel_limit: fuel_limit.into(),
+        keys: &state.keys,
+        records: &state.records,
+    };
+    let mut output = Output::default();
+    program.run_call(&call, &mut output).map_err(leasehold_client::Error::from)?;
+    let Output { fuel, reply, log_lines, .. } = output;
+    let result = json!({
+        "fuel": fuel,
+        "fuel_limit": fuel_limit,
+        "reply": reply.clone().map(|reply| leasehold_api::Base64(reply.into())),
+        "log": log_lines,
+    });
+    context.output.print_value(&result, |_| {
+        let suffix = reply.map(|reply| format!(": {}", format_value(&reply))).unwrap_or_default();
+        let summary = format!("used {fuel} of {fuel_limit} units of fuel{suffix}");
+        [log_lines, vec![summary]].concat().join("\n")
+    })
 }
 
 pub(super) async fn list_programs(context: &Context, _: NoArguments) -> Result {

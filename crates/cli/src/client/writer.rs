@@ -136,11 +136,12 @@ async fn run_transaction(
     })
 }
 
+pub(super) fn decode_input(input: &OsString, is_base64: bool) -> Result<Vec<u8>> {
+    if is_base64 { decode_base64(input.as_bytes()) } else { Ok(input.as_bytes().to_vec()) }
+}
+
 pub(super) async fn call_program(context: &Context, arguments: CallArguments) -> Result {
-    let input = match arguments.base64 {
-        true => decode_base64(arguments.input.as_bytes())?,
-        false => arguments.input.as_bytes().to_vec(),
-    };
+    let input = decode_input(&arguments.input, arguments.base64)?;
     let call = async |handle: &Delegation| handle.call(&input).await;
     let Applied { delegation, sequence, reply, .. } = context
         .wait_for("the call's outcome", run_in_slot(context, &arguments.target, call))
@@ -208,5 +209,6 @@ async fn run_in_slot<T>(
 pub(super) fn describe_handle_error(error: Error) -> Failure {
     let Error::Ended(info) = error else { return error.into() };
     let (number, state) = (info.assignment.number, format_state(&info.as_ref().into()));
-    Failure::new("stale_delegation", format!("delegation {number} has ended: {state}"))
+    let cause = info.program_error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
+    Failure::new("stale_delegation", format!("delegation {number} has ended: {state}{cause}"))
 }

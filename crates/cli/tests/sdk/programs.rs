@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use leasehold_client::protocol::{Continuation, Outcome, ProgramHash, QuotaChange};
+use leasehold_client::protocol::{
+    Continuation, Outcome, Placement, ProgramChange, ProgramHash, QuotaChange,
+};
 use leasehold_client::{Delegation, Error, ReadOptions, Rule, TokenOptions, Transaction};
 
 use crate::fixture::*;
@@ -180,5 +182,58 @@ async fn a_program_creates_deletes_and_releases_records() -> Result<()> {
     assert_eq!(client.read(["m/unit/1"]).await?.get_value("m/unit/1"), Some(&b"winner"[..]));
     let without_prefix = client.delegate("other").keys(["other"]).program(hash, None).await?;
     assert!(without_prefix.call(b"c").await.unwrap_err().to_string().contains("m/unit/1"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_match_whose_ticks_trap_continues_with_a_corrected_program() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let client = &fixture.client;
+    let text = include_str!("../../../runtime/tests/counter.wat");
+    let corrected = wat::parse_str(text.replace("(i32.load (i32.const 40))", "(i32.const 0)"))?;
+    let hash = client.deploy_program(&assemble_counter()).await?;
+    client.write(Transaction::new().add("wallet", 10)).await?;
+    let builder = client.delegate("m").keys(["pool"]).fee("wallet", "pool", 10);
+    let game = builder.program(hash, PERIOD).auto_resume(true).reassign(true).await?;
+    let number = game.get_number();
+    let keyless = fixture.create_keyless_client()?;
+    let player = keyless.join(game.issue_token(3, &TokenOptions::for_calls())?).await?;
+    player.call(b"t").await?;
+
+    let info = loop {
+        match with_timeout(game.call(b"x")).await {
+            Ok(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+            Err(Error::Ended(info)) => break info,
+            Err(error) => return Err(error.into()),
+        }
+    };
+    assert_eq!(info.program_error.as_deref(), Some("the program trapped: broken tick"));
+    // The deployment takes a block, in which an automatic resume would have been included.
+    let hash = Some(client.deploy_program(&corrected).await?);
+    assert_eq!(
+        client.get_delegation(number).await?.end.unwrap().continuation,
+        Continuation::Resumable
+    );
+    assert_eq!(fixture.read_integer("wallet").await?, 0);
+
+    let change = ProgramChange { hash, fuel_limit: None };
+    let successor = client.resume_with_program(number, Placement::default(), change).await?;
+    with_timeout(player.call(b"x")).await?;
+    let tick_count = read_counts(&player).await?[1];
+    while with_timeout(read_counts(&player)).await?[1] < tick_count + 20 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    with_timeout(player.call(b"f").await?.committed()).await?;
+    with_timeout(game.wait_until_closed()).await;
+    let entry = client.follow_outcomes(None, None).next_outcome().await?;
+    let outcome = Outcome::Finished { result: "winner".into() };
+    assert_eq!(
+        (entry.name.as_str(), entry.number, entry.outcome),
+        ("m", successor.number, outcome)
+    );
+    assert_eq!(
+        [fixture.read_integer("winner").await?, fixture.read_integer("wallet").await?],
+        [10, 0]
+    );
     Ok(())
 }

@@ -4,7 +4,7 @@
 use anyhow::Result;
 use leasehold_client::{Client, Delegation, Transaction};
 use leasehold_cluster::ClusterOptions;
-use leasehold_protocol::{AbandonCause, Continuation, Outcome, Permission};
+use leasehold_protocol::{Continuation, EndReason, Permission};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 
 use crate::support::*;
@@ -67,12 +67,9 @@ async fn signal_compiler(
 }
 
 async fn assert_program_failed(system: &System, game: &Delegation, expected: &str) -> Result<()> {
-    let (_, end) = system.wait_for_end(game.get_number()).await?;
-    let Continuation::Terminal(Outcome::Abandoned(AbandonCause::ProgramFailed(message))) =
-        end.continuation
-    else {
-        panic!("expected a failed program, not {end:?}")
-    };
+    let (info, end) = system.wait_for_end(game.get_number()).await?;
+    assert_eq!((end.reason, end.continuation), (EndReason::ProgramFailed, Continuation::Resumable));
+    let message = info.program_error.unwrap();
     assert!(message.contains(expected), "{message:?} lacks {expected:?}");
     Ok(())
 }

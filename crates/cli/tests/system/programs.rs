@@ -67,3 +67,41 @@ fn seals_blocks_while_it_refuses_modules_that_are_slow_to_validate() {
         Ok(())
     });
 }
+
+#[test]
+fn measures_a_ticks_fuel_and_resumes_a_match_that_had_too_little() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        let hash = cli.run_text(&format!("program deploy {EXAMPLE_PATH}.wasm")).trim().to_owned();
+        cli.run_json("put wallet 10 --integer");
+        let delegate =
+            format!("delegate ann pool --program {hash} --tick 20ms --fee wallet pool 10");
+        cli.assert_fails(&format!("{delegate} --fuel 10000001"), "too_large", "max_call_fuel");
+        let delegation = cli.run_json(&format!("{delegate} --fuel 20"));
+        let number = delegation["number"].to_string();
+        let (info, _) = system.wait_for_end(number.parse()?).await?;
+        let view = cli.run_json(&format!("delegation {number}"));
+        assert_eq!((&view["fuel"], &view["resumable"]), (&20.into(), &true.into()));
+        assert!(view["program_error"].as_str().unwrap().contains("more than 20 units of fuel"));
+        cli.assert_fails(&format!("call {number} roll"), "stale_delegation", "20 units of fuel");
+        let http = system.create_http(system.find_node(&info.executor).unwrap());
+        let series = format!(
+            r#"leasehold_executor_program_faults_total{{program="{hash}",kind="failed_match"}}"#
+        );
+        assert_eq!(http.get_metric(&series)?, 1.0);
+
+        let run = format!("program run {EXAMPLE_PATH}.wasm {number}");
+        cli.assert_fails(&run, "program_trapped", "--fuel");
+        assert!(
+            cli.run_text(&format!("{run} roll --fuel 99999"))
+                .contains(" of 99999 units of fuel: \"rolled ")
+        );
+        let fuel = &cli.run_json(&format!("{run} --fuel 99999"))["fuel"];
+        cli.run_json(&format!("{run} --fuel {}", fuel.as_u64().unwrap() + 1));
+
+        let successor = cli.run_json(&format!("resume {number} --program {hash} --fuel 99999"));
+        assert_eq!((&successor["fuel"], &successor["name"]), (&99999.into(), &view["name"]));
+        cli.run_json(&format!("call {} roll --slot 0", successor["number"]));
+        Ok(())
+    });
+}

@@ -341,6 +341,10 @@ impl Handle {
 
     fn will_resume(&self) -> bool {
         match self.intent {
+            // The successor would fail in the same way.
+            Intent::Default if matches!(&self.phase, Phase::Ended(info) if info.has_program_failed()) => {
+                false
+            }
             Intent::Default => self.options.resumes_automatically || self.awaits_first_start(),
             Intent::Resume => true,
             Intent::Revoke | Intent::Revoked => false,

@@ -1,6 +1,8 @@
 //! The methods that read and write the ledger.
 
-use leasehold_client::protocol::{Consistency, KeyList, WatchFilter};
+use leasehold_client::protocol::{
+    Consistency, DelegationNumber, KeyList, Placement, ProgramChange, WatchFilter,
+};
 use leasehold_client::{Client, ReadOptions, Result};
 
 use super::open::NameOrNumber;
@@ -64,6 +66,16 @@ pub fn create_client_call(
         "remove_program" => {
             let hash = arguments.take("hash")?;
             to_call(async move { client.remove_program(hash).await })
+        }
+        "resume" => {
+            let number = DelegationNumber(arguments.take("delegation")?);
+            let change = ProgramChange {
+                hash: arguments.take("program")?,
+                fuel_limit: arguments.take("fuel")?,
+            };
+            to_call(async move {
+                client.resume_with_program(number, Placement::default(), change).await
+            })
         }
         "list_records" => create_listing(client, arguments.take("prefix")?),
         "watch" => create_watch(client, arguments)?,

@@ -91,6 +91,7 @@ fn describe_delegation(
         "standby" => standby,
         "reassign" => reassign,
         "random_seed" => random_seed,
+        "fuel" => fuel,
     });
     let precise_period =
         arguments.take::<Option<u64>>("tick_ns")?.map(std::time::Duration::from_nanos);

@@ -43,7 +43,7 @@ impl ToValue for Terms {
         let program = self.program.map(|program| {
             let tick_ms = program.tick_period_ns.map(|period| (period + 500_000) / 1_000_000);
             let random_seed = program.random_seed.map(Value::Amount);
-            map! { hash: program.hash.to_string(), tick_ms, tick_ns: program.tick_period_ns, random_seed }
+            map! { hash: program.hash.to_string(), tick_ms, tick_ns: program.tick_period_ns, random_seed, fuel: program.fuel_limit }
         });
         map! { end_height, checkpoint_interval_ms, weight, closed_slots, program }
     }

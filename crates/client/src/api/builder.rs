@@ -39,6 +39,7 @@ pub struct NewDelegation {
     reassigns: bool,
     program: Option<ProgramTerms>,
     random_seed: Option<u64>,
+    fuel_limit: Option<u32>,
 }
 
 /// The subject of [`Client::attach`], [`Client::attach_by_number`] and [`Client::join`].
@@ -67,6 +68,7 @@ impl Client {
             reassigns: false,
             program: None,
             random_seed: None,
+            fuel_limit: None,
         })
     }
 
@@ -300,6 +302,13 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Sets the fuel of each call of the program: 1,000,000 by default, and at most the chain's
+    /// `max_call_fuel`.
+    pub fn fuel(mut self, fuel_limit: u32) -> Self {
+        self.subject.fuel_limit = Some(fuel_limit);
+        self
+    }
+
     /// Delegates without opening a handle. Returns the name's latest delegation.
     pub async fn detached(self) -> Result<DelegationInfo> {
         match self.client.submit(Body::Delegate(self.subject.to_body()?)).await?.effect {
@@ -334,6 +343,9 @@ impl NewDelegation {
         if self.random_seed.is_some() && self.program.is_none() {
             return Err(Error::invalid("random_seed needs a program"));
         }
+        if self.fuel_limit.is_some() && self.program.is_none() {
+            return Err(Error::invalid("fuel needs a program"));
+        }
         Ok(Delegate {
             name: self.name.clone(),
             unlocked_keys,
@@ -347,9 +359,11 @@ impl NewDelegation {
             weight: self.weight,
             has_standby: self.has_standby,
             reassigns: self.reassigns,
-            program: self
-                .program
-                .map(|terms| ProgramTerms { random_seed: self.random_seed, ..terms }),
+            program: self.program.map(|terms| ProgramTerms {
+                random_seed: self.random_seed,
+                fuel_limit: self.fuel_limit.unwrap_or(terms.fuel_limit),
+                ..terms
+            }),
             affinity: None,
         })
     }

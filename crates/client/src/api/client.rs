@@ -7,7 +7,7 @@ use bytes::Bytes;
 use leasehold_protocol::limits::{RECEIPT_RETENTION_BLOCKS, count_blocks};
 use leasehold_protocol::{
     Answer, Assignment, Body, Consistency, DelegationNumber, Effect, Height, Placement,
-    PrincipalChange, PublicKey, Query, Receipt, SigningKey, TransactionId, Version,
+    PrincipalChange, ProgramChange, PublicKey, Query, Receipt, SigningKey, TransactionId, Version,
 };
 
 use crate::driver::Driver;
@@ -125,7 +125,21 @@ impl Client {
         number: DelegationNumber,
         placement: Placement,
     ) -> Result<Assignment> {
-        match self.submit(Body::Resume { delegations: vec![number], placement }).await?.effect {
+        self.resume_with_program(number, placement, ProgramChange::default()).await
+    }
+
+    /// The same with another program or fuel. It fails if a successor without them exists.
+    pub async fn resume_with_program(
+        &self,
+        number: DelegationNumber,
+        placement: Placement,
+        program_change: ProgramChange,
+    ) -> Result<Assignment> {
+        match self
+            .submit(Body::Resume { delegations: vec![number], placement, program_change })
+            .await?
+            .effect
+        {
             Effect::Resumed(mut results) if results.len() == 1 => Ok(results.remove(0)?),
             _ => Err(Error::unexpected_response()),
         }

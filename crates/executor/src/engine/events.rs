@@ -222,7 +222,7 @@ impl Engine {
         self.delegations.end_overdue_delegations(height);
         self.channels.complete_block(&mut self.delegations, height);
         self.update_standby(now, Standby::complete_block);
-        self.programs.modules.complete_block();
+        self.programs.complete_block(now);
         self.voters.loader.retry_failed_loads();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {

@@ -42,7 +42,7 @@ pub use self::clients::connection::ConnectionId;
 use self::ledger::feed::Feed;
 use self::ledger::lease::LeaseKeeper;
 use self::ledger::voters::Voters;
-pub use self::programs::{Compilation, CompilationJob};
+pub use self::programs::{Compilation, CompilationJob, ProgramFaults};
 use self::programs::{ProgramHost, Programs, TickContext};
 pub use self::requests::turn::MAX_QUEUE_DELAY;
 use self::requests::turn::Turn;
@@ -371,6 +371,7 @@ impl Engine {
             is_draining: self.lease.is_draining(),
             delegation_count: self.delegations.len(),
             program_count: self.programs.modules.count_modules(),
+            program_faults: self.programs.faults.list_counts(),
             value_bytes: self.delegations.capacity.get_used_bytes(),
             model_bytes: self.checkpointer.modeler.get_model_bytes(),
             protected_count: self.standby.groups.count_members(true),

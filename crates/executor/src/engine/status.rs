@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::{Height, LeaseId};
+use leasehold_protocol::{Height, LeaseId, ProgramHash};
+
+use super::ProgramFaults;
 
 /// Totals since the start.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +39,7 @@ pub struct Counters {
     pub dropped_program_log_lines: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct EngineStatus {
     pub lease: Option<LeaseId>,
     pub height: Height,
@@ -47,6 +49,8 @@ pub struct EngineStatus {
     pub delegation_count: usize,
     /// The programs that are compiled, or are being compiled.
     pub program_count: usize,
+    /// Of the programs with a recent fault. Those beyond a limit share the entry without a hash.
+    pub program_faults: Vec<(Option<ProgramHash>, ProgramFaults)>,
     /// The sum of the lengths of all applied values.
     pub value_bytes: u64,
     /// The size of the checkpoint model in use, or 0.

@@ -11,14 +11,15 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use leasehold_net::{FRAME_TIMEOUT, Listener};
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use super::EventSender;
 use super::mismatches::Mismatches;
 use super::status_sampler::StatusSampler;
-use crate::engine::EngineStatus;
+use crate::engine::{EngineStatus, ProgramFaults};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 16 * 1024;
@@ -80,6 +81,25 @@ async fn get_metrics(State(sampler): State<StatusSampler>) -> Result<impl IntoRe
     Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], text))
 }
 
+fn count_program_faults(status: &EngineStatus) -> Family<[(&'static str, String); 2], Counter> {
+    let family = Family::<_, Counter>::default();
+    for &(hash, faults) in &status.program_faults {
+        let program = hash.map_or("other".to_owned(), |hash| hash.to_string());
+        let ProgramFaults { traps, missed_ticks, failed_ticks, failed_matches } = faults;
+        for (kind, count) in [
+            ("trap", traps),
+            ("missed_tick", missed_ticks),
+            ("failed_tick", failed_ticks),
+            ("failed_match", failed_matches),
+        ] {
+            family
+                .get_or_create(&[("program", program.clone()), ("kind", kind.to_owned())])
+                .inc_by(count);
+        }
+    }
+    family
+}
+
 #[rustfmt::skip]
 fn encode_metrics(status: &EngineStatus) -> String {
     let totals = &status.counters;
@@ -132,6 +152,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
+    registry.register("program_faults", "Faults by program and kind, for an hour after a program's last", count_program_faults(status));
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string accepts every write");
     text

@@ -21,7 +21,7 @@ pub(super) struct StatusSampler {
 impl StatusSampler {
     /// Must be called inside a tokio runtime.
     pub fn start(sender: EventSender) -> Self {
-        let (requests, mut receiver) = mpsc::channel::<oneshot::Sender<_>>(QUEUE_LENGTH);
+        let (requests, mut receiver) = mpsc::channel::<oneshot::Sender<EngineStatus>>(QUEUE_LENGTH);
         tokio::spawn(async move {
             let mut replies = Vec::new();
             while receiver.recv_many(&mut replies, QUEUE_LENGTH).await > 0 {
@@ -30,7 +30,7 @@ impl StatusSampler {
                 let status = sample.await.ok()?;
                 for reply in replies.drain(..) {
                     // A request may have timed out.
-                    let _ = reply.send(status);
+                    let _ = reply.send(status.clone());
                 }
                 tokio::time::sleep(SAMPLE_INTERVAL).await;
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use leasehold_executor::engine::ProgramFaults;
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
 
@@ -183,8 +184,11 @@ fn continues_from_the_checkpoint_after_a_revert_with_the_same_numbers_from_a_pub
     cluster.executors[1].holds_compilations = true;
     cluster.run_blocks(35);
 
-    let resume =
-        Body::Resume { delegations: vec![assignment.number], placement: Placement::default() };
+    let resume = Body::Resume {
+        delegations: vec![assignment.number],
+        placement: Placement::default(),
+        program_change: Default::default(),
+    };
     let Effect::Resumed(successors) = cluster.submit(resume) else { panic!("expected Resumed") };
     cluster.run_blocks(1);
     let successor = successors[0].clone().unwrap();
@@ -211,20 +215,21 @@ fn hands_the_records_back_intact_when_ticks_keep_trapping() {
     cluster.run_blocks(6);
     let fixture = &cluster.executors[0];
     let info = fixture.get_info(assignment);
-    let cause = AbandonCause::ProgramFailed("the program trapped: broken tick".to_owned());
+    assert_eq!(info.program_error.unwrap(), "the program trapped: broken tick");
     let end = info.end.unwrap();
-    assert_eq!(
-        (end.is_reverted, end.continuation),
-        (false, Continuation::Terminal(Outcome::Abandoned(cause)))
-    );
+    let expected = (false, EndReason::ProgramFailed, Continuation::Resumable);
+    assert_eq!((end.is_reverted, end.reason, end.continuation), expected);
     let value = fixture.read_value("m/0").unwrap();
     assert_eq!(info.committed_sequence, sequence);
     assert_eq!([1, INPUT_COUNT].map(|index| decode_field(&value, index)), [sequence.0 - 1, 1]);
     assert_eq!(fixture.engine.get_status(fixture.now).counters.program_traps, 30);
+    let faults = ProgramFaults { traps: 30, missed_ticks: 0, failed_ticks: 10, failed_matches: 1 };
+    let hash = ProgramHash::compute(&assemble_counter());
+    assert_eq!(fixture.engine.get_status(fixture.now).program_faults[0], (Some(hash), faults));
 }
 
 #[test]
-fn abandons_a_match_whose_module_does_not_start() {
+fn stops_a_match_whose_module_does_not_start() {
     let text = r#"(module (memory (export "memory") 1) (func $start unreachable) (start $start)
         (func (export "leasehold_call_v1") (param i32)))"#;
     let (mut cluster, module) = (Cluster::new(1), wat::parse_str(text).unwrap());

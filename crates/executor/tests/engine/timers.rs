@@ -91,8 +91,11 @@ fn keeps_the_schedule_across_a_revert() {
     cluster.run_blocks(3);
     cluster.kill_executor(0);
     cluster.run_blocks(20);
-    let resume =
-        Body::Resume { delegations: vec![DelegationNumber(1)], placement: Placement::default() };
+    let resume = Body::Resume {
+        delegations: vec![DelegationNumber(1)],
+        placement: Placement::default(),
+        program_change: Default::default(),
+    };
     cluster.submit(resume);
     expect_schedule(&mut cluster, start);
 }

@@ -5,7 +5,7 @@
 //! while any task is overdue, the outstanding work falls by at least `BASE_QUOTA` per block under
 //! any load, and a block's cleanup never takes much longer than its transactions did.
 
-use leasehold_protocol::{AbandonCause, DelegationNumber, Height, SignedTransaction};
+use leasehold_protocol::{AbandonCause, DelegationNumber, EndReason, Height, SignedTransaction};
 
 use super::PendingBlock;
 use crate::delegation::Delegation;
@@ -71,8 +71,14 @@ impl PendingBlock {
         match task {
             Task::Abandon => {
                 let write_count = self.log.writes.len();
-                if self.get_row(get_number()).is_resumable() {
-                    self.abandon_delegation(get_number(), AbandonCause::NotResumed);
+                let row = self.get_row(get_number());
+                if row.is_resumable() {
+                    let has_failed =
+                        row.end.as_ref().is_some_and(|end| end.reason == EndReason::ProgramFailed);
+                    let message = row.get_program_error().filter(|_| has_failed).map(str::to_owned);
+                    let cause =
+                        message.map_or(AbandonCause::NotResumed, AbandonCause::ProgramFailed);
+                    self.abandon_delegation(get_number(), cause);
                 }
                 self.schedule_task(Task::Archive, self.get_height(), subject);
                 // Those of its refunds and held credits.

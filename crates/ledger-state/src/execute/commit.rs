@@ -1,8 +1,8 @@
 //! The `Commit` transaction: a lease's renewal and its checkpoints.
 
 use leasehold_protocol::{
-    AbandonCause, Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error, LeaseEvent,
-    Outcome, TransactionId,
+    AbandonCause, BlockVersion, Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error,
+    LeaseEvent, Outcome, TransactionId,
 };
 
 use super::PendingBlock;
@@ -87,6 +87,12 @@ impl PendingBlock {
                 (EndReason::Finished, Continuation::Terminal(outcome))
             }
             Ending::TimedOut => (EndReason::TimedOut, Continuation::Terminal(Outcome::TimedOut)),
+            Ending::ProgramFailed(message) if self.state.uses_rules_of(BlockVersion::Four) => {
+                self.state.update_charged_row(number, |row| {
+                    row.program_status.get_or_insert_default().error = Some(message.clone());
+                });
+                (EndReason::ProgramFailed, Continuation::Resumable)
+            }
             Ending::ProgramFailed(message) => {
                 let outcome = Outcome::Abandoned(AbandonCause::ProgramFailed(message.clone()));
                 (EndReason::ProgramFailed, Continuation::Terminal(outcome))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
     AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, End, EndReason,
-    LeaseEvent, LeaseId, Outcome, PrincipalId, ProgramStatus, SlotState,
+    LeaseEvent, LeaseId, Outcome, PrincipalId, ProgramChange, ProgramStatus, SlotState, Terms,
 };
 
 use super::PendingBlock;
@@ -62,6 +62,7 @@ impl PendingBlock {
         &mut self,
         number: DelegationNumber,
         lease: LeaseId,
+        change: ProgramChange,
     ) -> Assignment {
         let predecessor = self.get_row(number);
         let origin = predecessor.assignment.origin;
@@ -71,7 +72,10 @@ impl PendingBlock {
             lineage: predecessor.lineage.clone(),
             assignment,
             executor,
-            terms: predecessor.terms,
+            terms: Terms {
+                program: predecessor.terms.program.map(|it| change.apply_to(it)),
+                ..predecessor.terms
+            },
             revoke_height: None,
             sequence: predecessor.sequence,
             last_tick: predecessor.last_tick,
@@ -93,7 +97,9 @@ impl PendingBlock {
     /// Starts a successor on another lease, if one is usable.
     pub(super) fn move_delegation(&mut self, number: DelegationNumber) -> Continuation {
         match self.choose_other_lease(number) {
-            Some(target) => Continuation::Successor(self.start_successor(number, target)),
+            Some(target) => {
+                Continuation::Successor(self.start_successor(number, target, Default::default()))
+            }
             None => Continuation::Resumable,
         }
     }

@@ -314,8 +314,8 @@ impl PendingBlock {
             Body::RevokeLease(lease) => self.apply_revoke_lease(signer, *lease),
             Body::ReportUnreachable(report) => self.apply_unreachable_report(signer, report),
             Body::RevokeUnreachable(revoke) => self.apply_unreachable_revoke(revoke),
-            Body::Resume { delegations, placement } => {
-                self.apply_resume(signer, delegations, placement)
+            Body::Resume { delegations, placement, program_change } => {
+                self.apply_resume(signer, delegations, placement, *program_change)
             }
             Body::Close(numbers) => Ok(self.apply_close(signer, numbers)),
             Body::CloseSlots { delegation, slots } => {

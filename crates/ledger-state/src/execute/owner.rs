@@ -2,7 +2,7 @@
 
 use leasehold_protocol::{
     AbandonCause, Assignment, Continuation, DelegationNumber, Effect, End, Error, Height,
-    LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, Terms,
+    LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, Terms,
 };
 
 use super::PendingBlock;
@@ -56,10 +56,13 @@ impl PendingBlock {
         owner: PrincipalId,
         numbers: &[DelegationNumber],
         placement: &Placement,
+        change: ProgramChange,
     ) -> Result<Effect, Error> {
         let request = PlacementRequest::new(placement);
-        let mut results: Vec<_> =
-            numbers.iter().map(|&number| self.resume_one(owner, number, &request)).collect();
+        let mut results: Vec<_> = numbers
+            .iter()
+            .map(|&number| self.resume_one(owner, number, &request, change))
+            .collect();
         // Retries while no executor is usable must not use the budget.
         if let Some(Err(error)) = results.first()
             && results.iter().all(|result| matches!(result, Err(Error::Overloaded { .. })))
@@ -161,10 +164,24 @@ impl PendingBlock {
         owner: PrincipalId,
         delegation: DelegationNumber,
         request: &PlacementRequest<'_>,
+        change: ProgramChange,
     ) -> Result<Assignment, Error> {
         match self.find_owned_end(owner, delegation)?.map(|end| end.continuation) {
             Some(Continuation::Resumable) => {}
-            Some(Continuation::Successor(assignment)) => return Ok(assignment),
+            Some(Continuation::Successor(assignment)) => {
+                // Otherwise the owner would take another resume for its change of the program.
+                let terms = self.state.find_info(assignment.number, false).map(|info| info.terms);
+                let has_change =
+                    |terms: Terms| terms.program.is_some_and(|it| change.apply_to(it) == it);
+                if change == ProgramChange::default() || terms.is_some_and(has_change) {
+                    return Ok(assignment);
+                }
+                let reason = format!(
+                    "delegation {} continues it with another program or fuel; revoke and resume that one",
+                    assignment.number
+                );
+                return Err(Error::NotResumable { delegation, reason });
+            }
             Some(Continuation::Terminal(Outcome::Abandoned(AbandonCause::KeysChanged(keys)))) => {
                 return Err(Error::ResumeConflict { delegation, keys });
             }
@@ -175,9 +192,14 @@ impl PendingBlock {
         }
         let (row, principal) = (self.get_row(delegation), self.state.get_principal(owner));
         check_permission(principal, row.lineage.find_forbidden_key(principal))?;
+        if row.terms.program.is_none() && change != ProgramChange::default() {
+            let message = format!("delegation {delegation} has no program to replace");
+            return Err(Error::Invalid(message));
+        }
+        change.hash.map(|hash| self.state.read_module_part(owner, hash, 0)).transpose()?;
         let lease =
             self.choose_lease(request, Some(row.assignment.lease), row.affinity, row.get_size())?;
-        let successor = self.start_successor(delegation, lease);
+        let successor = self.start_successor(delegation, lease, change);
         self.set_continuation(delegation, Continuation::Successor(successor));
         Ok(successor)
     }

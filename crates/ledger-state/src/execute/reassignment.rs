@@ -107,7 +107,7 @@ impl PendingBlock {
         }
         let count = row.count_reassignments(row.end.as_ref()?.height) + 1;
         let lease = self.choose_other_lease(number)?;
-        let successor = self.start_successor(number, lease);
+        let successor = self.start_successor(number, lease, Default::default());
         self.state.update_charged_row(successor.number, |row| row.reassignment_count = count);
         self.set_continuation(number, Continuation::Successor(successor));
         self.log.reassigned_count += 1;

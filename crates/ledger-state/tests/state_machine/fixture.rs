@@ -91,7 +91,11 @@ pub fn create_program_terms(hash: ProgramHash) -> ProgramTerms {
 }
 
 pub fn create_resume(numbers: &[DelegationNumber]) -> Body {
-    Body::Resume { delegations: numbers.to_vec(), placement: Placement::default() }
+    Body::Resume {
+        delegations: numbers.to_vec(),
+        placement: Placement::default(),
+        program_change: Default::default(),
+    }
 }
 
 pub fn create_checkpoint(

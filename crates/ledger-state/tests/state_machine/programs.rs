@@ -45,3 +45,72 @@ fn a_program_survives_a_snapshot_and_is_only_its_owners_until_no_match_needs_it(
     ledger.submit(OWNER, Body::RemoveProgram(hash)).unwrap();
     assert_eq!(ledger.answer_query(Query::Programs(OWNER_ID)), Answer::Programs(Vec::new()));
 }
+
+/// Returns a match whose program has failed, and the hash of a second program.
+fn fail_match() -> (Ledger, DelegationNumber, ProgramHash) {
+    let (mut ledger, corrected) = (Ledger::new(), [MODULE, &[0, 1, 0]].concat());
+    ledger.register_lease("executor");
+    for module in [MODULE, &corrected] {
+        ledger.submit(OWNER, Body::DeployProgram(Bytes::copy_from_slice(module))).unwrap();
+    }
+    let program = Some(create_program_terms(ProgramHash::compute(MODULE)));
+    let request = Delegate { program, reassigns: true, ..create_delegate("m", &["a"]) };
+    let assignment = ledger.submit_delegate(request).unwrap();
+    ledger.commit_value(assignment, "kept", Some(Ending::ProgramFailed("trap".to_owned())));
+    (ledger, assignment.number, ProgramHash::compute(&corrected))
+}
+
+fn resume_with(
+    ledger: &mut Ledger,
+    number: DelegationNumber,
+    program_change: ProgramChange,
+) -> Result<Assignment, Error> {
+    let (delegations, placement) = (vec![number], Placement::default());
+    match ledger.submit(OWNER, Body::Resume { delegations, placement, program_change })? {
+        Effect::Resumed(mut results) => results.remove(0),
+        effect => panic!("expected Resumed, not {effect:?}"),
+    }
+}
+
+#[test]
+fn a_failed_match_is_not_reassigned_and_is_abandoned_with_its_message() {
+    let (mut ledger, number, _) = fail_match();
+    ledger.advance_blocks(3);
+    assert_eq!(ledger.get_end(number), (false, EndReason::ProgramFailed, Continuation::Resumable));
+    assert_eq!(ledger.find_info(number).unwrap().program_error.unwrap(), "trap");
+    assert_eq!(ledger.list_outcomes(), []);
+    ledger.skip_blocks(limits::RESUMABLE_BLOCKS);
+    ledger.assert_only_outcome(
+        number,
+        Outcome::Abandoned(AbandonCause::ProgramFailed("trap".to_owned())),
+    );
+}
+
+#[test]
+fn a_resume_replaces_the_program_and_its_fuel_or_says_why_it_cannot() {
+    let (mut ledger, number, corrected) = fail_match();
+    let max_fuel = Parameters::default().max_call_fuel;
+    let change = ProgramChange { hash: Some(corrected), fuel_limit: Some(max_fuel) };
+    for (refused, code) in [
+        (ProgramChange { hash: Some(ProgramHash([0; 32])), ..change }, "not_found"),
+        (ProgramChange { fuel_limit: Some(max_fuel + 1), ..change }, "too_large"),
+        (ProgramChange { fuel_limit: Some(0), ..change }, "invalid"),
+    ] {
+        assert_eq!(resume_with(&mut ledger, number, refused).unwrap_err().get_code(), code);
+    }
+    let successor = resume_with(&mut ledger, number, change).unwrap();
+    let info = ledger.find_info(successor.number).unwrap();
+    let terms = ProgramTerms { fuel_limit: max_fuel, ..create_program_terms(corrected) };
+    assert_eq!((info.terms.program, info.program_error), (Some(terms), None));
+
+    assert_eq!(resume_with(&mut ledger, number, change), Ok(successor));
+    let other = ProgramChange { fuel_limit: Some(1), ..change };
+    assert!(matches!(resume_with(&mut ledger, number, other), Err(Error::NotResumable { .. })));
+    ledger.submit(OWNER, Body::RemoveProgram(ProgramHash::compute(MODULE))).unwrap();
+    assert!(matches!(ledger.submit(OWNER, Body::RemoveProgram(corrected)), Err(Error::Invalid(_))));
+
+    ledger.register_lease("other");
+    let plain = ledger.delegate_keys("plain", &["b"]);
+    ledger.commit_value(plain, "value", Some(Ending::Moved));
+    assert!(matches!(resume_with(&mut ledger, plain.number, change), Err(Error::Invalid(_))));
+}

@@ -105,7 +105,9 @@ impl RequestGenerator {
             }),
             31..38 => {
                 let mut body = create_resume(&[number, self.choose_number()]);
-                if let Body::Resume { placement, .. } = &mut body {
+                if let Body::Resume { placement, program_change, .. } = &mut body {
+                    program_change.hash = self.random.random_bool(0.1).then_some(hash);
+                    program_change.fuel_limit = self.random.random_bool(0.1).then_some(7);
                     *placement = self.choose_placement();
                 }
                 body

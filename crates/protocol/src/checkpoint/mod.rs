@@ -72,7 +72,7 @@ pub enum Ending {
         result: Bytes,
         credits: Bytes,
     },
-    /// Abandons the name. The message has at most `MAX_RESULT_BYTES`.
+    /// Leaves the name resumable. The message has at most `MAX_RESULT_BYTES`.
     ProgramFailed(String),
 }
 

@@ -16,8 +16,8 @@ use crate::wire::{decode_value, encode_value};
 use crate::{
     Affinity, Assignment, BlockVersion, ChainId, Checkpoint, DelegationNumber, Error, Footprint,
     GroupChange, Height, KeyList, LeaseId, ModelSlot, Placement, PrincipalChange, PrincipalId,
-    ProgramHash, PublicKey, QuotaChange, SIGNATURE_BYTES, SignaturePurpose, SigningKey,
-    TransactionId, UnreachableReport, UnreachableRevoke, check_limit,
+    ProgramChange, ProgramHash, PublicKey, QuotaChange, SIGNATURE_BYTES, SignaturePurpose,
+    SigningKey, TransactionId, UnreachableReport, UnreachableRevoke, check_limit,
 };
 
 pub const TRANSACTION_VERSION: u8 = 3;
@@ -54,6 +54,7 @@ pub enum Body {
     Resume {
         delegations: Vec<DelegationNumber>,
         placement: Placement,
+        program_change: ProgramChange,
     },
     /// Abandons resumable delegations.
     Close(Vec<DelegationNumber>),

@@ -161,9 +161,11 @@ impl From<Body> for super::Body {
             Body::RevokeLease(lease) => Self::RevokeLease(lease),
             Body::ReportUnreachable(report) => Self::ReportUnreachable(report),
             Body::RevokeUnreachable(revoke) => Self::RevokeUnreachable(revoke),
-            Body::Resume { delegations, placement } => {
-                Self::Resume { delegations, placement: placement.into() }
-            }
+            Body::Resume { delegations, placement } => Self::Resume {
+                delegations,
+                placement: placement.into(),
+                program_change: Default::default(),
+            },
             Body::Close(numbers) => Self::Close(numbers),
             Body::CloseSlots { delegation, slots } => Self::CloseSlots { delegation, slots },
             Body::Register { executor, address, capacity, capacity_bytes, predecessor } => {

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use leasehold_protocol::limits::DEFAULT_FUEL;
 use leasehold_protocol::{Operation, decode_operations};
 use leasehold_runtime::{Cause, Program};
 use leasehold_skirmish::{MODULE, rules};
@@ -161,4 +162,14 @@ fn reports_periods_that_add_up_to_the_elapsed_time() {
             assert_eq!(game.records.get_value(0).unwrap(), expected.to_le_bytes());
         }
     }
+}
+
+#[test]
+fn a_call_reads_its_remaining_fuel_and_stops_in_time() {
+    let import = r#"(import "leasehold_v1" "get_remaining_fuel" (func $get_fuel (result i32)))"#;
+    let body = "(loop (br_if 0 (i32.gt_u (call $get_fuel) (i32.const 5000))))";
+    let (mut program, mut game) = (compile_text(import, body), Match::new([Some([0])]));
+    game.send_input(&mut program, b"x").unwrap();
+    let remaining_fuel = u64::from(DEFAULT_FUEL) - game.output.fuel;
+    assert!((4500..=5000).contains(&remaining_fuel), "{remaining_fuel}");
 }

@@ -85,7 +85,11 @@ fn draw_invalid_owner_body(context: &mut Context) -> Body {
         3 => Body::Extend(vec![(UNKNOWN_NUMBER, context.checker.get_height() + 100)]),
         4 => Body::Extend(vec![(delegation, Height(u64::MAX))]),
         5 => Body::Revoke(unknown),
-        6 => Body::Resume { delegations: unknown, placement: Placement::default() },
+        6 => Body::Resume {
+            delegations: unknown,
+            placement: Placement::default(),
+            program_change: Default::default(),
+        },
         7 => Body::Close(unknown),
         8 => Body::CloseSlots { delegation: UNKNOWN_NUMBER, slots: 1 },
         9 => Body::DeployProgram(Bytes::from_static(b"\0asm\x01\0\0\0")),

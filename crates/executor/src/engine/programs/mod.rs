@@ -5,6 +5,7 @@
 
 mod calls;
 mod compilation;
+mod faults;
 mod host;
 mod modules;
 mod shares;
@@ -14,11 +15,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use leasehold_machine::Submission;
-use leasehold_protocol::limits::MAX_RESULT_BYTES;
-use leasehold_protocol::{DelegationNumber, Ending, Error, Time};
+use leasehold_protocol::{DelegationNumber, Error, Time};
 use leasehold_runtime::{Call, Cause, Output, derive_call_seed};
 
 pub use self::compilation::{Compilation, CompilationJob};
+use self::faults::FaultCounts;
+pub use self::faults::ProgramFaults;
 pub(super) use self::host::ProgramHost;
 use self::modules::ModuleState;
 pub(super) use self::modules::{Module, Modules, PendingModules, Readiness};
@@ -26,8 +28,7 @@ use self::shares::{Bucket, Shares};
 pub(super) use self::timers::TickContext;
 use super::Counters;
 use super::state::delegation::Delegation;
-use super::state::delegations::{DelegationIndex, Delegations, Incarnation};
-use super::state::schedule::Urgency;
+use super::state::delegations::{DelegationIndex, Incarnation};
 
 /// While a tick is later than this, checkpoints get one slice per period: about a tenth of the core.
 const CHECKPOINT_SLICE_PERIOD: Duration = Duration::from_millis(4);
@@ -52,6 +53,7 @@ struct Match {
 pub(super) struct Programs {
     host: ProgramHost,
     pub modules: Modules,
+    pub faults: FaultCounts,
     shares: Shares,
     /// By `DelegationIndex`.
     matches: Vec<Option<Match>>,
@@ -65,6 +67,7 @@ impl Programs {
         Self {
             host,
             modules: Modules::default(),
+            faults: FaultCounts::default(),
             shares: Shares::default(),
             matches: Vec::new(),
             output: Output::default(),
@@ -107,6 +110,11 @@ impl Programs {
                     .is_some_and(|it| it.incarnation == incarnation)
             });
         }
+    }
+
+    pub fn complete_block(&mut self, now: Time) {
+        self.modules.complete_block();
+        self.faults.remove_expired(now);
     }
 
     pub fn set_owner_count(&mut self, owner_count: usize) {
@@ -161,7 +169,10 @@ impl Programs {
         let share = &mut self.shares.table[state.share];
         counters.program_calls += 1;
         counters.program_fuel += output.fuel;
-        counters.program_traps += u64::from(matches!(result, Err(Error::ProgramTrapped(_))));
+        if matches!(result, Err(Error::ProgramTrapped(_))) {
+            counters.program_traps += 1;
+            self.faults.borrow_counts(state.module.get_hash(), now).traps += 1;
+        }
         let failure =
             result.as_ref().err().filter(|error| !matches!(error, Error::ProgramRejected(_)));
         for line in output.log_lines.drain(..).chain(failure.map(Error::to_string)) {
@@ -185,12 +196,4 @@ impl Programs {
             result: self.output.result.as_deref(),
         }
     }
-}
-
-/// Hands the records back as the last successful transaction left them.
-fn abandon_match(delegations: &mut Delegations, index: DelegationIndex, error: &Error) {
-    let mut message = error.to_string();
-    tracing::warn!(delegation = %delegations[index].assignment.number, %error, "a program has failed");
-    message.truncate(message.floor_char_boundary(MAX_RESULT_BYTES));
-    delegations.end_delegation(index, Ending::ProgramFailed(message), Urgency::Final);
 }

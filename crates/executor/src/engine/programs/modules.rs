@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::MODULE_PART_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{Consistency, Error, Height, Query, Time};
+use leasehold_protocol::{Consistency, Error, Height, ProgramHash, Query, Time};
 use leasehold_runtime::{CompileError, Program};
 
 use super::compilation::{Compilation, CompilationGuard, CompilationJob, ModuleKey};
@@ -45,6 +45,10 @@ pub(in crate::engine) struct Module {
 }
 
 impl Module {
+    pub(super) fn get_hash(&self) -> ProgramHash {
+        self.key.1
+    }
+
     #[inline]
     pub(super) fn borrow_state(&self) -> RefMut<'_, ModuleState> {
         self.state.borrow_mut()
@@ -140,7 +144,7 @@ impl Modules {
         if self.reads.is_empty() { Time::MAX } else { self.request_at }
     }
 
-    pub fn complete_block(&mut self) {
+    pub(super) fn complete_block(&mut self) {
         self.table.retain(|_, module| module.strong_count() > 0);
         self.reads.extend(self.retries.drain(..));
     }

@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use leasehold_machine::{Applied, DelegationMachine, Transition, Writer};
+use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::prefetch::prefetch_memory;
-use leasehold_protocol::{Error, LogEntry, Time};
+use leasehold_protocol::{Ending, Error, LogEntry, Time};
 use leasehold_runtime::Cause;
 
 use super::modules::ModuleState;
-use super::{Programs, abandon_match};
+use super::{ProgramFaults, Programs};
 use crate::engine::Counters;
 use crate::engine::clients::channels::Channels;
 use crate::engine::requests::lookahead::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
@@ -91,7 +92,8 @@ impl Programs {
                 return Some(now + COMPILATION_POLL_PERIOD);
             }
             ModuleState::Invalid(error) => {
-                abandon_match(context.delegations, index, error);
+                let faults = self.faults.borrow_counts(state.module.get_hash(), now);
+                fail_match(context.delegations, index, error, faults);
                 return None;
             }
             // The ledger starts a successor on another executor, or leaves the match resumable.
@@ -108,7 +110,10 @@ impl Programs {
         let tick = timer.poll_tick(now).filter(|&(number, _)| number > last_tick);
         let (period, next_due) = (timer.period, timer.get_deadline());
         let Some((number, missed_count)) = tick else { return Some(next_due) };
-        context.counters.missed_ticks += missed_count;
+        if missed_count > 0 {
+            context.counters.missed_ticks += missed_count;
+            self.faults.borrow_counts(state.module.get_hash(), now).missed_ticks += missed_count;
+        }
 
         let elapsed_periods = u32::try_from(number - last_tick).unwrap_or(u32::MAX);
         let cause = Cause::Tick { number, elapsed_periods, period };
@@ -138,13 +143,15 @@ impl Programs {
     ) {
         let state = self.matches[index].as_mut().expect("the tick has just run");
         let machine = &delegations[index].machine;
+        let faults = self.faults.borrow_counts(state.module.get_hash(), now);
         counters.failed_ticks += 1;
+        faults.failed_ticks += 1;
         state.fault_count = match error {
             Error::ProgramRejected(_) => 0,
             _ => state.fault_count + u8::from(is_program_fault(error, machine)),
         };
         if state.fault_count == MAX_FAILED_TICKS {
-            abandon_match(delegations, index, error);
+            fail_match(delegations, index, error, faults);
         } else if now >= state.report_at {
             state.report_at = now + REPORT_PERIOD;
             let (sequence, line) = (machine.get_sequence() + 1, format!("a tick failed: {error}"));
@@ -173,6 +180,20 @@ impl Programs {
         counters.applied_updates += write_count as u64;
         Ok(())
     }
+}
+
+/// Hands the records back as the last successful transaction left them, for the owner to resume.
+fn fail_match(
+    delegations: &mut Delegations,
+    index: DelegationIndex,
+    error: &Error,
+    faults: &mut ProgramFaults,
+) {
+    faults.failed_matches += 1;
+    tracing::warn!(delegation = %delegations[index].assignment.number, %error, "a program has failed");
+    let mut message = error.to_string();
+    message.truncate(message.floor_char_boundary(MAX_RESULT_BYTES));
+    delegations.end_delegation(index, Ending::ProgramFailed(message), Urgency::Final);
 }
 
 /// Whether a tick would have failed with `error` on any executor, and at any load of the ledger.

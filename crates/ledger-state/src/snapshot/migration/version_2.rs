@@ -114,6 +114,7 @@ impl From<Parameters> for protocol::Parameters {
             max_checkpoint_interval_s: old.max_checkpoint_interval_s,
             max_state_bytes: old.max_state_bytes,
             default_quota_bytes: old.default_quota_bytes,
+            max_call_fuel: Self::default().max_call_fuel,
         }
     }
 }

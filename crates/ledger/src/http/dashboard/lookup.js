@@ -96,6 +96,7 @@ function describeDelegation(context, delegation) {
         delegation.tick_period_ms ? `, with a tick every ${delegation.tick_period_ms} ms` : "",
       ],
     ],
+    delegation.fuel !== undefined && ["Fuel per call", formatCount(delegation.fuel)],
     delegation.program_error !== undefined && ["Program error", delegation.program_error],
     delegation.reassign && ["After a failure", "the ledger reassigns it"],
     ["Started", formatHeight(delegation.start_height)],
