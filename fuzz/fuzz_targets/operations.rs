@@ -11,6 +11,7 @@ libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
     let constraints = Constraints {
         keys: &keys,
         binding: None,
+        temporary: None,
         allows_credits: true,
         allows_overlapping_transfers: false,
         check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),

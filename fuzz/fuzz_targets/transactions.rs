@@ -51,6 +51,7 @@ fn create_state() -> State {
         has_standby: false,
         reassigns: false,
         prefixes: Default::default(),
+        temporary: Default::default(),
         program: None,
         affinity: None,
     });

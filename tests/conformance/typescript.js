@@ -42,6 +42,10 @@ const CLIENT_COMMANDS = {
   write: async (...operations) => [await client.write(buildTransaction(operations))],
   read: async (...keys) => (await client.read(keys)).values.map(formatValue),
   held: async (key) => [(await client.read([key])).getHeldCredit(key)],
+  async hold_reason(key) {
+    const { reason, delegation, untilHeight } = (await client.read([key])).getCreditHold(key);
+    return [reason, delegation ?? "-", untilHeight !== null];
+  },
   async placement(name) {
     const { assignment, executor, standby } = await client.getDelegation(name);
     return [assignment.number, executor, standby ?? "-"];
@@ -59,11 +63,14 @@ const CLIENT_COMMANDS = {
   async delegate(handle, name, keys, optionList, ...operations) {
     const options = Object.fromEntries(optionList.split(",").map((text) => text.split("=")));
     const [source, target, amount] = options.fee?.split(":") ?? [];
+    const [prefix, recipient] = options.remainder?.split(":") ?? [];
     const game = await client.delegate(name, {
       keys: keys.split(","),
       transaction: buildTransaction(operations),
       fees: source && [{ source, target, amount: BigInt(amount) }],
       prefixes: options.prefix && [options.prefix],
+      temporary: options.temporary && [options.temporary],
+      remainders: prefix && [{ prefix, target: recipient }],
       program: options.program,
       tickMs: options.tick_hz && 1000 / Number(options.tick_hz),
       randomSeed: options.seed && BigInt(options.seed),
@@ -90,6 +97,8 @@ const HANDLE_COMMANDS = {
   call: async ({ game }, input) => [Buffer.from((await game.call(input)).reply).toString()],
   add_keys: ({ game }, keys, ...operations) =>
     game.addKeys(keys.split(","), { transaction: buildTransaction(operations) }),
+  add_paying_key: ({ game }, key, source, target, amount, requestId) =>
+    game.addKeys([key], { fees: [{ source, target, amount: BigInt(amount) }], requestId }),
   async copy({ game }) {
     await game.read();
     return game.state.keys

@@ -83,6 +83,12 @@ public sealed class Payment(string source, string target, ulong amount)
     internal Fields ToFields() => new() { ["source"] = source, ["target"] = target, ["amount"] = amount };
 }
 
+/// <summary>Lets the temporary records under a prefix be paid. What the credits and refunds leave of their balances is credited to the target.</summary>
+public sealed class Remainder(string prefix, string target)
+{
+    internal Fields ToFields() => new() { ["prefix"] = prefix, ["target"] = target };
+}
+
 public sealed class DelegateOptions : HandleOptions
 {
     /// <summary>The keys to lock, absent ones too.</summary>
@@ -90,6 +96,12 @@ public sealed class DelegateOptions : HandleOptions
 
     /// <summary>Locks every key under these, so that transactions can create and delete such records.</summary>
     public IReadOnlyList<string> Prefixes { get; set; } = [];
+
+    /// <summary>As <see cref="Prefixes"/>, and the ledger deletes their records with the outcome. None may exist yet.</summary>
+    public IReadOnlyList<string> Temporary { get; set; } = [];
+
+    /// <summary>The temporary records that hold money.</summary>
+    public IReadOnlyList<Remainder> Remainders { get; set; } = [];
 
     /// <summary>The hash that <see cref="Client.DeployProgramAsync"/> returned.</summary>
     public string? Program { get; set; }
@@ -135,6 +147,8 @@ public sealed class DelegateOptions : HandleOptions
         var fields = base.ToFields();
         fields["keys"] = Keys;
         fields["prefixes"] = Prefixes;
+        fields["temporary"] = Temporary;
+        fields["remainders"] = Remainders.Select(remainder => remainder.ToFields());
         fields["program"] = Program;
         fields["tick_ns"] = TickPeriod;
         fields["random_seed"] = RandomSeed;

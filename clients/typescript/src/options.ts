@@ -59,6 +59,13 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   keys?: readonly string[];
   /** Locks every key under these, so that transactions can create and delete such records. */
   prefixes?: readonly string[];
+  /** As `prefixes`, and the ledger deletes their records with the outcome. None may exist yet. */
+  temporary?: readonly string[];
+  /**
+   * Only the temporary records under one of these prefixes can be paid. What the credits and refunds
+   * leave of their balances is credited to `target`.
+   */
+  remainders?: readonly { prefix: string; target: string }[];
   /** The hash that `deployProgram` returned. */
   program?: string;
   /** The period of the program's timer, such as `1000 / 60`. It has none by default. */

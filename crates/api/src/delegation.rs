@@ -36,6 +36,11 @@ pub struct Delegation {
     pub keys: Option<Vec<String>>,
     /// The prefixes that it owns. Null exactly if `keys` is.
     pub prefixes: Option<Vec<String>>,
+    /// The prefixes whose records are deleted with the outcome. Null exactly if `keys` is.
+    pub temporary: Option<Vec<String>>,
+    /// Maps each prefix of temporary records that hold money to the key that gets what is left of
+    /// it. Null exactly if `keys` is.
+    pub remainders: Option<std::collections::BTreeMap<String, String>>,
     /// The number of the delegation that continues this one.
     pub successor: Option<u64>,
     /// The number of the first delegation with this name.
@@ -219,6 +224,10 @@ impl From<&DelegationInfo> for Delegation {
             committed_sequence: info.committed_sequence.0,
             committed_height: info.committed_height.0,
             keys: info.keys.as_ref().map(|keys| keys.iter().map(str::to_owned).collect()),
+            temporary: info.temporary.as_ref().map(|it| it.prefixes.clone()),
+            remainders: info.temporary.as_ref().map(|it| {
+                it.remainders.iter().map(|it| (it.prefix.clone(), it.target.clone())).collect()
+            }),
             prefixes: info.prefixes.as_ref().map(|all| all.iter().map(str::to_owned).collect()),
             successor: match continuation {
                 Some(Continuation::Successor(successor)) => Some(successor.number.0),

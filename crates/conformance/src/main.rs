@@ -55,6 +55,12 @@ impl Adapter {
                 .map(|record| record.held_credit)
                 .sum::<u64>()
                 .to_string()),
+            ["hold_reason", key] => {
+                let hold = client.read([key]).await?.records.metadata[0].hold_reason;
+                let hold = hold.expect("the key has a held credit");
+                let number = hold.get_delegation().map_or("-".to_owned(), |it| it.to_string());
+                Ok(format!("{} {number} {}", hold.get_name(), hold.get_deadline().is_some()))
+            }
             ["placement", name] => {
                 let info = client.get_delegation_by_name(name).await?;
                 let standby = info.standby.as_deref().unwrap_or("-");
@@ -103,6 +109,11 @@ impl Adapter {
                         ("fee", text) => {
                             let words: Vec<_> = text.split(':').collect();
                             builder.fee(words[0], words[1], parse_word(words[2]))
+                        }
+                        ("temporary", prefix) => builder.temporary(prefix),
+                        ("remainder", text) => {
+                            let (prefix, target) = text.split_once(':').expect("it has two words");
+                            builder.remainder(prefix, target)
                         }
                         ("auto_resume", _) => builder.auto_resume(true),
                         ("standby", _) => builder.standby(true),
@@ -170,6 +181,9 @@ impl Handle {
             }
             ("add_keys", [keys, operations @ ..]) => {
                 game.add_keys(keys.split(',')).transaction(build_transaction(operations)).await?;
+            }
+            ("add_paying_key", [key, wallet, pool, amount, id]) => {
+                game.add_keys([key]).fee(wallet, pool, parse_word(amount)).request_id(*id).await?;
             }
             ("copy", []) => {
                 // The stream has every earlier update before this read's answer.

@@ -195,6 +195,7 @@ fn create_grant(index: usize) -> Grant {
             usize::from(RECORD_COUNT) + 1
         ],
         refund_sources: Vec::new(),
+        temporary: Default::default(),
     }
 }
 

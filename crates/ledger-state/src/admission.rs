@@ -219,6 +219,7 @@ fn check_delegate(request: &Delegate) -> Result<(), Error> {
     {
         return Err(Error::Invalid(format!("the prefix {outer:?} includes the prefix {inner:?}")));
     }
+    request.temporary.check_declaration(&request.prefixes)?;
     check_positive("duration_blocks", request.duration_blocks)?;
     request.program.map_or(Ok(()), |program| program.check_limits())?;
     if !(1..=MAX_WEIGHT).contains(&request.weight) {

@@ -50,6 +50,8 @@ pub struct Delegation {
     pub reserved_until: Option<Height>,
     /// The reassignments in a row that led to this delegation.
     pub reassignment_count: u8,
+    /// Whether the outcome has deleted the temporary records. `contents` still has their values.
+    pub has_deleted_temporary: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,7 +86,7 @@ impl Delegation {
     /// Returns the row's size for its owner's quota. It is never less than what the same records
     /// are charged outside a delegation, so a hand-back is not growth.
     pub fn count_charged_bytes(&self) -> u64 {
-        let Lineage { name, table, additions, .. } = &*self.lineage;
+        let Lineage { name, table, additions, temporary, .. } = &*self.lineage;
         let key_count = self.lineage.count_keys() as u64;
         let added_text = additions.iter().map(|addition| addition.keys.get_text_bytes());
         let text_bytes = table.get_keys().get_text_bytes() + added_text.sum::<usize>();
@@ -93,6 +95,7 @@ impl Delegation {
         let epoch_count: usize = self.slots.iter().map(|slot| slot.epoch_starts.len()).sum();
         let own_bytes = ROW_BYTES
             + (name.len() + self.executor.len() + size_of::<u64>() * epoch_count) as u64
+            + temporary.count_text_bytes() as u64
             + SLOT_BYTES * self.slots.len() as u64
             + self.get_program_error().map_or(0, str::len) as u64
             + RECORD_BYTES * key_count;
@@ -132,6 +135,16 @@ impl Delegation {
         }
     }
 
+    /// Whether it has declared temporary records, and they are not deleted yet.
+    pub fn has_temporary_records(&self) -> bool {
+        !self.lineage.temporary.is_empty() && !self.has_deleted_temporary
+    }
+
+    /// Whether the outcome has deleted `key`.
+    pub fn has_deleted(&self, key: &str) -> bool {
+        self.has_deleted_temporary && self.lineage.temporary.find_prefix(key).is_some()
+    }
+
     pub fn is_resumable(&self) -> bool {
         matches!(self.end, Some(End { continuation: Continuation::Resumable, .. }))
     }
@@ -153,6 +166,7 @@ impl Delegation {
                 KeyList::new(self.lineage.table.iterate_prefixes())
                     .expect("a prefix is a valid key")
             }),
+            temporary: with_keys.then(|| self.lineage.temporary.clone()),
             group: None,
             standby: None,
             is_reserved: self.reserved_until.is_some(),
@@ -221,6 +235,7 @@ impl Delegation {
             slots: self.slots.to_vec(),
             keys: self.lineage.table.clone(),
             refund_sources,
+            temporary: self.lineage.temporary.clone(),
             records: self.contents.to_record_set(),
             versions: self.contents.get_versions().iter().map(unpack_version).collect(),
         }
@@ -250,8 +265,10 @@ impl Row for Delegation {
             membership,
             reserved_until,
             reassignment_count,
+            has_deleted_temporary,
         } = self;
-        let end = (end, affinity, membership, reserved_until, reassignment_count);
+        let end =
+            (end, affinity, membership, reserved_until, reassignment_count, has_deleted_temporary);
         let progress = (
             sequence,
             last_tick,

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{KeyAddition, KeyTable, Principal, PrincipalId};
+use leasehold_protocol::{KeyAddition, KeyTable, Principal, PrincipalId, TemporaryRecords};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Digest, compute_digest};
 
-type Fields = (PrincipalId, String, KeyTable, Vec<Arc<KeyAddition>>);
+type Fields = (PrincipalId, String, KeyTable, Vec<Arc<KeyAddition>>, TemporaryRecords);
 
 #[derive(Deserialize)]
 #[serde(from = "Fields")]
@@ -19,6 +19,7 @@ pub struct Lineage {
     /// The locked records that no checkpoint covers yet, in the order of their addition. The
     /// executor encodes its deltas without them, and a revert leaves them as they are.
     pub additions: Vec<Arc<KeyAddition>>,
+    pub temporary: TemporaryRecords,
     /// A prefix of all keys and prefixes, which often answers a question about each of them.
     pub key_prefix: Box<str>,
     /// Covers all other fields.
@@ -28,31 +29,38 @@ pub struct Lineage {
 impl From<Fields> for Lineage {
     fn from(fields: Fields) -> Self {
         let digest = compute_digest(&fields);
-        let (owner, name, table, additions) = fields;
-        let lineage = Self { owner, name, table, additions, key_prefix: Box::default(), digest };
+        let (owner, name, table, additions, temporary) = fields;
+        let lineage =
+            Self { owner, name, table, additions, temporary, key_prefix: Box::default(), digest };
         Self { key_prefix: find_common_prefix(lineage.iterate_claims()).into(), ..lineage }
     }
 }
 
 impl Default for Lineage {
     fn default() -> Self {
-        Self::new(PrincipalId(0), String::new(), KeyTable::default())
+        Self::new(PrincipalId(0), String::new(), KeyTable::default(), TemporaryRecords::default())
     }
 }
 
 impl Serialize for Lineage {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.owner, &self.name, &self.table, &self.additions).serialize(serializer)
+        (self.owner, &self.name, &self.table, &self.additions, &self.temporary)
+            .serialize(serializer)
     }
 }
 
 impl Lineage {
-    pub fn new(owner: PrincipalId, name: String, table: KeyTable) -> Self {
-        (owner, name, table, Vec::new()).into()
+    pub fn new(
+        owner: PrincipalId,
+        name: String,
+        table: KeyTable,
+        temporary: TemporaryRecords,
+    ) -> Self {
+        (owner, name, table, Vec::new(), temporary).into()
     }
 
     pub fn with_keys(&self, table: KeyTable, additions: Vec<Arc<KeyAddition>>) -> Arc<Self> {
-        Arc::new((self.owner, self.name.clone(), table, additions).into())
+        Arc::new((self.owner, self.name.clone(), table, additions, self.temporary.clone()).into())
     }
 
     /// Yields the keys of the table, and then the added ones.

@@ -208,8 +208,10 @@ impl<'a> RecordReader<'a> {
 
     fn read_held_record(&mut self, holder: &'a Delegation, index: RecordIndex) -> RecordView<'a> {
         self.previous = Some((holder, index));
+        let is_deleted = holder.has_deleted_temporary
+            && holder.has_deleted(holder.lineage.table.get_keys().get_key(index));
         RecordView {
-            value: holder.contents.get_value(index),
+            value: holder.contents.get_value(index).filter(|_| !is_deleted),
             version: holder.contents.get_versions()[usize::from(index)],
             index,
             ..holder.into()

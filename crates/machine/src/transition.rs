@@ -5,7 +5,7 @@ use leasehold_protocol::prefetch::PrefetchCursor;
 use leasehold_protocol::varint::Reader;
 use leasehold_protocol::{
     Error, KeyBinding, KeyTable, Operation, OperationFailure, RecordId, RecordIndex, RecordSet,
-    Version, check_limit, integers_overlap, iterate_credits,
+    TemporaryRecords, Version, check_limit, integers_overlap, iterate_credits,
 };
 
 use crate::undo::UndoLog;
@@ -26,6 +26,8 @@ pub struct Constraints<'a, 'b, V, S> {
     pub allows_overlapping_transfers: bool,
     /// Whether the caller pays [`Changes::credits`].
     pub allows_credits: bool,
+    /// The records that a transfer or a credit may not pay, if there are any.
+    pub temporary: Option<&'a TemporaryRecords>,
 }
 
 impl<V, S> Constraints<'_, '_, V, S> {
@@ -252,6 +254,9 @@ impl Transition {
             }
             Operation::Transfer { record, offset, target, target_offset, amount } => {
                 let target_index = constraints.resolve_id(target)?;
+                if let Some(temporary) = constraints.temporary {
+                    temporary.check_payment(constraints.get_key(target_index), target_offset)?;
+                }
                 let is_overlapping = record == target && integers_overlap(offset, target_offset);
                 require(
                     !is_overlapping || constraints.allows_overlapping_transfers,
@@ -261,6 +266,7 @@ impl Transition {
                 self.add_integer(records, (target, target_index), target_offset, amount.into())?;
             }
             Operation::Credit { record, target, amount } if constraints.allows_credits => {
+                constraints.temporary.map_or(Ok(()), |it| it.check_payment(target, 0))?;
                 self.add_integer(records, (record, index), 0, -i128::from(amount))?;
                 Operation::Credit { record: index, target, amount }.encode(&mut self.credits);
             }

@@ -23,6 +23,7 @@ fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
 fn apply_encoding(records: &mut RecordSet, encoding: &[u8]) -> Result<Vec<RecordIndex>, Error> {
     let keys = KeyList::new((0..records.len()).map(|index| format!("key/{index}"))).unwrap();
     let constraints = Constraints {
+        temporary: None,
         keys: &KeyTable::new(keys),
         has_version: |_, version| version == VERSION,
         check_size: |size| check_limit("the total size", size, MAX_VALUE_BYTES),
@@ -128,6 +129,7 @@ fn create_machine() -> DelegationMachine {
         records: RecordSet::from_iter([Some([1; 16]), None, Some([0; 16]), None]).into(),
         versions: vec![VERSION; RECORD_COUNT.into()],
         refund_sources: Vec::new(),
+        temporary: Default::default(),
     })
 }
 

@@ -25,6 +25,8 @@ pub struct DelegationInfo {
     pub keys: Option<KeyList>,
     /// The prefixes that it owns. Present exactly if `keys` is.
     pub prefixes: Option<KeyList>,
+    /// Present exactly if `keys` is.
+    pub temporary: Option<crate::TemporaryRecords>,
     /// Present while a delegation with `Terms::has_standby` is active.
     pub group: Option<GroupInfo>,
     /// The name of the group's standby, while one is attached.

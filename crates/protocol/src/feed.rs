@@ -191,6 +191,7 @@ pub struct Grant {
     pub keys: KeyTable,
     /// The keys from which a declared refund is paid. They cannot be released.
     pub refund_sources: Vec<String>,
+    pub temporary: crate::TemporaryRecords,
     pub records: Arc<RecordSet>,
     /// One per record. That of an absent record has no meaning.
     pub versions: Vec<Version>,

@@ -29,6 +29,9 @@ async Task<object> RunCommandAsync(string[] words)
             return FormatValues(await client.ReadAsync(keys));
         case ["held", var key]:
             return (await client.ReadAsync([key])).GetHeldCredit(key);
+        case ["hold_reason", var key]:
+            var hold = (await client.ReadAsync([key])).GetCreditHold(key)!;
+            return $"{hold.Reason} {hold.Delegation?.ToString() ?? "-"} {(hold.UntilHeight is null ? "false" : "true")}";
         case ["placement", var name]:
             var info = await client.GetDelegationAsync(name);
             return $"{info.Number} {info.Executor} {info.Standby ?? "-"}";
@@ -48,6 +51,8 @@ async Task<object> RunCommandAsync(string[] words)
                 Transaction = BuildTransaction(operations),
                 Fees = options.GetValueOrDefault("fee")?.Split(':') is [var source, var target, var amount] ? [new(source, target, ulong.Parse(amount))] : [],
                 Prefixes = options.TryGetValue("prefix", out var prefix) ? [prefix] : [],
+                Temporary = options.TryGetValue("temporary", out var temporary) ? [temporary] : [],
+                Remainders = options.GetValueOrDefault("remainder")?.Split(':') is [var funded, var recipient] ? [new(funded, recipient)] : [],
                 Program = options.GetValueOrDefault("program"),
                 TickPeriod = options.TryGetValue("tick_hz", out var rate) ? TimeSpan.FromSeconds(1) / int.Parse(rate) : null,
                 RandomSeed = options.TryGetValue("seed", out var seed) ? ulong.Parse(seed) : null,
@@ -79,6 +84,9 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
             return Encoding.UTF8.GetString((await game.CallAsync(Encoding.UTF8.GetBytes(input))).Reply!);
         case ["add_keys", var keys, .. var operations]:
             await game.AddKeysAsync(keys.Split(','), BuildTransaction(operations));
+            return "";
+        case ["add_paying_key", var key, var wallet, var pool, var amount, var id]:
+            await game.AddKeysAsync([key], fees: [new(wallet, pool, ulong.Parse(amount))], requestId: id);
             return "";
         case ["copy"]:
             await game.ReadAsync();

@@ -99,16 +99,34 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
       await run(`write add:${wallet}:100`);
       for (const pool of [first, second])
         await run(`delegate ${pool} ${pool} ${pool} fee=${wallet}:${pool}:10`);
-      await run(`delegate lock ${wallet} ${wallet} subscribe`);
+      const lock = await run(`delegate lock ${wallet} ${wallet} subscribe`);
       await run(`finish ${first} won credit:${first}:${wallet}:7`);
       assert.deepEqual(
         [await run(`read ${wallet}`), await run(`held ${wallet}`)],
         [toInteger(80), "7"],
       );
+      assert.equal(await run(`hold_reason ${wallet}`), `locked ${lock} true`);
       await run("finish lock done");
       await run(`abandon ${second}`);
       await run(`write add:${wallet}:0`);
       assert.equal(await run(`read ${wallet} ${second}`), `${toInteger(97)} ${toInteger(0)}`);
+    });
+
+    test(`${sdk} takes a late fee once, and deletes temporary records`, async (context) => {
+      const run = await startOwner(context, sdk);
+      const names = ["wallet", "seat", "bank", "m/", "m/pool", "m/unit"];
+      const [wallet, seat, bank, prefix, pool, unit] = names.map((name) => `${sdk}/late/${name}`);
+      await run(`write add:${wallet}:100`);
+      await run(`delegate game ${pool} ${pool} temporary=${prefix},remainder=${pool}:${bank}`);
+      const join = (id) => run(`add_paying_key game ${seat} ${wallet} ${pool} 10 ${id}`);
+      await join("first");
+      await run(`apply game put:${unit}:archer release:${seat}`);
+      await run("commit game");
+      await assert.rejects(join("first"), { code: "already_added" });
+      await join("second");
+      await run(`finish game won credit:${pool}:${wallet}:15`);
+      const expected = `${toInteger(95)} ${toInteger(5)} - -`;
+      assert.equal(await run(`read ${wallet} ${bank} ${pool} ${unit}`), expected);
     });
 
     test(`${sdk} follows keys that enter and leave a match`, async (context) => {

@@ -17,11 +17,17 @@ use super::{Context, NoArguments};
 #[derive(Args)]
 pub struct DelegateArguments {
     /// The keys to lock. They need not exist yet.
-    #[arg(required_unless_present = "prefixes", value_name = "KEY")]
+    #[arg(required_unless_present_any = ["prefixes", "temporary"], value_name = "KEY")]
     keys: Vec<String>,
     /// Also lock every key under this prefix. The executor can create and delete those.
     #[arg(long = "prefix", value_name = "PREFIX")]
     prefixes: Vec<String>,
+    /// As --prefix, and delete its records with the outcome. None may exist yet.
+    #[arg(long, value_name = "PREFIX")]
+    temporary: Vec<String>,
+    /// Let the temporary records under PREFIX take payments, and credit what is left to TARGET.
+    #[arg(long = "remainder", value_names = ["PREFIX", "TARGET"], requires = "temporary")]
+    remainders: Vec<String>,
     /// Repeating a name changes nothing, and prints its delegation [default: a random name]
     #[arg(long)]
     name: Option<String>,
@@ -138,6 +144,12 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
     builder = builder.transaction(arguments.payments.build_transfers()?);
     for prefix in arguments.prefixes {
         builder = builder.prefix(prefix);
+    }
+    for prefix in arguments.temporary {
+        builder = builder.temporary(prefix);
+    }
+    for [prefix, target] in arguments.remainders.as_chunks().0 {
+        builder = builder.remainder(prefix, target);
     }
     for (wallet, pool, amount) in parse_payments(&arguments.payments.fees)? {
         builder = builder.fee(wallet, pool, amount);
@@ -297,6 +309,8 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
         Some(end),
         delegation.outcome.as_ref().map(|outcome| ("outcome", format_outcome(outcome))),
         delegation.keys.as_ref().map(|keys| ("keys", keys.join(" "))),
+        (delegation.temporary.as_ref().filter(|prefixes| !prefixes.is_empty()))
+            .map(|prefixes| ("temporary", prefixes.join(" "))),
     ];
     format_rows(fields.into_iter().flatten().map(|(name, value)| [name.to_owned(), value]))
 }

@@ -107,7 +107,11 @@ impl Match {
         for &wallet in &self.wallets {
             builder = builder.fee(get_wallet_key(wallet), &self.pool_key, ENTRY_FEE);
         }
-        let builder = builder.prefix(format!("{}/unit/", self.name));
+        let units = format!("{}/unit/", self.name);
+        let builder = match random.random() {
+            true => builder.temporary(&units).remainder(&units, "economy/remainders"),
+            false => builder.prefix(units),
+        };
         let builder = builder.standby(random.random_bool(0.3)).reassign(random.random_bool(0.3));
         builder.auto_resume(true).replay(self.recovery == Recovery::Replay).await
     }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use leasehold_client::protocol::Permission;
-use leasehold_client::{Client, TokenOptions, Transaction};
+use leasehold_client::protocol::{Consistency, Permission, Query};
+use leasehold_client::{Client, ReadOptions, TokenOptions, Transaction};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
@@ -179,5 +179,48 @@ async fn matches_that_end_together_pay_their_winners_and_the_treasury() -> Resul
     for wallets in Vec::from_iter((0..match_count).map(get_wallet)).chunks(1024) {
         assert_eq!(read_balances(client, wallets).await?, vec![(FEE - 1, 0); wallets.len()]);
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn matches_that_end_together_leave_no_temporary_record() -> Result<()> {
+    const UNIT_COUNT: usize = 50;
+    let (match_count, fixture) = (read_match_count()?, Fixture::start(|_| {})?);
+    let client = &fixture.client;
+    client.write(Transaction::new().add("entrants", (match_count * FEE) as i64)).await?;
+    let start_match = async |index| {
+        let (prefix, pool) = (format!("match/{index}/"), format!("match/{index}/pool"));
+        let request = client.delegate(&prefix).temporary(&prefix).remainder(&pool, "treasury");
+        let game = request.fee("entrants", &pool, FEE).await?;
+        let spawn = |all: Transaction, unit| all.put(format!("{prefix}unit/{unit}"), [7; 64]);
+        game.apply((0..UNIT_COUNT).fold(Transaction::new(), spawn)).await?.committed().await?;
+        anyhow::Ok((game, pool))
+    };
+    let games = with_timeout(try_join_all((0..match_count).map(start_match))).await?;
+
+    let mut height = client.get_height().await?;
+    let (start_time, mut max_interval) = (Instant::now(), Duration::ZERO);
+    let time_blocks = async {
+        loop {
+            let (previous_time, consistency) = (Instant::now(), Consistency::MinHeight(height + 1));
+            let options = ReadOptions { consistency, ..ReadOptions::default() };
+            height = client.query(Query::Parameters, options).await?.0;
+            max_interval = max_interval.max(previous_time.elapsed());
+        }
+    };
+    let finish_matches = async {
+        let finishes = (0..).zip(&games).map(|(index, (game, pool))| {
+            game.finish(Transaction::new().credit(pool, format!("wallet/{index}"), FEE - 1))
+        });
+        with_timeout(try_join_all(finishes)).await?;
+        println!("{match_count} matches ended in {:?}", start_time.elapsed());
+        // The removal of their locks continues.
+        sleep(Duration::from_secs(2)).await;
+        anyhow::Ok(())
+    };
+    tokio::select! { result = time_blocks => result, result = finish_matches => result }?;
+    println!("the longest interval between blocks was {max_interval:?}");
+    assert_eq!(fixture.read_integer("treasury").await?, match_count);
+    assert!(client.list_records("match/", None, 1).await?.records.keys.is_empty());
     Ok(())
 }

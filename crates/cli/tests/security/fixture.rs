@@ -93,6 +93,7 @@ impl Fixture {
             has_standby: false,
             reassigns: false,
             prefixes: Default::default(),
+            temporary: Default::default(),
             program: None,
             affinity: None,
         });

@@ -105,3 +105,34 @@ fn delegate_whose_executor_dies_before_the_open_resumes_or_refunds() {
         Ok(())
     });
 }
+
+#[test]
+fn temporary_records_survive_a_failover_and_end_with_the_match() {
+    run_system(keep_defaults, async |system| {
+        let cli = Cli::new(system);
+        cli.run_json("put --integer ann 100 old/1 1");
+        cli.assert_fails("delegate --temporary old/", "invalid", "old/1");
+        let delegate = "delegate --prefix m/unit/ --temporary m/ --standby --fee ann m/pool 10";
+        cli.assert_fails(delegate, "invalid", "remainder");
+        let game = cli.run_json(&format!("{delegate} --remainder m/pool treasury"));
+        assert_eq!(
+            json!([game["prefixes"], game["temporary"], game["remainders"]]),
+            json!([["m/"], ["m/"], { "m/pool": "treasury" }])
+        );
+        let number = &game["number"];
+        cli.run_json(&format!("add-keys {number} seat --fee ann m/pool 5"));
+        cli.run_json(&format!("apply {number} --put m/unit/1=longer-than-a-balance"));
+        let show = || cli.run_json(&format!("delegation {number}"));
+        wait_until("a standby", async || Ok(show()["standby"].is_string().then_some(()))).await?;
+        let primary = system.find_node(game["executor"].as_str().unwrap()).unwrap();
+        system.kill_node(primary)?;
+        let transfer = format!("apply {number} --transfer m/pool m/unit/1 1");
+        cli.assert_fails(&transfer, "invalid", "temporary");
+        cli.assert_fails("put --credit ann m/unit/1 1", "invalid", "temporary");
+
+        cli.run_json(&format!("undelegate {number} --credit m/pool bob 12"));
+        assert!(system.client.list_records("m/", None, 10).await?.records.keys.is_empty());
+        assert_eq!(read_balances(&system.client, ["ann", "bob", "treasury"]).await?, [85, 12, 3]);
+        Ok(())
+    });
+}

@@ -40,6 +40,7 @@ pub fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assi
         keys: None,
         group: None,
         is_reserved: false,
+        temporary: None,
         program_error: None,
         standby: None,
         prefixes: None,

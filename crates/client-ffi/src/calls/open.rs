@@ -2,6 +2,7 @@
 
 use std::future::IntoFuture;
 
+use leasehold_client::protocol::Remainder;
 use leasehold_client::protocol::{DelegationNumber, Placement};
 use leasehold_client::{Client, Delegation, EventStream, HandleBuilder, NewDelegation, Result};
 
@@ -36,6 +37,14 @@ impl FromValue for Payment {
         let (source, target) = (fields.take("source")?, fields.take("target")?);
         let payment = Self { source, target, amount: fields.take("amount")? };
         fields.check_empty().map(|()| payment)
+    }
+}
+
+impl FromValue for Remainder {
+    fn from_value(value: Value, name: &str) -> Result<Self> {
+        let fields = &mut Arguments::from_value(value, name)?;
+        let remainder = Self { prefix: fields.take("prefix")?, target: fields.take("target")? };
+        fields.check_empty().map(|()| remainder)
     }
 }
 
@@ -82,6 +91,12 @@ fn describe_delegation(
         .placement(Placement { is_required: executor.is_some(), executor, ..Placement::default() });
     for prefix in arguments.take_or::<Vec<String>>("prefixes", Vec::new())? {
         builder = builder.prefix(prefix);
+    }
+    for prefix in arguments.take_or::<Vec<String>>("temporary", Vec::new())? {
+        builder = builder.temporary(prefix);
+    }
+    for Remainder { prefix, target } in arguments.take_or("remainders", Vec::new())? {
+        builder = builder.remainder(prefix, target);
     }
     apply_options!(builder, arguments, {
         "transaction" => transaction,

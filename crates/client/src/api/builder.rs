@@ -8,7 +8,8 @@ use std::time::Duration;
 use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
-    ProgramHash, ProgramTerms, SlotIndex, Token, check_limit, iterate_credits, parse_token,
+    ProgramHash, ProgramTerms, Remainder, SlotIndex, TemporaryRecords, Token, check_limit,
+    iterate_credits, parse_token,
 };
 
 use super::keys::{EncodedLock, LockTerms};
@@ -30,6 +31,7 @@ pub struct NewDelegation {
     name: String,
     keys: Result<KeyList>,
     prefixes: Vec<String>,
+    temporary: TemporaryRecords,
     terms: LockTerms,
     placement: Placement,
     duration: Duration,
@@ -59,6 +61,7 @@ impl Client {
             name: name.into(),
             keys: Ok(KeyList::default()),
             prefixes: Vec::new(),
+            temporary: TemporaryRecords::default(),
             terms: LockTerms::default(),
             placement: Placement::default(),
             duration: Duration::from_secs(30 * 60),
@@ -213,6 +216,21 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Owns `prefix` as [`prefix`](Self::prefix) does, and has the ledger delete its records with
+    /// the outcome. None may exist yet. Only those with a [`remainder`](Self::remainder) can be paid.
+    pub fn temporary(mut self, prefix: impl Into<String>) -> Self {
+        self.subject.temporary.prefixes.push(prefix.into());
+        self
+    }
+
+    /// Declares that the [`temporary`](Self::temporary) records under `prefix`, which may be a whole
+    /// key, hold money. What the credits and refunds leave of their balances is credited to `target`.
+    pub fn remainder(mut self, prefix: impl Into<String>, target: impl Into<String>) -> Self {
+        let remainder = Remainder { prefix: prefix.into(), target: target.into() };
+        self.subject.temporary.remainders.push(remainder);
+        self
+    }
+
     /// Sets the transaction that runs on the ledger atomically with the lock. It may also name
     /// records outside [`keys`](Self::keys), which stay unlocked.
     pub fn transaction(mut self, transaction: Transaction) -> Self {
@@ -322,8 +340,20 @@ impl HandleBuilder<NewDelegation> {
 }
 
 impl NewDelegation {
+    /// Adds each temporary prefix that is not owned yet, in place of those that it includes.
+    fn list_owned_prefixes(&self) -> Result<KeyList> {
+        let mut owned: Vec<_> = self.prefixes.iter().collect();
+        for prefix in &self.temporary.prefixes {
+            if !owned.iter().any(|outer| prefix.starts_with(*outer)) {
+                owned.retain(|inner| !inner.starts_with(prefix));
+                owned.push(prefix);
+            }
+        }
+        Ok(KeyList::new(owned)?)
+    }
+
     fn to_body(&self) -> Result<Delegate> {
-        let prefixes = KeyList::new(&self.prefixes)?;
+        let prefixes = self.list_owned_prefixes()?;
         let EncodedLock { keys, unlocked_keys, operations, refunds } =
             self.terms.encode(&self.keys.clone()?, &prefixes)?;
         if let Some(credit) =
@@ -353,6 +383,7 @@ impl NewDelegation {
             refunds,
             keys,
             prefixes,
+            temporary: self.temporary.clone(),
             placement: self.placement.clone(),
             duration_blocks: count_blocks(self.duration),
             checkpoint_interval_ms,

@@ -397,6 +397,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         has_standby: false,
         reassigns: false,
         prefixes: Default::default(),
+        temporary: Default::default(),
         program: None,
         affinity: None,
     }

@@ -45,6 +45,7 @@ pub fn create_delegate(name: &str) -> Body {
         has_standby: false,
         reassigns: false,
         prefixes: Default::default(),
+        temporary: Default::default(),
         program: None,
         affinity: None,
     })

@@ -43,7 +43,7 @@ impl AdditionPayments {
         };
         let owner = state.get_principal(row.lineage.owner);
         let (refunds, pending_refunds): (Vec<_>, Vec<_>) =
-            decode_refunds(owner, all_keys, &request.refunds)?
+            decode_refunds(owner, (all_keys, &row.lineage.temporary), &request.refunds)?
                 .into_iter()
                 .partition(|refund| request.keys.iter().any(|key| key == refund.source));
         for Payment { source, .. } in &pending_refunds {

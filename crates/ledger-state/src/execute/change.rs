@@ -98,6 +98,7 @@ impl<'a> Change<'a> {
         state: &State,
         views: &[RecordView<'_>],
     ) -> Result<Evaluation, Error> {
+        state.check_credit_targets(self.operations)?;
         let mut values = collect_values(views);
         let has_version = |index: RecordIndex, expected| {
             unpack_version(&views[usize::from(index)].version) == expected
@@ -107,6 +108,7 @@ impl<'a> Change<'a> {
             binding: None,
             allows_overlapping_transfers: !state.uses_rules_of(BlockVersion::Three),
             allows_credits: true,
+            temporary: None,
             has_version,
             check_size: |_| Ok(()),
         };

@@ -114,6 +114,7 @@ impl PendingBlock {
         let payer = Some(row.lineage.owner);
         let still_held = row.iterate_records().filter_map(|(key, value, version)| {
             let (origin, _) = cursor.get_value(key.as_bytes()).and_then(decode_lock)?;
+            let value = value.filter(|_| !row.has_deleted(key));
             (origin == row.assignment.origin).then_some(RecordWrite { key, value, version, payer })
         });
         let still_held: Vec<_> = still_held.collect();

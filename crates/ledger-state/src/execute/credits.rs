@@ -22,7 +22,7 @@ impl PendingBlock {
             let is_allowed = self.state.get_principal(owner).may_write(target);
             let key =
                 if is_allowed { target } else { row.lineage.table.get_keys().get_key(source) };
-            self.pay_credit(owner, key, amount);
+            self.pay_credit(owner, row.lineage.temporary.resolve_target(key), amount);
         }
     }
 
@@ -46,12 +46,16 @@ impl PendingBlock {
         }
     }
 
-    /// `payer` is charged for the bytes that the credit adds to the state.
-    pub(super) fn pay_credit(&mut self, payer: PrincipalId, key: &str, amount: u64) {
+    /// `payer` is charged for the bytes that the credit adds to the state. A match never sees a
+    /// credit to its records, so one to a temporary record goes to that record's remainder at once.
+    pub(super) fn pay_credit(&mut self, payer: PrincipalId, key: &str, amount: impl Into<u128>) {
+        let amount = amount.into();
         if amount > 0 {
+            let temporary = self.state.find_temporary_records(key);
+            let key = &temporary.map_or(key, |it| it.resolve_target(key)).to_owned();
             let mut held =
                 self.state.find_held_credit(key).unwrap_or(HeldCredit { payer, amount: 0 });
-            held.amount += u128::from(amount);
+            held.amount += amount;
             self.apply_or_defer_credit(key, held);
             self.log.push_write(key);
             self.created_work += 1;

@@ -89,6 +89,7 @@ impl PendingBlock {
             membership: None,
             reserved_until: None,
             reassignment_count: 0,
+            has_deleted_temporary: false,
         });
         self.state.maps.archive.record_successor(assignment);
         assignment

@@ -26,6 +26,7 @@ mod programs;
 mod quota;
 mod reassignment;
 mod settlement;
+mod temporary;
 mod unreachable;
 mod write;
 

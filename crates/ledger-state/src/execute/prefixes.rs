@@ -7,6 +7,7 @@ use super::change::add_conflict;
 use super::settlement::Prerequisites;
 use super::{PendingBlock, create_overload_error};
 use crate::State;
+use crate::delegation::Delegation;
 use crate::records::RecordReader;
 
 /// A prefix is charged as one item, so a block locks or clears only about this many keys under
@@ -68,7 +69,10 @@ impl State {
                 if is_original(key) {
                     continue;
                 }
-                let is_live = view.value.is_some() || !self.uses_rules_of(BlockVersion::Four);
+                let is_temporary =
+                    |it: &Delegation| it.lineage.temporary.find_prefix(key).is_some();
+                let is_live = (view.value.is_some() && !view.holder.is_some_and(is_temporary))
+                    || !self.uses_rules_of(BlockVersion::Four);
                 if !is_live || self.is_unsettled(&view) {
                     unsettled_keys.push(key.to_owned());
                 }

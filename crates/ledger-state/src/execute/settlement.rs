@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use leasehold_protocol::limits::{MAX_RECORDS, MAX_REFUNDS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
     BlockVersion, CreditHold, DelegationNumber, Error, KeyList, Operation, Outcome, Principal,
-    check_credits, check_limit, decode_operations,
+    TemporaryRecords, check_credits, check_limit, decode_operations,
 };
 
 use super::change::Conflicts;
@@ -46,14 +46,16 @@ impl Prerequisites {
 /// Decodes refunds whose sources are among `keys`.
 pub(super) fn decode_refunds(
     owner: &Principal,
-    keys: &KeyList,
+    (keys, temporary): (&KeyList, &TemporaryRecords),
     encoding: &[u8],
 ) -> Result<Vec<Payment>, Error> {
     let refund_count = check_credits(encoding, |key| owner.may_write(key))?;
     check_limit("the number of refunds", refund_count, MAX_REFUNDS)?;
     let to_refund = |operation| match operation? {
         Operation::Credit { record, target, amount } if usize::from(record) < keys.len() => {
-            Ok(Payment { source: keys.get_key(record).into(), target: target.into(), amount })
+            temporary.check_payment(target, 0)?;
+            let target = temporary.resolve_target(target).into();
+            Ok(Payment { source: keys.get_key(record).into(), target, amount })
         }
         _ => Err(Error::Invalid("a refund must be a credit from a locked key".to_owned())),
     };
@@ -69,6 +71,7 @@ impl State {
     /// Whether abandoning the delegation would change any record.
     pub(super) fn has_pending_payments(&self, row: &Delegation) -> bool {
         self.has_refunds(row.into())
+            || row.has_temporary_records()
             || self.iterate_waiting_keys(row.assignment.origin).next().is_some()
     }
 
@@ -102,9 +105,11 @@ impl PendingBlock {
             self.schedule_task(Task::ForgetAdditions, due_height, &LineageKey::from(row).encode());
         }
         if self.state.has_pending_payments(row) {
-            match self.payment_quota {
-                0 => self.schedule_settlement(Task::Settle, row.assignment.origin),
-                _ => self.run_refunds(row),
+            let is_free =
+                row.lineage.temporary.remainders.is_empty() && !self.state.has_refunds(row.into());
+            match self.payment_quota > 0 || is_free {
+                true => self.run_refunds(row),
+                false => self.schedule_settlement(Task::Settle, row.assignment.origin),
             }
         }
     }
@@ -178,13 +183,18 @@ impl PendingBlock {
         }
     }
 
-    /// Runs all refunds of `row`, which has its outcome, and starts on its waiting list.
+    /// Runs all refunds of `row`, which has its outcome, deletes its temporary records, and starts on
+    /// its waiting list.
     fn run_refunds(&mut self, row: &Delegation) {
         let lineage = LineageKey::from(row);
-        let refunds = self.state.take_refunds(lineage, |_| true);
+        let mut refunds = self.state.take_refunds(lineage, |_| true);
         let pending = self.state.take_pending_payments(lineage, u32::MAX);
         let deposits = pending.into_iter().flat_map(|payments| payments.deposits).collect();
+        let credits = self.delete_temporary_records(row, &mut refunds);
         self.pay_refunds(lineage, refunds, deposits, |block| {
+            credits
+                .iter()
+                .for_each(|(target, amount)| block.pay_credit(lineage.owner, target, *amount));
             block.apply_waiting_credits(lineage.origin);
         });
     }

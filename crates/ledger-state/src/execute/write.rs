@@ -13,6 +13,7 @@ use super::cleanup::count_release_work;
 use super::placement::{PlacementRequest, Size};
 use super::prefixes::PrefixClaim;
 use super::settlement::decode_refunds;
+use super::temporary::check_own_payments;
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::contents::Contents;
@@ -98,11 +99,12 @@ impl PendingBlock {
         owner: PrincipalId,
         request: &Delegate,
     ) -> Result<Effect, Error> {
-        let Delegate { name, keys, prefixes, .. } = request;
+        let Delegate { name, keys, prefixes, temporary, .. } = request;
         let principal = self.state.get_principal(owner);
+        let targets = temporary.remainders.iter().map(|remainder| remainder.target.as_str());
         check_permission(
             principal,
-            keys.iter().chain(prefixes.iter()).find(|key| !principal.may_write(key)),
+            keys.iter().chain(prefixes.iter()).chain(targets).find(|key| !principal.may_write(key)),
         )?;
         if let Some(entry) = self.state.find_name(owner, name) {
             return self.state.repeat_delegate(owner, request, &entry);
@@ -113,7 +115,8 @@ impl PendingBlock {
         self.state.check_unused_name(owner, name)?;
         let all_keys = join_keys(keys, &request.unlocked_keys)?;
         let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
-        let refunds = decode_refunds(principal, keys, &request.refunds)?;
+        let refunds = decode_refunds(principal, (keys, temporary), &request.refunds)?;
+        check_own_payments(request, &all_keys)?;
         let mut claim = self.state.claim_prefixes(request)?;
         let uncharged_count = self.check_prefix_quota(&claim)?;
         if !prefixes.is_empty() {
@@ -124,6 +127,7 @@ impl PendingBlock {
             return self.settle_and_delegate(owner, (request, &change), &claim, uncharged_count);
         }
         let table = claim.table;
+        self.state.check_temporary_absent(temporary, &table)?;
         let (placement, version) = (PlacementRequest::new(&request.placement), self.get_version());
         let (lease, InitialRecords { evaluation, contents, transfers, .. }) = self.take_records(
             &change,
@@ -148,7 +152,7 @@ impl PendingBlock {
         let entry = NameEntry { origin: assignment.origin, lineage_digest, has_writes };
         self.state.insert_name(owner, name, &entry);
         let row = Delegation {
-            lineage: Arc::new(Lineage::new(owner, name.clone(), table.clone())),
+            lineage: Arc::new(Lineage::new(owner, name.clone(), table.clone(), temporary.clone())),
             assignment,
             executor,
             terms: Terms {
@@ -172,6 +176,7 @@ impl PendingBlock {
             membership: None,
             reserved_until: None,
             reassignment_count: 0,
+            has_deleted_temporary: false,
         };
         self.created_work += count_release_work(&row) + 1;
         self.prefix_key_count += uncharged_count;

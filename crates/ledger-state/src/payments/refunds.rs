@@ -41,9 +41,9 @@ impl State {
             .any(|it| it.get_value(&key).is_some())
     }
 
-    /// Whether `row` has its outcome, and its refunds have yet to run. Until they have, none of its
-    /// records may change.
+    /// Whether `row` has its outcome, and its refunds or the deletion of its temporary records have
+    /// yet to run. Until they have, none of its records may change.
     pub(crate) fn has_due_refunds(&self, row: &Delegation) -> bool {
-        row.get_outcome().is_some() && self.has_refunds(row.into())
+        row.get_outcome().is_some() && (row.has_temporary_records() || self.has_refunds(row.into()))
     }
 }

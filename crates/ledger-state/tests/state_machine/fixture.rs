@@ -71,6 +71,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         has_standby: false,
         reassigns: false,
         prefixes: Default::default(),
+        temporary: Default::default(),
         program: None,
         affinity: None,
     }

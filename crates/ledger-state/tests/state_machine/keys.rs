@@ -44,6 +44,15 @@ impl Match {
         }
     }
 
+    /// Applies `operations`, which name original keys. `result` makes it the last transaction.
+    pub fn apply_operations(
+        &mut self,
+        operations: &[Operation<'_>],
+        result: Option<&[u8]>,
+    ) -> Result<(), Error> {
+        self.apply_encoded(&encode_operations(operations), result)
+    }
+
     /// Sets each key to its value, or deletes it, and then releases `released`.
     pub fn apply(
         &mut self,
@@ -66,8 +75,12 @@ impl Match {
         let mut operations = Vec::new();
         preamble.encode(&mut operations);
         operations.extend(encoding);
+        self.apply_encoded(&operations, None)
+    }
+
+    fn apply_encoded(&mut self, operations: &[u8], result: Option<&[u8]>) -> Result<(), Error> {
         let number = self.machine.get_slots()[0].get_count() + 1;
-        let submission = Submission { number, operations: &operations, result: None };
+        let submission = Submission { number, operations, result };
         let (slot, transition) = (self.machine.find_slot(0).unwrap(), &mut Transition::default());
         let result = self.machine.apply_transaction(transition, slot, &submission, |_| Ok(()));
         let result = result.map(|it| {

@@ -25,4 +25,5 @@ mod settlement;
 mod sharing;
 mod snapshots;
 mod stale_commits;
+mod temporary;
 mod unreachable;

@@ -66,6 +66,7 @@ fn delegations_and_outcomes_are_listed_by_owner() {
     let keys = KeyList::new(["a", "b"]).ok();
     let expected = DelegationInfo {
         prefixes: Some(KeyList::default()),
+        temporary: Some(TemporaryRecords::default()),
         keys,
         ..ledger.find_info(successor.number).unwrap()
     };

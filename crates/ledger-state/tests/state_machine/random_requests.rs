@@ -207,7 +207,12 @@ impl RequestGenerator {
         let name = format!("match-{}", self.random.random_range(0..2000));
         let prefix = self.random.random_bool(0.2).then(|| self.choose_directory());
         let fee_key = self.random.random_bool(0.1).then(|| self.choose_key());
+        let prefixes = Vec::from_iter(prefix.clone().filter(|_| self.random.random()));
+        let remainder = prefixes.first().filter(|_| self.random.random());
+        let remainder =
+            remainder.map(|it| Remainder { prefix: it.clone(), target: self.choose_key() });
         Delegate {
+            temporary: TemporaryRecords { prefixes, remainders: Vec::from_iter(remainder) },
             keys: self.choose_keys(),
             prefixes: KeyList::new(prefix).unwrap(),
             unlocked_keys: KeyList::new(fee_key).unwrap(),

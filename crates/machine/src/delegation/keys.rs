@@ -10,8 +10,8 @@ use leasehold_protocol::wire::{append_value, decode_value};
 use leasehold_protocol::{
     AdditionEntry, AdditionGrant, AdditionId, EncodedKey, Error, FIRST_NAMED_ID, KeyBinding,
     KeyChanges, KeyDifference, KeyIdentity, KeyPreamble, KeyTable, LogEntry, Operation,
-    RecordIndex, RecordSet, Sequence, TransactionEntry, apply_write_set, check_limit,
-    decode_balance, iterate_credits,
+    RecordIndex, RecordSet, Sequence, TemporaryRecords, TransactionEntry, apply_write_set,
+    check_limit, decode_balance, iterate_credits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,7 @@ pub(super) struct KeyState {
     /// By ascending sequence. Until it is unlocked, each counts toward the delegation's limits.
     releases: Vec<Release>,
     refund_sources: Vec<String>,
+    pub temporary: TemporaryRecords,
 }
 
 /// A record that has left the delegation, and that the ledger has yet to unlock.
@@ -226,6 +227,7 @@ impl DelegationMachine {
             check_size: (),
             allows_overlapping_transfers: false,
             allows_credits: result.is_some(),
+            temporary: self.key_state.as_ref().map(|state| &state.temporary),
         };
         let applied = transition.apply_tentatively(&mut self.records, operations, &constraints);
         let checked = applied.and_then(|verbatim| {

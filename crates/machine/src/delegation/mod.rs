@@ -84,6 +84,9 @@ impl DelegationMachine {
             key_bytes: 0,
             key_state: None,
         };
+        if !grant.temporary.is_empty() {
+            machine.key_state.get_or_insert_default().temporary = grant.temporary.clone();
+        }
         machine.add_refund_sources(grant.refund_sources.clone());
         machine.count_key_bytes();
         machine
@@ -216,6 +219,7 @@ impl DelegationMachine {
             check_size: |value_bytes| check_size(value_bytes + self.key_bytes as usize),
             allows_overlapping_transfers: false,
             allows_credits: result.is_some(),
+            temporary: self.key_state.as_ref().map(|state| &state.temporary),
         };
         let changes = transition.apply_operations(&mut self.records, operations, &constraints)?;
         let sequence = self.sequence + 1;

@@ -113,6 +113,7 @@ pub struct Delegate {
     pub keys: KeyList,
     /// Each locks the records under it, and all absent keys under it.
     pub prefixes: KeyList,
+    pub temporary: crate::TemporaryRecords,
     /// The other keys that `operations` name, such as the wallets that pay a fee.
     pub unlocked_keys: KeyList,
     /// Index `keys` followed by `unlocked_keys`, and run before the lock.
@@ -218,10 +219,23 @@ impl Body {
         let delegation_count = match self {
             Self::Write { keys, operations } => return (keys.len() + count_credits(operations), 0),
             Self::Delegate(Delegate {
-                keys, prefixes, unlocked_keys, operations, refunds, ..
+                keys,
+                prefixes,
+                temporary,
+                unlocked_keys,
+                operations,
+                refunds,
+                ..
             }) => {
                 let credit_count = count_credits(operations) + count_credits(refunds);
-                return (keys.len() + prefixes.len() + unlocked_keys.len() + credit_count, 0);
+                return (
+                    keys.len()
+                        + prefixes.len()
+                        + temporary.count_items()
+                        + unlocked_keys.len()
+                        + credit_count,
+                    0,
+                );
             }
             Self::AddKeys(AddKeys { keys, unlocked_keys, operations, refunds, .. }) => {
                 let credit_count = count_credits(operations) + count_credits(refunds);

@@ -193,6 +193,7 @@ impl From<Delegate> for super::Delegate {
             name: old.name,
             keys: old.keys,
             prefixes: old.prefixes,
+            temporary: crate::TemporaryRecords::default(),
             unlocked_keys: old.unlocked_keys,
             operations: old.operations,
             refunds: old.refunds,

@@ -82,6 +82,7 @@ fn create_delegate(name: String, keys: KeyList) -> Delegate {
         name,
         keys,
         prefixes: Default::default(),
+        temporary: Default::default(),
         unlocked_keys: Default::default(),
         operations: Default::default(),
         refunds: Default::default(),

@@ -252,7 +252,10 @@ pub struct Lineage {
 
 impl From<LineageFields> for Lineage {
     fn from(fields: LineageFields) -> Self {
-        Self { digest: compute_digest(&fields), current: Arc::new(fields.into()) }
+        let digest = compute_digest(&fields);
+        let (owner, name, table, additions) = fields;
+        let current = (owner, name, table, additions, Default::default());
+        Self { digest, current: Arc::new(current.into()) }
     }
 }
 
@@ -312,6 +315,7 @@ impl Delegation {
             membership: self.membership.map(Into::into),
             reserved_until: self.reserved_until,
             reassignment_count: self.reassignment_count,
+            has_deleted_temporary: false,
         }
     }
 }
@@ -350,6 +354,7 @@ impl From<DelegationInfo> for protocol::DelegationInfo {
             end: old.end,
             keys: old.keys,
             prefixes: old.prefixes,
+            temporary: None,
             group: old.group.map(Into::into),
             standby: old.standby,
             is_reserved: old.is_reserved,
