@@ -56,6 +56,12 @@ impl GroupTracker {
                 group.pair = Some([signer, standby]);
                 None
             }
+            GroupAction::Switch => {
+                let old_primary =
+                    previous.and_then(|pair| pair.into_iter().flatten().find(|&it| it != signer));
+                group.pair = old_primary.map(|standby| [signer, standby]);
+                None
+            }
             GroupAction::Detach | GroupAction::Promote => previous,
         }
     }

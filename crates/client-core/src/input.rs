@@ -152,6 +152,7 @@ impl Core {
             }
             ExecutorResponse::Committed { channel, .. }
             | ExecutorResponse::Standby { channel, .. }
+            | ExecutorResponse::SwitchPlanned { channel }
             | ExecutorResponse::Addition { channel, .. }
             | ExecutorResponse::Replied { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Assignment, DelegationNumber, End, Error, GroupId, GroupInfo, Height, KeyList, KeyTable,
-    ModelSlot, Permission, Principal, PrincipalId, PromotedMember, PublicKey, RecordSet, Sequence,
-    SlotState, Terms, TransactionId, Version,
+    LeaseInfo, ModelSlot, Permission, Principal, PrincipalId, PromotedMember, PublicKey, RecordSet,
+    Sequence, SlotState, Terms, TransactionId, Version,
 };
 
 /// The events of one lease in one committed block, in order. Every height has one, even if empty.
@@ -56,7 +56,8 @@ pub enum LeaseEvent {
     /// Goes to the primary and to the old and the new standby, and precedes a new group's grants.
     /// A primary that finds another lease in its role has lost the members, which get no `Ended`.
     GroupChanged(GroupInfo),
-    /// This lease has become the primary. Follows the `OwnerKeys` of all members.
+    /// This lease has become the primary. After a switch, the old one is the group's standby. Follows
+    /// the `OwnerKeys` of all members.
     Promoted {
         group: GroupInfo,
         members: Vec<PromotedMember>,
@@ -74,6 +75,12 @@ pub enum LeaseEvent {
     ReportedUnreachable(DelegationNumber),
     /// The last event of a block that has others, unless the lease has no delegation.
     Allowances(Allowances),
+    /// Asks the group's primary to switch with `target`, after making it the standby if it is not.
+    /// The primary drops a request that fails.
+    GroupMoveRequested {
+        group: GroupId,
+        target: Box<LeaseInfo>,
+    },
 }
 
 /// The bytes by which a lease's delegations may exceed their committed values.

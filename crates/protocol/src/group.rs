@@ -30,12 +30,15 @@ pub struct GroupChange {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupAction {
-    /// By the primary of a group without a standby. The candidate's lease must be live.
+    /// By the primary. The candidate's lease must be live, and it replaces any standby. Naming the
+    /// present standby only increments the epoch, which cancels another `Attach`.
     Attach(LeaseId),
     /// By the primary. Without a standby it still increments the epoch, which cancels an `Attach`.
     Detach,
     /// By the standby. It becomes the primary, without a standby.
     Promote,
+    /// By the standby, after the primary has asked. The two exchange their roles.
+    Switch,
 }
 
 /// What a promoted standby is told about one active delegation. If it lacks the committed

@@ -78,6 +78,7 @@ impl ExecutorNode {
             ("executor.applied_tick", counters.applied_ticks),
             ("executor.modeled_checkpoint", counters.modeled_checkpoints),
             ("executor.promoted", counters.promotions),
+            ("executor.switched", counters.switches),
             ("executor.standby_detached", counters.standby_detachments),
             ("executor.suspended", counters.suspensions),
             ("executor.lease_lost", counters.lost_leases),

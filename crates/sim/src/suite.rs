@@ -53,6 +53,7 @@ const RARE_PATHS: &[&str] = &[
     "executor.early_expiry",
     "executor.lease_lost",
     "executor.promoted",
+    "executor.switched",
     "executor.stale_commit",
     "executor.standby_detached",
     "executor.suspended",

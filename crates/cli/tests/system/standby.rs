@@ -122,6 +122,29 @@ fn fails_over_from_a_primary_that_is_cut_off_from_its_clients() {
     });
 }
 
+/// A move would end the delegations.
+#[test]
+fn switches_the_groups_of_a_draining_primary_over_tls() {
+    run_system(
+        |options| (options.executor_count, options.use_tls) = (3, true),
+        async |system| {
+            let matches = start_matches(system).await?;
+            let [primary, standby] = wait_for_protection(system, &matches, &[]).await?;
+            let numbers: Vec<_> = matches.all.iter().map(|game| game.handle.get_number()).collect();
+            system.drain_node(primary)?;
+            wait_for_protection(system, &matches, &[primary]).await?;
+            system.wait_for_exit(primary, TIMEOUT)?;
+            for number in numbers {
+                assert_eq!(system.client.get_delegation(number).await?.end, None);
+            }
+            let switch_count =
+                system.create_http(standby).get_metric("leasehold_executor_switches_total")?;
+            assert!(switch_count >= 1.0);
+            matches.stop_without_reverts().await
+        },
+    );
+}
+
 #[test]
 fn reverts_when_both_executors_die() {
     run_system(keep_defaults, async |system| {

@@ -48,8 +48,8 @@ pub(super) struct Dialer {
     reconnect: Backoff,
     probe: Option<Probe>,
     probe_backoff: Backoff,
-    /// A working connection that no handle has used.
-    spare: Option<ConnectionId>,
+    /// Connections that no handle has used.
+    spares: Vec<ConnectionId>,
     /// The latest reason that a connection failed, for error messages.
     last_failure: Option<String>,
 }
@@ -64,7 +64,11 @@ impl Dialer {
     }
 
     pub fn take_spare(&mut self) -> Option<ConnectionId> {
-        self.spare.take()
+        self.spares.pop()
+    }
+
+    pub fn add_spare(&mut self, connection: ConnectionId) {
+        self.spares.push(connection);
     }
 
     /// Returns whether a connection may be opened now, and counts the attempt.
@@ -96,7 +100,7 @@ impl Dialer {
 
     pub fn forget_connection(&mut self, connection: ConnectionId) {
         self.probe.take_if(|probe| probe.get_connection() == connection);
-        self.spare.take_if(|spare| *spare == connection);
+        self.spares.retain(|spare| *spare != connection);
     }
 
     /// Runs on each tick. `is_stalled` says whether a connection with handles is stalled.
@@ -112,7 +116,8 @@ impl Dialer {
             Some(probe) if !is_stalled => ProbeStep::Close(probe.get_connection()),
             Some(Probe::Connecting(connection)) if is_due => ProbeStep::Close(connection),
             Some(Probe::Working(connection, time)) if now - time >= REPLACEMENT_DELAY => {
-                (self.probe, self.spare) = (None, Some(connection));
+                self.probe = None;
+                self.add_spare(connection);
                 self.probe_backoff = Backoff::default();
                 ProbeStep::Replace
             }

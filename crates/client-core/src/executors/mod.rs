@@ -164,10 +164,34 @@ impl Executors {
         handle: HandleId,
         is_dedicated: bool,
     ) -> Option<ChannelAddress> {
-        let shared_index = handle.data().as_ffi() as u32 as usize % self.shared_link_count;
+        let shared_index = self.get_shared_index(handle);
         let connection =
             self.connect_link(environment, lease, (!is_dedicated).then_some(shared_index))?;
         Some(ChannelAddress { connection, channel: self.links[connection].bind_channel(handle)? })
+    }
+
+    fn get_shared_index(&self, handle: HandleId) -> usize {
+        handle.data().as_ffi() as u32 as usize % self.shared_link_count
+    }
+
+    /// Connects to a standby that is about to become the primary, as `bind_channel` will need it.
+    pub fn prepare_link(
+        &mut self,
+        environment: &mut Environment,
+        standby: &StandbyAddress,
+        handle: HandleId,
+        is_dedicated: bool,
+    ) {
+        let StandbyAddress { lease, ref executor, ref address, .. } = *standby;
+        self.get_executor(environment.now, lease).lease.set_endpoint(executor, address);
+        if is_dedicated {
+            let connection = open_link(environment, &mut self.links, lease, address);
+            self.get_executor(environment.now, lease).dialer.add_spare(connection);
+        } else if let Some(connection) =
+            self.connect_link(environment, lease, Some(self.get_shared_index(handle)))
+        {
+            self.links[connection].use_time = environment.now;
+        }
     }
 
     /// Returns the shared connection with `shared_index`, or a new dedicated one for `None`.

@@ -18,6 +18,10 @@ impl Membership {
         self.standby.as_ref().map(|standby| standby.executor.as_str())
     }
 
+    pub fn get_standby_address(&self) -> Option<&StandbyAddress> {
+        self.standby.as_deref()
+    }
+
     pub fn is_member(&self, group: GroupId) -> bool {
         self.group.is_some_and(|(own, _)| own == group)
     }

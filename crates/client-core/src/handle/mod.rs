@@ -367,6 +367,18 @@ impl Handle {
             ExecutorResponse::Standby { standby, .. } => {
                 self.set_standby(context, standby.map(|address| *address))
             }
+            ExecutorResponse::SwitchPlanned { .. } => {
+                if let Some(standby) = self.membership.get_standby_address() {
+                    let (id, is_dedicated) =
+                        (self.outcomes.handle, self.options.has_dedicated_connection);
+                    context.executors.prepare_link(
+                        &mut context.environment,
+                        standby,
+                        id,
+                        is_dedicated,
+                    );
+                }
+            }
             ExecutorResponse::Heartbeat { .. }
             | ExecutorResponse::Disconnect(_)
             | ExecutorResponse::Replicated(_)
@@ -545,6 +557,11 @@ impl Handle {
             CloseReason::Ended(end) => {
                 self.requests.raise_poll_height(end.height);
                 return self.leave_channel(context, Channel::Finished);
+            }
+            CloseReason::Switched { group, term, lease } => {
+                context.executors.observe_promotion(group, term);
+                self.reopen_channel(context);
+                return self.follow_primary(context, (group, term), lease);
             }
             CloseReason::Error(error) => error,
         };

@@ -83,6 +83,27 @@ fn reports_a_primary_that_stays_silent_and_answers_a_request_for_a_ping() {
 }
 
 #[test]
+fn connects_before_a_switch_and_follows_it_at_once_without_the_ledger() {
+    let mut fixture = open_protected_handles(10);
+    let primary = fixture.executor;
+    let mut send_to_all = |create_response: &dyn Fn(u32) -> ExecutorResponse<'static>| {
+        for channel in 0..10 {
+            fixture.executor = primary;
+            fixture.send_from_executor(create_response(channel));
+        }
+        fixture.exchange_messages();
+        fixture.peers.len()
+    };
+    assert_eq!(send_to_all(&|channel| ExecutorResponse::SwitchPlanned { channel }), 2);
+    let reason = CloseReason::Switched { group: GROUP, term: GroupEpoch(3), lease: STANDBY };
+    let close_channel =
+        |channel| ExecutorResponse::Closed { channel, reason: reason.clone().into() };
+    assert_eq!(send_to_all(&close_channel), 2);
+    assert_eq!(list_open_leases(&mut fixture), [STANDBY; 10]);
+    assert_eq!(fixture.query_count, 0);
+}
+
+#[test]
 fn follows_the_lease_that_was_promoted_and_not_the_one_that_it_asked() {
     let mut fixture = open_protected_handles(1);
     fixture.silent_connections.extend(fixture.executor);

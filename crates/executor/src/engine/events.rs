@@ -146,6 +146,7 @@ impl Engine {
     pub(super) fn process_feed(&mut self, now: Time) {
         let mut work_bytes = 0;
         while work_bytes < SLICE_BYTES
+            && !self.is_feed_blocked(now)
             && let Some(item) = self.feed.poll_item()
         {
             match item {
@@ -199,6 +200,9 @@ impl Engine {
             LeaseEvent::Promoted { group, members } => {
                 self.take_over_group(height, group, members, now)
             }
+            LeaseEvent::GroupMoveRequested { group, target } => {
+                self.standby.groups.plan_move(group, *target)
+            }
             LeaseEvent::GroupEnded(group) => self.end_group(group, now),
             LeaseEvent::ModelStored { .. } if self.config.training_bytes.is_none() => {}
             LeaseEvent::ModelStored { slot, encoding } => {
@@ -226,7 +230,7 @@ impl Engine {
         self.voters.loader.retry_failed_loads();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {
-            self.delegations.request_moves(self.feed.get_move_bytes());
+            self.request_moves();
         }
         // While the feed catches up, a renewal would name a height that is already old.
         if !self.feed.has_pending_blocks()

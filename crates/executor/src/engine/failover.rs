@@ -4,7 +4,7 @@
 use leasehold_protocol::wire::{CloseReason, RequestId};
 use leasehold_protocol::{Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time};
 
-use super::standby::{Standby, StandbyContext};
+use super::standby::{Replica, Standby, StandbyContext, Succession};
 use super::{ConnectionId, Engine, StreamAction, StreamId};
 
 impl Engine {
@@ -14,7 +14,7 @@ impl Engine {
 
     /// Follows the exchange of `Hello`s.
     pub fn handle_stream_connected(&mut self, id: StreamId, now: Time) {
-        self.update_standby(now, |standby, context| standby.groups.handle_connected(context, id));
+        self.update_standby(now, |standby, _| standby.groups.handle_connected(id));
     }
 
     /// Appends the next payload of a connected stream to `payload`, or nothing if there is none.
@@ -27,14 +27,18 @@ impl Engine {
         let lost_group = self.update_standby(now, |standby, context| {
             standby.groups.handle_payload(context, id, payload)
         });
-        if let Some(group) = lost_group.flatten() {
-            self.hand_over_group(group, now);
+        match lost_group.flatten() {
+            Some((group, Succession::Promotion)) => self.hand_over_group(group, now),
+            Some((group, Succession::Switch)) => self.become_standby(group, now),
+            None => {}
         }
     }
 
     /// Also reports a `Connect` that failed.
     pub fn handle_stream_closed(&mut self, id: StreamId, now: Time) {
-        self.update_standby(now, |standby, context| standby.groups.handle_closed(context, id));
+        self.update_standby(now, |standby, context| {
+            standby.groups.handle_closed(context.channels, id)
+        });
     }
 
     /// Returns `None` without a lease.
@@ -113,14 +117,47 @@ impl Engine {
 
     pub(super) fn change_group(&mut self, info: GroupInfo, now: Time) {
         let is_primary = self.lease.get_id() == Some(info.primary);
-        if !is_primary {
+        if self.lease.get_id() == info.standby {
+            self.become_standby(info.id, now);
+        } else if !is_primary {
             self.hand_over_group(info.id, now);
         }
-        self.update_standby(now, |standby, context| match is_primary {
-            true if info.epoch == info.term => standby.groups.insert_group(context.channels, info),
-            true => standby.groups.handle_change(context, info),
-            false => standby.replicas.handle_change(context, info),
+        self.update_standby(now, |standby, context| {
+            standby.replicas.handle_change(context, info);
+            match is_primary {
+                true if info.epoch == info.term => {
+                    standby.groups.insert_group(context.channels, info)
+                }
+                true => standby.groups.handle_change(context, info),
+                false => {}
+            }
         });
+    }
+
+    /// Ends this executor's term after a switch, and keeps the members as the group's replica. Does
+    /// nothing unless it leads the group.
+    fn become_standby(&mut self, id: GroupId, now: Time) {
+        let Some((standby, mut context)) = self.borrow_standby(now) else { return };
+        let Some((primary, info)) = standby.groups.end_term(&mut context, id) else { return };
+        tracing::info!(group = %id, primary = primary.executor, "the group has switched");
+        let reason = CloseReason::Switched { group: id, term: info.term, lease: info.primary };
+        let mut replica = Replica::new();
+        for number in self.list_group_members(id) {
+            if let Some((member, kept)) = self.demote_delegation(number, &reason, now) {
+                replica.insert_member(member, kept).expect("the stream had the same index");
+            }
+        }
+        self.update_standby(now, |standby, context| {
+            standby.groups.retire_group(context, id);
+            standby.replicas.keep_replica(context, info, primary, replica);
+        });
+    }
+
+    /// Returns whether the feed must wait for the old primary of a group that has switched.
+    pub(super) fn is_feed_blocked(&mut self, now: Time) -> bool {
+        let Some(group) = self.feed.peek_switch() else { return false };
+        self.update_standby(now, |standby, context| standby.replicas.request_marker(context, group))
+            == Some(true)
     }
 
     pub(super) fn end_group(&mut self, id: GroupId, now: Time) {
@@ -157,21 +194,41 @@ impl Engine {
         now: Time,
     ) {
         let Some((standby, mut context)) = self.borrow_standby(now) else { return };
-        let states = standby.replicas.take_promoted(&mut context, info);
-        let Some(mut states) = states.or(members.is_empty().then(Default::default)) else {
+        let inherited = standby.replicas.take_promoted(&mut context, info);
+        if inherited.is_none() && (!members.is_empty() || info.standby.is_some()) {
             // Serving the committed state would silently drop applied transactions. The expiry of
             // this lease rolls them back, and tells their clients.
             tracing::error!(group = %info.id, "promoted without a replica; giving up the lease");
             return self.abandon_lease(now);
-        };
-        if !members.is_empty() {
-            tracing::warn!(group = %info.id, member_count = members.len(), "taking over a group");
-            context.counters.promotions += 1;
         }
         standby.groups.insert_group(context.channels, info);
-        let lease = context.lease;
+        let Some((replica, old_primary)) = inherited else { return };
+        if info.standby.is_some() {
+            context.counters.switches += 1;
+            let (predecessor, indexes) =
+                ((old_primary, replica.has_marker), replica.get_member_indexes());
+            standby.groups.continue_term(&mut context, info, predecessor, indexes);
+        } else {
+            standby.groups.avoid_candidate(old_primary.id, now);
+            if !members.is_empty() {
+                tracing::warn!(group = %info.id, member_count = members.len(), "taking over a group");
+                context.counters.promotions += 1;
+            }
+        }
+        let (lease, mut states) = (context.lease, replica.into_members());
         for member in &members {
             self.start_promoted((lease, height), member, states.remove(&member.notice.number), now);
         }
+        self.update_standby(now, |standby, context| {
+            standby.groups.remove_unadopted(context, info.id)
+        });
+    }
+
+    /// A drain moves the delegations that no switch will take away.
+    pub(super) fn request_moves(&mut self) {
+        let switching = self.standby.groups.list_switching_gates(self.feed.get_height());
+        let is_switching = |gate: Option<_>| gate.is_some_and(|gate| switching.contains(&gate));
+        self.delegations
+            .request_moves(self.feed.get_move_bytes(), |it| !is_switching(it.get_gate()));
     }
 }

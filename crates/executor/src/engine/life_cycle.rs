@@ -9,7 +9,7 @@
 //! A delegation can return, so its number and its index do not identify one stay. Timers and
 //! checkpoints in flight therefore name an `Incarnation`, which its removal invalidates.
 
-use leasehold_protocol::wire::CloseReason;
+use leasehold_protocol::wire::{CloseReason, MemberIndex};
 use leasehold_protocol::{
     AdditionNotice, DelegationNumber, Ending, GrantNotice, GroupId, Height, LeaseId, LogEntry,
     PromotedMember, Time,
@@ -18,6 +18,7 @@ use leasehold_protocol::{
 use super::Engine;
 use super::ledger::loader::Loaded;
 use super::standby::ReplicaMember;
+use super::state::delegation::Delegation;
 use super::state::delegations::DelegationIndex;
 use super::state::schedule::Urgency;
 
@@ -105,16 +106,42 @@ impl Engine {
         }
     }
 
+    /// Removes a delegation of a group that has switched. Returns it as a member of the replica,
+    /// unless it was still loading.
+    pub(super) fn demote_delegation(
+        &mut self,
+        number: DelegationNumber,
+        reason: &CloseReason,
+        now: Time,
+    ) -> Option<(MemberIndex, ReplicaMember)> {
+        // This reference keeps the program compiled until the replica has its own.
+        let served = self.delegations.find_index(number).map(|index| &self.delegations[index]);
+        let key = served.and_then(|it| Some((it.owner, it.terms.program?.hash)));
+        let _module = key.map(|key| self.programs.modules.acquire_module(key));
+        let delegation = self.remove_delegation(number, reason)?;
+        let member = delegation.membership?.member;
+        Some((
+            member,
+            ReplicaMember::new(delegation.into_member_state(now), &mut self.programs.modules, now),
+        ))
+    }
+
     /// The only way in which a delegation leaves, in whichever state it is.
-    pub(super) fn remove_delegation(&mut self, number: DelegationNumber, reason: &CloseReason) {
+    pub(super) fn remove_delegation(
+        &mut self,
+        number: DelegationNumber,
+        reason: &CloseReason,
+    ) -> Option<Delegation> {
         self.voters.loader.cancel_load(number);
-        let Some(index) = self.delegations.find_index(number) else { return };
+        let index = self.delegations.find_index(number)?;
         self.channels.close_delegation(&mut self.delegations, index, reason);
-        if let Some(membership) = self.delegations.remove(index).membership {
+        let delegation = self.delegations.remove(index);
+        if let Some(membership) = delegation.membership {
             self.standby.groups.remove_member(&mut self.channels, membership);
         }
         self.programs.remove_match(index);
         self.checkpointer.commits.upload.record_answer(number);
+        Some(delegation)
     }
 
     /// Returns the delegations of a group, served or loading.

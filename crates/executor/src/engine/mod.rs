@@ -151,7 +151,7 @@ impl Engine {
 
     /// Returns when `run_tasks` has work, which may be in the past.
     pub fn get_deadline(&self) -> Time {
-        if self.feed.has_pending_blocks()
+        if (self.feed.has_pending_blocks() && !self.standby.replicas.is_awaiting_marker())
             || self.voters.loader.has_completed_loads()
             || self.channels.connections.has_runnable_backlog()
         {
@@ -166,7 +166,7 @@ impl Engine {
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
             .min(self.programs.get_deadline(self.lease.is_reported_suspended()))
-            .min(self.standby.get_deadline(&self.channels))
+            .min(self.standby.get_deadline())
             .min(self.channels.connections.get_heartbeat_deadline())
     }
 
@@ -339,11 +339,11 @@ impl Engine {
         self.checkpointer.modeler.finish_training(encoding);
     }
 
-    /// Moves every delegation to another executor, and asks for no new ones.
+    /// Switches or moves every delegation to another executor, and asks for no new ones.
     pub fn start_drain(&mut self) {
         self.lease.start_drain();
         self.feed.start_drain();
-        self.delegations.request_moves(self.feed.get_move_bytes());
+        self.request_moves();
     }
 
     /// Whether the process can exit without reverting anything.

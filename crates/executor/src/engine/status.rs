@@ -27,6 +27,8 @@ pub struct Counters {
     pub slow_consumers: u64,
     /// Groups with members that this executor took over.
     pub promotions: u64,
+    /// Groups that this executor took over in a planned switch.
+    pub switches: u64,
     pub standby_detachments: u64,
     /// Counts ticks too, and calls that failed.
     pub program_calls: u64,

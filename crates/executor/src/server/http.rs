@@ -136,6 +136,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("reverted_delegations", "Delegations that ended without a final checkpoint", totals.reverted_delegations),
         ("slow_consumers", "Channels and connections that were closed for not reading", totals.slow_consumers),
         ("promotions", "Groups of delegations that this executor took over", totals.promotions),
+        ("switches", "Groups that this executor took over in a planned switch", totals.switches),
         ("standby_detachments", "Times that this executor gave up on a group's standby", totals.standby_detachments),
         ("program_calls", "Inputs and ticks that programs ran", totals.program_calls),
         ("program_fuel", "The fuel that they used. A trap counts as the limit", totals.program_fuel),

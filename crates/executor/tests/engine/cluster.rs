@@ -10,14 +10,17 @@ use leasehold_protocol::*;
 use crate::fixture::*;
 
 const STEP: Duration = Duration::from_millis(5);
+pub const STEPS_PER_BLOCK: usize = 80;
 
 struct Link {
     primary: usize,
     id: StreamId,
     standby: usize,
     connection: ConnectionId,
-    /// Sent by the primary, and not delivered yet.
-    payloads: VecDeque<Vec<u8>>,
+    /// Sent by the primary, and not delivered yet. Each has the count of all bytes sent up to its end.
+    payloads: VecDeque<(usize, Vec<u8>)>,
+    /// The part of the first payload that has arrived.
+    arrived_bytes: usize,
 }
 
 pub struct Cluster {
@@ -28,6 +31,10 @@ pub struct Cluster {
     pub holds_answers: bool,
     /// Nothing arrives from the first executor at the second.
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// The bandwidth of one queue that all streams share.
+    pub stream_bytes_per_step: Option<usize>,
+    sent_bytes: usize,
+    carried_bytes: usize,
     links: Vec<Link>,
 }
 
@@ -40,6 +47,9 @@ impl Cluster {
             holds_streams: false,
             holds_answers: false,
             blocked_links: BTreeSet::new(),
+            stream_bytes_per_step: None,
+            sent_bytes: 0,
+            carried_bytes: 0,
             links: Vec::new(),
         };
         cluster.run_blocks(2);
@@ -51,8 +61,20 @@ impl Cluster {
         for _ in 0..duration.div_duration_f64(STEP).round() as usize {
             self.exchange_messages();
             self.executors.iter_mut().for_each(|executor| executor.advance_time(STEP));
+            let byte_count = self.stream_bytes_per_step.unwrap_or(0);
+            self.carried_bytes = self.sent_bytes.min(self.carried_bytes + byte_count);
         }
         self.exchange_messages();
+    }
+
+    /// Lets one step pass. Consecutive values of `step` from 1 on also produce credits and blocks.
+    pub fn run_step(&mut self, step: usize) {
+        self.advance_time(STEP);
+        if STEP * (step % STEPS_PER_BLOCK) as u32 == CREDIT_DELAY {
+            self.executors.iter_mut().for_each(Fixture::send_credit);
+        } else if step.is_multiple_of(STEPS_PER_BLOCK) {
+            self.seal_block(None);
+        }
     }
 
     pub fn run_blocks(&mut self, block_count: u64) {
@@ -134,12 +156,25 @@ impl Cluster {
                 if payload.is_empty() {
                     break;
                 }
-                link.payloads.push_back(payload);
+                self.sent_bytes += payload.len();
+                link.payloads.push_back((self.sent_bytes, payload));
+            }
+            if self.stream_bytes_per_step.is_none() {
+                self.carried_bytes = self.sent_bytes;
             }
             let is_blocked = |from, to| self.blocked_links.contains(&(from, to));
             if !standby.is_paused && !self.holds_streams && !is_blocked(link.primary, link.standby)
             {
-                for payload in link.payloads.drain(..) {
+                while let Some((end, payload)) = link.payloads.front() {
+                    let length =
+                        payload.len().saturating_sub(end.saturating_sub(self.carried_bytes));
+                    let byte_count = length - std::mem::replace(&mut link.arrived_bytes, length);
+                    standby.engine.record_input(link.connection, byte_count, standby.now);
+                    let Some((_, payload)) = link.payloads.pop_front_if(|it| length == it.1.len())
+                    else {
+                        break;
+                    };
+                    link.arrived_bytes = 0;
                     standby.engine.handle_client_payload(
                         link.connection,
                         &payload,
@@ -188,6 +223,7 @@ impl Cluster {
                         standby,
                         connection,
                         payloads: VecDeque::new(),
+                        arrived_bytes: 0,
                     });
                     self.executors[primary].engine.handle_stream_connected(id, now);
                 }

@@ -51,6 +51,8 @@ pub struct Fixture {
     pub is_paused: bool,
     /// Feeds can start only after this height or later.
     pub min_feed_height: Height,
+    /// Appended to the next block of the feed.
+    pub added_events: Vec<LeaseEvent>,
     pub held_commits: Vec<SignedTransaction>,
     /// Every commit that the executor sent, with the height at that time.
     pub sent_commits: Vec<(Height, SignedTransaction)>,
@@ -109,6 +111,7 @@ impl Fixture {
             fails_compilations: false,
             is_paused: false,
             min_feed_height: Height(0),
+            added_events: Vec::new(),
             held_commits: Vec::new(),
             sent_commits: Vec::new(),
             demand: Demand::default(),
@@ -232,7 +235,8 @@ impl Fixture {
             && let Some(effects) = self.blocks.get(height.0 as usize)
         {
             self.feed = Some((node, id, lease, height + 1));
-            let (block, leader) = (effects.to_feed_block(lease), Some(self.leader));
+            let (mut block, leader) = (effects.to_feed_block(lease), Some(self.leader));
+            block.events.append(&mut self.added_events);
             self.respond(node, LedgerResponse::FeedBlock { id, block, leader });
         }
     }

@@ -47,7 +47,7 @@ impl Cluster {
         self.executors.iter().position(|it| it.get_lease() == Some(lease)).unwrap()
     }
 
-    fn send_put(&mut self, executor: usize, writer: &mut Writer, value: &[u8]) {
+    pub fn send_put(&mut self, executor: usize, writer: &mut Writer, value: &[u8]) {
         writer.count += 1;
         let (number, operations) = (writer.count, &encode_put(0, value));
         let request = ExecutorRequest::Apply { channel: 0, number, operations };

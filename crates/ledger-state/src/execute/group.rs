@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    Effect, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, Height, LeaseEvent,
-    LeaseId, PromotedMember,
+    BlockVersion, Effect, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, Height,
+    LeaseEvent, LeaseId, PromotedMember,
 };
 
 use super::PendingBlock;
@@ -35,13 +35,21 @@ impl PendingBlock {
                 return Err(Error::Invalid(message));
             }
             GroupAction::Attach(candidate)
-                if is_primary && group.standby.is_none() && candidate != lease =>
+                if is_primary
+                    && candidate != lease
+                    && (group.standby.is_none()
+                        || self.state.uses_rules_of(BlockVersion::Four)) =>
             {
                 self.state.get_live_lease(candidate)?;
                 self.set_standby(group, Some(candidate));
             }
             GroupAction::Detach if is_primary => self.set_standby(group, None),
-            GroupAction::Promote if group.standby == Some(lease) => self.promote_standby(group),
+            GroupAction::Promote if group.standby == Some(lease) => {
+                self.promote_standby(group, false)
+            }
+            GroupAction::Switch if group.standby == Some(lease) => {
+                self.promote_standby(group, true)
+            }
             _ => {
                 let message = format!("lease {lease} cannot apply {action:?} to {group:?}");
                 return Err(Error::Invalid(message));
@@ -77,7 +85,7 @@ impl PendingBlock {
         for group in self.state.maps.groups.list_lease_groups(lease) {
             match group.standby {
                 Some(standby) if standby == lease => self.set_standby(group, None),
-                Some(_) => self.promote_standby(group),
+                Some(_) => self.promote_standby(group, false),
                 None => {}
             }
         }
@@ -122,17 +130,20 @@ impl PendingBlock {
     fn set_standby(&mut self, old: GroupInfo, standby: Option<LeaseId>) {
         let group = GroupInfo { epoch: GroupEpoch(old.epoch.0 + 1), standby, ..old };
         self.state.maps.groups.store_group(&group);
-        for lease in [group.primary].into_iter().chain(old.standby).chain(standby) {
+        let removed = old.standby.filter(|_| old.standby != standby);
+        for lease in [group.primary].into_iter().chain(removed).chain(standby) {
             self.log.push_event(lease, LeaseEvent::GroupChanged(group));
         }
     }
 
     /// Moves every member to the standby's lease. Each keeps its number and its revocation, whose
-    /// deadline is safe because the new primary learns of it before it serves.
-    fn promote_standby(&mut self, old: GroupInfo) {
+    /// deadline is safe because the new primary learns of it before it serves. In a switch, the old
+    /// primary becomes the standby.
+    fn promote_standby(&mut self, old: GroupInfo, is_switch: bool) {
         let primary = old.standby.expect("the caller found a standby");
         let epoch = GroupEpoch(old.epoch.0 + 1);
-        let group = GroupInfo { epoch, term: epoch, primary, standby: None, ..old };
+        let standby = is_switch.then_some(old.primary);
+        let group = GroupInfo { epoch, term: epoch, primary, standby, ..old };
         self.state.maps.groups.store_group(&group);
         self.log.push_event(old.primary, LeaseEvent::GroupChanged(group));
 
@@ -162,7 +173,9 @@ impl PendingBlock {
         self.update_lease_row(old.primary, |lease| {
             lease.info.delegation_count -= group.member_count;
             lease.info.byte_count -= value_bytes;
-            lease.min_usable_expiry_height = membership.promotion_height + ttl_blocks;
+            if !is_switch {
+                lease.min_usable_expiry_height = membership.promotion_height + ttl_blocks;
+            }
         });
         self.update_lease_row(primary, |lease| {
             lease.info.delegation_count += group.member_count;
@@ -170,7 +183,7 @@ impl PendingBlock {
             lease.granted_bytes +=
                 members.iter().map(|it| u64::from(it.notice.byte_count)).sum::<u64>();
         });
-        self.log.promoted_count += members.len() as u64;
+        self.log.promoted_count += if is_switch { 0 } else { members.len() as u64 };
         self.log.push_event(primary, LeaseEvent::Promoted { group, members });
         self.end_surplus_group(&group);
     }

@@ -89,12 +89,40 @@ fn promotes_the_standby_with_the_committed_checkpoint_and_the_same_number() {
 }
 
 #[test]
+fn switches_the_roles_and_replaces_a_standby_in_one_epoch_each() {
+    let mut pair = Pair::new();
+    let (first, second, third) = (pair.primary, pair.standby, pair.ledger.register_lease("third"));
+    let late = pair.ledger.create_update(pair.number, "late", None);
+    pair.change_group(second, GroupAction::Switch).unwrap();
+    let group = pair.get_group();
+    assert_eq!(
+        (group.epoch.0, group.term.0, group.primary, group.standby),
+        (2, 2, second, Some(first))
+    );
+    assert_eq!(pair.ledger.get_events(first), [LeaseEvent::GroupChanged(group)]);
+    assert_matches!(pair.ledger.get_events(second).last(), Some(LeaseEvent::Promoted { members, .. }) if members.len() == 1);
+    assert_eq!(
+        pair.ledger.commit_checkpoint(first, late),
+        Err(Error::StaleDelegation(pair.number))
+    );
+
+    for (standby, epoch) in [(first, 3), (third, 4)] {
+        pair.change_group(second, GroupAction::Attach(standby)).unwrap();
+        let group = pair.get_group();
+        assert_eq!((group.epoch.0, group.term.0, group.standby), (epoch, 2, Some(standby)));
+        assert_eq!(pair.ledger.get_events(first), [LeaseEvent::GroupChanged(group)]);
+    }
+    assert_matches!(pair.change_group(first, GroupAction::Promote), Err(Error::Invalid(_)));
+}
+
+#[test]
 fn applies_only_the_first_change_of_an_epoch_and_only_from_the_right_lease() {
     let mut pair = Pair::new();
     let (primary, standby, attached) = (pair.primary, pair.standby, pair.get_group());
     for (lease, action) in [
         (primary, GroupAction::Promote),
-        (primary, GroupAction::Attach(standby)),
+        (primary, GroupAction::Switch),
+        (standby, GroupAction::Attach(primary)),
         (standby, GroupAction::Detach),
     ] {
         assert_matches!(pair.change_group(lease, action), Err(Error::Invalid(_)));

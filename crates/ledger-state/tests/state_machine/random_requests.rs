@@ -149,6 +149,7 @@ impl RequestGenerator {
                 let group = info.group?;
                 let (lease, action) = match (group.standby, self.random.random_range(0..4)) {
                     (Some(standby), 0) => (standby, GroupAction::Promote),
+                    (Some(standby), 2) => (standby, GroupAction::Switch),
                     (_, 1) => (lease, GroupAction::Detach),
                     _ => (lease, GroupAction::Attach(self.choose_lease()?)),
                 };

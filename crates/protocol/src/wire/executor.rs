@@ -206,6 +206,10 @@ pub enum ExecutorResponse<'a> {
     },
     /// The client answers with `Ping` at once.
     PingRequest,
+    /// The channel will soon be closed with `Switched`, so the client should connect to the standby.
+    SwitchPlanned {
+        channel: ChannelId,
+    },
 }
 
 /// The delegation's last committed checkpoint.
@@ -263,4 +267,10 @@ pub enum CloseReason {
     /// The open was refused, or the channel may not continue. The ledger's slot states tell what
     /// became of its transactions.
     Error(Error),
+    /// The delegation continues on `lease`, which was its standby, and is now the primary of `term`.
+    Switched {
+        group: GroupId,
+        term: GroupEpoch,
+        lease: LeaseId,
+    },
 }

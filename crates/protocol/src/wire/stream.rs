@@ -18,7 +18,8 @@ pub struct OpenStream {
     pub group: GroupId,
     /// The epoch in which the receiver would be the standby. No two streams of a group share it.
     pub number: GroupEpoch,
-    /// The signature of [`OpenStream::compute_digest`] by the key of the primary's lease.
+    /// The signature of [`OpenStream::compute_digest`] by the key of the primary's lease. Before a
+    /// switch, that is the receiver's own.
     pub proof: Bytes,
 }
 
@@ -52,6 +53,16 @@ pub enum StreamRecord<'a> {
         position: TimerPosition,
     },
     Heartbeat(StreamHeartbeat),
+    /// Only asks for an acknowledgement.
+    Empty,
+    /// The primary asks for a switch. The standby first opens a stream to it with these fields.
+    SwitchRequest {
+        number: GroupEpoch,
+        #[serde(with = "serde_bytes")]
+        proof: &'a [u8],
+    },
+    /// The marker after a switch. The old primary keeps the state up to here as its replica.
+    End,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,11 +72,13 @@ pub struct StreamHeartbeat {
     pub handover_height: Height,
     /// For how many periods of 25 ms the primary has received no acknowledgement.
     pub silent_periods: u32,
+    /// The silence after which it will give up on the standby.
+    pub timeout_periods: u32,
 }
 
 impl Default for StreamHeartbeat {
     fn default() -> Self {
-        Self { handover_height: Height::MAX, silent_periods: 0 }
+        Self { handover_height: Height::MAX, silent_periods: 0, timeout_periods: 0 }
     }
 }
 
@@ -80,13 +93,24 @@ pub struct TimerPosition {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamAcknowledgement {
+    /// The standby has applied the stream up to here.
+    pub position: u64,
+    /// It is draining or full, and continues only until it is replaced or detached.
+    pub requests_detach: bool,
+    /// A candidate is not attached until it could serve every member.
+    pub is_ready: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamStatus {
-    /// The standby has applied the stream up to `position`. With `requests_detach`, it is
-    /// draining or full, and continues only until the ledger has detached it. A candidate is not
-    /// attached until it `is_ready` to serve every member.
-    Acknowledged { position: u64, requests_detach: bool, is_ready: bool },
+    Acknowledged(StreamAcknowledgement),
     /// The ledger has made the standby the primary.
     Promoted,
+    /// The ledger has exchanged the roles, and the standby waits for `StreamRecord::End`.
+    Switched,
     /// Relays a client's `AwaitPromotion`, or with `is_repeated` its `ReportSilence`.
-    ClientReport { is_repeated: bool },
+    ClientReport {
+        is_repeated: bool,
+    },
 }

@@ -34,16 +34,18 @@ struct Protection {
 #[derive(Default)]
 pub struct FailoverHistory {
     pub faults: Vec<ExecutorFault>,
-    /// When each executor first asked for a change of a group's epoch.
+    /// When each executor first asked to continue a group's epoch without its partner.
     request_times: BTreeMap<(ProcessIndex, GroupId, GroupEpoch), (Time, GroupAction)>,
     protections: BTreeMap<DelegationNumber, Protection>,
 }
 
 impl FailoverHistory {
     pub fn record_request(&mut self, now: Time, executor: ProcessIndex, change: &GroupChange) {
-        self.request_times
-            .entry((executor, change.group, change.epoch))
-            .or_insert((now, change.action));
+        if matches!(change.action, GroupAction::Promote | GroupAction::Detach) {
+            self.request_times
+                .entry((executor, change.group, change.epoch))
+                .or_insert((now, change.action));
+        }
     }
 
     /// Losing a transaction by breaking this rule takes several further faults, so it is checked

@@ -126,7 +126,7 @@ impl Channels {
     #[inline(always)]
     pub fn replicate_entry(&mut self, delegation: &Delegation, entry: LogEntry<'_>) {
         if let Some(Membership { gate, member }) = delegation.membership {
-            self.gates[gate.into()].append_entry(member, entry);
+            self.gates[gate.into()].append_record(member, &StreamRecord::Entry { member, entry });
         }
     }
 
@@ -135,11 +135,18 @@ impl Channels {
     pub fn replicate_timer(&mut self, delegation: &Delegation, now: Time) {
         if let Some((Membership { gate, member }, timer)) =
             delegation.membership.zip(delegation.timer)
-            && let gate = &mut self.gates[gate.into()]
-            && member < gate.copied_count
         {
-            gate.append_record(&StreamRecord::Timer { member, position: timer.to_position(now) });
+            self.gates[gate.into()].append_record(
+                member,
+                &StreamRecord::Timer { member, position: timer.to_position(now) },
+            );
         }
+    }
+
+    /// Whether the delegation's standby receives less than its group writes.
+    #[inline(always)]
+    pub fn is_congested(&self, delegation: &Delegation) -> bool {
+        delegation.get_gate().is_some_and(|gate| self.gates[gate.into()].is_congested)
     }
 
     /// Sends the messages that a gate no longer holds.
@@ -173,8 +180,7 @@ impl Channels {
     /// clients learn only that their channels are closed.
     pub fn remove_gate(&mut self, gate: GateIndex) {
         let mut gate = self.gates.remove(gate.into());
-        gate.stop_holding();
-        while let Some((held, encoding)) = gate.pop_released() {
+        while let Some((held, encoding)) = gate.pop_held() {
             let ChannelAddress { connection: id, channel } = held.address;
             let Some(connection) = self.connections.find_serial(id, held.connection_serial) else {
                 continue;
@@ -196,9 +202,8 @@ impl Channels {
     }
 
     pub fn await_promotion(&mut self, id: ConnectionId, group: GroupId) {
-        if let Some((_, &Gate { term, primary: lease, .. })) =
-            self.gates.iter().find(|(_, gate)| gate.group == group)
-        {
+        let mut gates = self.gates.iter().map(|(_, gate)| gate).filter(|gate| gate.group == group);
+        if let Some((term, lease)) = gates.find_map(|gate| Some((gate.term, gate.primary?))) {
             return self
                 .connections
                 .send_response(id, &ExecutorResponse::Promoted { group, term, lease });

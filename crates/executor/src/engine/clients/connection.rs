@@ -85,11 +85,14 @@ impl MessageKind {
             }
             ExecutorResponse::Snapshot { .. } => Self::Snapshot,
             ExecutorResponse::Committed { .. } => Self::Watermark,
-            ExecutorResponse::Standby { .. } => Self::Notice,
+            ExecutorResponse::Standby { .. } | ExecutorResponse::SwitchPlanned { .. } => {
+                Self::Notice
+            }
             ExecutorResponse::Closed { reason, .. } => Self::Closed {
                 is_departure: matches!(
                     **reason,
                     CloseReason::Error(Error::StaleDelegation(_) | Error::LeaseEnded(_))
+                        | CloseReason::Switched { .. }
                 ),
             },
             _ => Self::Answer,

@@ -43,9 +43,10 @@ impl From<MessageKind> for Priority {
     fn from(kind: MessageKind) -> Self {
         match kind {
             MessageKind::Update { awaits_tick: true, .. } => Self::BeforeTick,
-            MessageKind::Answer | MessageKind::Snapshot | MessageKind::Update { .. } => {
-                Self::Response
-            }
+            MessageKind::Answer
+            | MessageKind::Snapshot
+            | MessageKind::Update { .. }
+            | MessageKind::Closed { is_departure: true } => Self::Response,
             MessageKind::Notice | MessageKind::Closed { .. } => Self::Notice,
             MessageKind::Watermark => Self::Watermark,
         }

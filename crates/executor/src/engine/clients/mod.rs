@@ -8,4 +8,5 @@ pub(super) mod connections;
 pub(super) mod gate;
 pub(super) mod message_queue;
 pub(super) mod rate_limit;
+pub(super) mod stream_buffer;
 pub(super) mod tokens;

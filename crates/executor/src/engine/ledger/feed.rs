@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use leasehold_protocol::{FeedBlock, Height, LeaseEvent};
+use leasehold_protocol::{FeedBlock, GroupId, Height, LeaseEvent};
 
 /// A drain ends within the 30 s that service managers commonly allow. After these 20 s its
 /// remaining delegations move at once, and wait on their new executors until they are loaded.
@@ -50,6 +50,14 @@ impl Feed {
 
     pub fn has_pending_blocks(&self) -> bool {
         !self.blocks.is_empty()
+    }
+
+    /// Returns the group, if the next event makes this lease its primary by a switch.
+    pub fn peek_switch(&self) -> Option<GroupId> {
+        match self.blocks.front()?.1.as_slice().first()? {
+            LeaseEvent::Promoted { group, .. } => group.standby.map(|_| group.id),
+            _ => None,
+        }
     }
 
     pub fn poll_item(&mut self) -> Option<FeedItem> {

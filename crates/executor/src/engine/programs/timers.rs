@@ -23,7 +23,8 @@ const SLICE: Duration = Duration::from_micros(200);
 /// What a timer counts toward a slice besides its call, and what writing to each subscriber does.
 const TIMER_COST: Duration = Duration::from_nanos(250);
 const SUBSCRIBER_COST: Duration = Duration::from_micros(4);
-const COMPILATION_POLL_PERIOD: Duration = Duration::from_millis(20);
+/// For a match whose program is being compiled, or whose standby is behind.
+const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
 const MAX_FAILED_TICKS: u8 = 10;
 /// Separates a match's reports of failed ticks, each of which costs a log line and a checkpoint.
@@ -89,7 +90,7 @@ impl Programs {
         match &*state.module.borrow_state() {
             ModuleState::Ready(_) => {}
             ModuleState::Loading { .. } | ModuleState::Compiling { .. } => {
-                return Some(now + COMPILATION_POLL_PERIOD);
+                return Some(now + POLL_PERIOD);
             }
             ModuleState::Invalid(error) => {
                 let faults = self.faults.borrow_counts(state.module.get_hash(), now);
@@ -103,6 +104,10 @@ impl Programs {
                 context.delegations.schedule.raise_urgency(index, Urgency::Moved);
                 return None;
             }
+        }
+        // The ticks that pass meanwhile are missed, as on a busy executor.
+        if context.channels.is_congested(&context.delegations[index]) {
+            return Some(now + POLL_PERIOD);
         }
         let Delegation { machine, timer, .. } = &mut context.delegations[index];
         let (timer, last_tick) = (timer.as_mut()?, machine.get_last_tick());

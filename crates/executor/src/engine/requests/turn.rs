@@ -167,6 +167,7 @@ impl Turn<'_> {
         let needs_admission = self.refusal.is_some() || !channel.authorization.is_owner();
         let (address, first_number) = (self.get_address(id), number);
         let mut writer = self.delegations.borrow_for_writing(index);
+        let needs_admission = needs_admission || self.channels.is_congested(writer.delegation);
         let (mut run_length, mut update_count) = (0, 0);
         let failure = loop {
             if needs_admission
@@ -310,20 +311,29 @@ impl Turn<'_> {
     }
 }
 
-/// Applies the turn's `refusal`, and the limits of the channel's token.
+/// Applies the turn's `refusal`, and the limits of the group's stream and of the channel's token.
 #[inline(never)]
 pub(in crate::engine) fn admit_submission(
-    Channels { connections, tokens, .. }: &mut Channels,
+    channels: &mut Channels,
     address: ChannelAddress,
     writer: &DelegationWriter<'_>,
     submission: &Submission<'_>,
     refusal: &Option<Error>,
     now: Time,
 ) -> Result<(), Error> {
+    let is_congested = channels.is_congested(writer.delegation);
+    let Channels { connections, tokens, .. } = channels;
     let (channel, machine) = (connections.get_channel(address), &writer.delegation.machine);
     // A client resends its pipeline after `OutOfOrder`, so that takes precedence.
     channel.slot.map_or(Ok(()), |slot| machine.check_order(slot, submission.number))?;
     refusal.clone().map_or(Ok(()), Err)?;
+    if is_congested {
+        let reason = "the link to the standby carries less than its delegations write".to_owned();
+        return Err(Error::Overloaded {
+            reason,
+            retry_after_ms: MAX_QUEUE_DELAY.as_millis() as u32,
+        });
+    }
     let proposal = Proposal {
         operations: submission.operations,
         is_finish: submission.result.is_some(),

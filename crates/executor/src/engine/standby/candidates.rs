@@ -34,9 +34,13 @@ impl Candidates {
 
     /// A dead executor stays a candidate until its lease expires, so one that has failed is
     /// chosen only if there is no other.
-    pub fn choose_candidate(&self, candidates: Vec<LeaseInfo>, now: Time) -> Option<LeaseInfo> {
+    pub fn choose_candidate<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a LeaseInfo>,
+        now: Time,
+    ) -> Option<&'a LeaseInfo> {
         let get_failure = |candidate: &LeaseInfo| self.failures.get(&candidate.id);
-        (candidates.into_iter())
+        candidates
             .filter(|it| get_failure(it).is_none_or(|last| now >= last.time + last.backoff))
             .min_by_key(|it| {
                 get_failure(it).map(|last| last.time).filter(|&time| now < time + MAX_BACKOFF)

@@ -1,47 +1,46 @@
-//! The groups whose primary this executor is, and the connections of their streams.
+//! The groups whose primary this executor is, and the routing of their streams' input.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamStatus, decode_messages};
-use leasehold_protocol::{GroupChange, GroupId, GroupInfo, GroupReport, Time};
+use leasehold_protocol::{Error, GroupChange, GroupId, GroupInfo, GroupReport, LeaseId, Time};
 
-use super::StandbyContext;
 use super::candidates::Candidates;
 use super::group::Group;
 use super::monitor::{Isolation, LedgerPing, PeerMonitor};
+use super::stream::{Phase, Stream, StreamAction, StreamConnections};
+use super::switch::Switches;
+use super::{StandbyContext, StreamId};
 use crate::engine::clients::channels::Channels;
-use crate::engine::clients::gate::Membership;
+use crate::engine::clients::gate::{GateIndex, Membership};
 use crate::engine::state::delegations::DelegationIndex;
 
 /// Limits how often a group moves between two executors that both seem unreachable to its writers.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Never reused by one engine.
-pub type StreamId = u64;
-
-/// What the driver must do about the connection of a stream.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StreamAction {
-    /// Connects to another executor's client port, and exchanges `Hello`s.
-    Connect { id: StreamId, address: String },
-    /// Drops the connection or the attempt, if it still exists.
-    Close(StreamId),
+/// How the ledger has made a group's standby its primary.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::engine) enum Succession {
+    Promotion,
+    Switch,
 }
 
 #[derive(Default)]
 pub(in crate::engine) struct Groups {
-    groups: BTreeMap<GroupId, Group>,
+    pub(super) groups: BTreeMap<GroupId, Group>,
+    pub(super) switches: Switches,
+    pub(super) connections: StreamConnections,
     candidates: Candidates,
     /// When each group was last handed over because no writer reached it.
     handover_times: BTreeMap<GroupId, Time>,
-    actions: VecDeque<StreamAction>,
-    last_stream_id: StreamId,
+    /// A copy's window may have room.
+    has_copy_work: bool,
 }
 
 impl Groups {
     pub fn is_empty(&self) -> bool {
-        self.groups.is_empty()
+        self.groups.is_empty() && self.switches.is_empty()
     }
 
     pub fn contains(&self, id: GroupId) -> bool {
@@ -54,30 +53,25 @@ impl Groups {
 
     /// Counts the members of the groups with, or without, an attached standby.
     pub fn count_members(&self, is_protected: bool) -> usize {
-        let counts = self.groups.values().map(Group::count_members);
-        counts.filter(|count| count.1 == is_protected).map(|count| count.0).sum()
+        let groups = self.groups.values().filter(|group| group.is_protected() == is_protected);
+        groups.map(|group| group.members.len()).sum()
     }
 
     pub fn poll_action(&mut self) -> Option<StreamAction> {
-        self.actions.pop_front()
+        self.connections.actions.pop_front()
     }
 
     pub(super) fn iterate_changes(&self) -> impl Iterator<Item = GroupChange> {
-        self.groups.values().filter_map(Group::get_change)
+        self.groups.values().filter_map(Group::get_change).chain(self.switches.iterate_changes())
     }
 
-    /// Runs `update` on a group, and closes a stream that it drops.
-    fn update_group(&mut self, id: GroupId, update: impl FnOnce(&mut Group)) {
-        let Some(group) = self.groups.get_mut(&id) else { return };
-        let previous = group.get_stream().map(|(stream, _)| stream);
-        update(group);
-        self.actions
-            .extend(previous.filter(|_| group.get_stream().is_none()).map(StreamAction::Close));
-    }
-
-    fn find_by_stream(&self, id: StreamId) -> Option<GroupId> {
-        let has_stream = |group: &Group| group.get_stream().is_some_and(|stream| stream.0 == id);
-        self.groups.iter().find(|(_, group)| has_stream(group)).map(|(&group, _)| group)
+    /// Also returns the stream's group, and its gate if it has one.
+    fn find_stream(&mut self, id: StreamId) -> Option<(&mut Stream, GroupId, Option<GateIndex>)> {
+        let streams = self.groups.iter_mut().flat_map(|(&group_id, group)| {
+            let gate = Some(group.gate);
+            group.iterate_streams_mut().map(move |stream| (stream, group_id, gate))
+        });
+        streams.chain(self.switches.iterate_streams_mut()).find(|found| found.0.id == id)
     }
 
     /// Adds a group that the ledger has created here, or in which it has promoted this executor.
@@ -85,13 +79,21 @@ impl Groups {
         self.groups.insert(info.id, Group::new(info, channels.insert_gate(info)));
     }
 
+    /// The ledger lists a failed primary as a candidate until its lease expires.
+    pub fn avoid_candidate(&mut self, lease: LeaseId, now: Time) {
+        self.candidates.record_failure(lease, now);
+    }
+
     /// Follows the ledger to an epoch in which this executor is still the primary.
     pub fn handle_change(&mut self, context: &mut StandbyContext<'_>, info: GroupInfo) {
-        self.update_group(info.id, |group| group.handle_change(context, info));
+        if let Some(group) = self.groups.get_mut(&info.id) {
+            group.handle_change(context, info);
+        }
     }
 
     pub fn list_members(&self, id: GroupId) -> Vec<DelegationIndex> {
-        self.groups.get(&id).map(Group::list_members).unwrap_or_default()
+        let members = self.groups.get(&id).into_iter().flat_map(|group| &group.members);
+        members.map(|(_, &index)| index).collect()
     }
 
     /// Removes a group without members. Its held outputs leave only if nobody was promoted in it.
@@ -101,17 +103,16 @@ impl Groups {
         id: GroupId,
         is_deposed: bool,
     ) {
+        // Only an expiring lease's group ends with members. `LeaseExpired` follows, and removes both.
+        if !is_deposed && self.groups.get(&id).is_some_and(|group| !group.members.is_empty()) {
+            return;
+        }
+        let Some(mut group) = self.groups.remove(&id) else { return };
         if !is_deposed {
-            // Only an expiring lease's group ends with members. `LeaseExpired` follows, and removes both.
-            if self.groups.get(&id).is_some_and(|group| group.count_members().0 > 0) {
-                return;
-            }
-            self.update_group(id, |group| group.drop_stream(context));
+            let streams = [group.standby.take(), group.candidate.take()];
+            group.drop_streams(context, streams);
         }
-        if let Some(group) = self.groups.remove(&id) {
-            self.actions.extend(group.get_stream().map(|(stream, _)| StreamAction::Close(stream)));
-            context.channels.remove_gate(group.gate);
-        }
+        context.channels.remove_gate(group.gate);
     }
 
     pub fn add_member(
@@ -120,7 +121,11 @@ impl Groups {
         id: GroupId,
         index: DelegationIndex,
     ) {
-        self.update_group(id, |group| group.add_member(context, index));
+        if let Some(group) = self.groups.get_mut(&id)
+            && !self.switches.adopt_member(context, group, index)
+        {
+            group.add_member(context, index);
+        }
     }
 
     pub fn remove_member(
@@ -128,19 +133,20 @@ impl Groups {
         channels: &mut Channels,
         Membership { gate, member }: Membership,
     ) {
-        let id = channels.gates[gate.into()].group;
-        self.update_group(id, |group| group.remove_member(channels, member));
+        if let Some(group) = self.groups.get_mut(&channels.gates[gate.into()].group) {
+            group.remove_member(channels, member);
+        }
     }
 
-    pub(super) fn can_copy(&self, channels: &Channels) -> bool {
-        self.groups.values().any(|group| group.can_copy(channels))
+    pub(super) fn has_copy_work(&self) -> bool {
+        self.has_copy_work
     }
 
     pub(super) fn copy_members(&mut self, context: &mut StandbyContext<'_>) {
-        if let Some(group) = self.groups.values_mut().find(|group| group.can_copy(context.channels))
-        {
-            group.copy_members(context);
-        }
+        let must_yield =
+            self.groups.values().flat_map(Group::iterate_streams).any(Stream::is_congested);
+        self.has_copy_work =
+            self.groups.values_mut().any(|group| group.copy_members(context, must_yield));
     }
 
     pub(super) fn run_period(&mut self, context: &mut StandbyContext<'_>) {
@@ -148,20 +154,112 @@ impl Groups {
         self.handover_times.retain(|_, time| context.now < *time + HANDOVER_INTERVAL);
     }
 
+    /// Returns the address of each attached standby.
     pub(super) fn iterate_peers(&self) -> impl Iterator<Item = (&str, &PeerMonitor)> + Clone {
-        self.groups.values().filter_map(Group::get_peer)
+        let standbys = self.groups.values().filter_map(|group| group.standby.as_ref());
+        standbys.map(|stream| (stream.receiver.address.as_str(), &stream.monitor))
     }
 
-    pub(super) fn check_standbys(
+    /// Follows every input and task.
+    pub(super) fn check_streams(
         &mut self,
         context: &mut StandbyContext<'_>,
         ping: &mut LedgerPing,
         isolation: Isolation,
     ) {
-        let failed: Vec<_> = (self.groups.iter_mut())
-            .filter_map(|(&id, group)| group.poll_timeout(context, ping, isolation).then_some(id))
-            .collect();
-        failed.into_iter().for_each(|id| self.start_detach(context, id));
+        for group in self.groups.values_mut() {
+            group.check_streams(context, (ping, isolation), &mut self.candidates);
+        }
+        self.switches.remove_finished(context);
+        self.connections.close_unused(|id| {
+            let streams = self.groups.values().flat_map(Group::iterate_streams);
+            streams.chain(self.switches.iterate_streams()).any(|stream| stream.id == id)
+        });
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        context: &StandbyContext<'_>,
+        id: RequestId,
+        report: Option<&GroupReport>,
+    ) {
+        if let Some(report) = report
+            && let Some(group) = self.groups.get_mut(&report.info.id)
+        {
+            let answer = (id, &report.candidates[..]);
+            group.handle_answer(context, answer, &self.candidates, &mut self.connections);
+        }
+    }
+
+    pub fn handle_connected(&mut self, id: StreamId) {
+        if let Some((stream, ..)) = self.find_stream(id) {
+            stream.handle_connected();
+        }
+    }
+
+    pub fn take_output(&mut self, channels: &mut Channels, id: StreamId, payload: &mut Vec<u8>) {
+        if let Some((stream, _, gate)) = self.find_stream(id) {
+            stream.take_output(gate.map(|gate| &mut channels.gates[gate.into()]), payload);
+        }
+    }
+
+    /// Returns the stream's group if its standby reports that it has become the primary.
+    pub fn handle_payload(
+        &mut self,
+        context: &mut StandbyContext<'_>,
+        id: StreamId,
+        payload: &[u8],
+    ) -> Option<(GroupId, Succession)> {
+        let mut succession = None;
+        for response in decode_messages(payload) {
+            let (stream, group, gate) = self.find_stream(id)?;
+            match response {
+                Ok(ExecutorResponse::Replicated(StreamStatus::Acknowledged(acknowledgement))) => {
+                    let gates = &mut context.channels.gates;
+                    stream.handle_acknowledgement(
+                        gate.map(|gate| &mut gates[gate.into()]),
+                        acknowledgement,
+                    );
+                    self.has_copy_work |= stream.phase == Phase::Copying;
+                    if let Some(gate) = gate {
+                        context.channels.release_messages(context.delegations, gate);
+                    }
+                }
+                Ok(ExecutorResponse::Replicated(StreamStatus::Promoted)) => {
+                    succession = Some((group, Succession::Promotion));
+                }
+                Ok(ExecutorResponse::Replicated(StreamStatus::Switched)) => {
+                    succession = Some((group, Succession::Switch));
+                }
+                Ok(ExecutorResponse::Replicated(StreamStatus::ClientReport { is_repeated })) => {
+                    self.handle_client_report(context, group, is_repeated);
+                }
+                Ok(ExecutorResponse::Disconnect(error)) => self.fail_stream(context, id, &error),
+                Ok(_) => {}
+                Err(error) => self.fail_stream(context, id, &error),
+            }
+        }
+        // A stream of an earlier term says nothing about the present one.
+        succession.filter(|(group, _)| {
+            self.groups
+                .get(group)
+                .is_some_and(|it| it.iterate_streams().any(|stream| stream.id == id))
+        })
+    }
+
+    fn fail_stream(&mut self, context: &mut StandbyContext<'_>, id: StreamId, error: &Error) {
+        if let Some((stream, group, Some(gate))) = self.find_stream(id)
+            && context.channels.gates[gate.into()].primary.is_some()
+        {
+            tracing::info!(%group, receiver = stream.receiver.executor, %error, "a stream has ended");
+        }
+        self.handle_closed(context.channels, id);
+    }
+
+    pub fn handle_closed(&mut self, channels: &mut Channels, id: StreamId) {
+        if let Some((stream, _, gate)) = self.find_stream(id) {
+            stream.close_stream(gate.map(|gate| &mut channels.gates[gate.into()]));
+        }
     }
 
     fn handle_client_report(
@@ -176,91 +274,6 @@ impl Groups {
         {
             self.handover_times.insert(id, context.now);
             group.start_handover();
-        }
-    }
-
-    fn start_detach(&mut self, context: &mut StandbyContext<'_>, id: GroupId) {
-        if let Some((_, receiver)) = self.groups.get(&id).and_then(Group::get_stream) {
-            self.candidates.record_failure(receiver.id, context.now);
-        }
-        self.update_group(id, |group| group.start_detach(context));
-    }
-
-    pub fn handle_answer(
-        &mut self,
-        context: &StandbyContext<'_>,
-        id: RequestId,
-        report: Option<&GroupReport>,
-    ) {
-        let Some(group) = self.groups.values_mut().find(|group| group.is_awaiting_answer(id))
-        else {
-            return;
-        };
-        let candidates = report.map(|report| report.candidates.clone()).unwrap_or_default();
-        let Some(receiver) = self.candidates.choose_candidate(candidates, context.now) else {
-            return group.postpone_query();
-        };
-        self.last_stream_id += 1;
-        let (id, address) = (self.last_stream_id, receiver.address.clone());
-        self.actions.push_back(StreamAction::Connect { id, address });
-        group.start_stream(id, receiver);
-    }
-
-    pub fn handle_connected(&mut self, context: &StandbyContext<'_>, stream: StreamId) {
-        if let Some(id) = self.find_by_stream(stream) {
-            self.update_group(id, |group| group.handle_connected(context));
-        }
-    }
-
-    pub fn take_output(
-        &mut self,
-        channels: &mut Channels,
-        stream: StreamId,
-        payload: &mut Vec<u8>,
-    ) {
-        if let Some(id) = self.find_by_stream(stream) {
-            self.update_group(id, |group| group.take_output(channels, payload));
-        }
-    }
-
-    /// Returns the stream's group if its standby reports that the ledger has promoted it.
-    pub fn handle_payload(
-        &mut self,
-        context: &mut StandbyContext<'_>,
-        stream: StreamId,
-        payload: &[u8],
-    ) -> Option<GroupId> {
-        let id = self.find_by_stream(stream)?;
-        for response in decode_messages(payload) {
-            let error = match response {
-                Ok(ExecutorResponse::Replicated(StreamStatus::Promoted)) => return Some(id),
-                Ok(ExecutorResponse::Replicated(StreamStatus::Acknowledged {
-                    position,
-                    requests_detach,
-                    is_ready,
-                })) => {
-                    self.update_group(id, |group| {
-                        group.handle_acknowledgement(context, position, requests_detach, is_ready)
-                    });
-                    continue;
-                }
-                Ok(ExecutorResponse::Replicated(StreamStatus::ClientReport { is_repeated })) => {
-                    self.handle_client_report(context, id, is_repeated);
-                    continue;
-                }
-                Ok(ExecutorResponse::Disconnect(error)) => *error,
-                Ok(_) => continue,
-                Err(error) => error,
-            };
-            tracing::warn!(group = %id, %error, "the stream to a standby failed");
-            self.handle_closed(context, stream);
-        }
-        None
-    }
-
-    pub fn handle_closed(&mut self, context: &mut StandbyContext<'_>, stream: StreamId) {
-        if let Some(id) = self.find_by_stream(stream) {
-            self.update_group(id, |group| group.close_stream(context.channels));
         }
     }
 }

@@ -5,27 +5,33 @@
 //! rules and their reasons.
 
 mod candidates;
+mod flow_meter;
 mod group;
 mod groups;
 mod monitor;
+mod receiver;
 mod replica;
 mod replicas;
+mod stream;
+mod switch;
 mod writer_probe;
 
 use std::time::Duration;
 
 use leasehold_protocol::limits::ITEMS_PER_WRITE;
-use leasehold_protocol::wire::{LedgerRequest, RequestId};
+use leasehold_protocol::wire::{LedgerRequest, OpenStream, RequestId};
 use leasehold_protocol::{
-    Body, Consistency, GroupChange, GroupId, Height, LeaseId, Query, Time, Transaction,
+    Body, Consistency, GroupChange, GroupEpoch, GroupId, Height, LeaseId, Query, Time, Transaction,
 };
 
 use self::groups::Groups;
-pub use self::groups::{StreamAction, StreamId};
+pub(super) use self::groups::Succession;
 use self::monitor::{Isolation, LedgerPing};
-pub(super) use self::replica::ReplicaMember;
+pub(super) use self::replica::{Replica, ReplicaMember};
 use self::replicas::Replicas;
+pub use self::stream::StreamAction;
 use super::clients::channels::Channels;
+pub use super::clients::stream_buffer::StreamId;
 use super::ledger::voters::Voters;
 use super::programs::Programs;
 use super::state::delegations::Delegations;
@@ -64,6 +70,12 @@ impl StandbyContext<'_> {
         self.voters.send_to_leader(LedgerRequest::Query { id, consistency, query });
         id
     }
+
+    fn sign_open(&self, group: GroupId, number: GroupEpoch, receiver: LeaseId) -> OpenStream {
+        let open = OpenStream { group, number, proof: Default::default() };
+        let digest = open.compute_digest(self.config.chain_id, receiver);
+        OpenStream { proof: self.config.key.sign_digest(&digest).to_vec().into(), ..open }
+    }
 }
 
 #[derive(Default)]
@@ -79,8 +91,8 @@ pub(super) struct Standby {
 }
 
 impl Standby {
-    pub fn get_deadline(&self, channels: &Channels) -> Time {
-        if self.groups.can_copy(channels) || self.replicas.has_new_failure() {
+    pub fn get_deadline(&self) -> Time {
+        if self.groups.has_copy_work() || self.replicas.has_new_failure() {
             Time::ZERO
         } else if self.groups.is_empty() && self.replicas.is_empty() {
             Time::MAX
@@ -94,6 +106,7 @@ impl Standby {
             self.period_at = context.now + PERIOD;
             self.groups.run_period(context);
             self.replicas.run_period(context);
+            self.advance_switches(context);
         }
         self.groups.copy_members(context);
     }
@@ -118,7 +131,7 @@ impl Standby {
     pub fn request_changes(&mut self, context: &mut StandbyContext<'_>) {
         let peers = self.groups.iterate_peers().chain(self.replicas.iterate_peers());
         let isolation = Isolation::from_peers(&context.config.address, peers);
-        self.groups.check_standbys(context, &mut self.ping, isolation);
+        self.groups.check_streams(context, &mut self.ping, isolation);
         self.replicas.check_primaries(context, &mut self.ping, isolation);
         self.ping.send_due_ping(context);
         self.submit_changes(context);

@@ -15,8 +15,13 @@ use super::StandbyContext;
 
 /// After this many periods without its peer, an executor may ask.
 pub(super) const TIMEOUT_PERIODS: u32 = 10;
-/// The ping leaves this early, so that its round trip does not lengthen the pause.
-const SUSPICION_PERIODS: u32 = 6;
+/// After delays that ended, the timeout is twice the longest, up to this much. A congested network
+/// delays all peers alike, and a failover would only add a copy to it.
+const MAX_TIMEOUT_PERIODS: u32 = 40;
+/// A remembered delay shrinks by one period in this many.
+const DELAY_DECAY_PERIODS: u32 = 16;
+/// The ping leaves this much earlier, so that its round trip does not lengthen the pause.
+const PING_LEAD_PERIODS: u32 = 4;
 /// The timeouts of two executors that lose each other differ by up to two periods.
 const TIE_PERIODS: u32 = 3;
 const BLOCK_PERIODS: u32 = 16;
@@ -103,6 +108,10 @@ impl Isolation {
 #[derive(Default)]
 pub(super) struct PeerMonitor {
     silent_periods: u32,
+    /// The longest recent delay, times `DELAY_DECAY_PERIODS`.
+    scaled_delay: u32,
+    /// The peer uses this one, and the rules for yielding need both to time out together.
+    peer_timeout_periods: u32,
     /// The stream has ended, so no later input counts.
     has_failed: bool,
     /// Set once the silence is suspicious.
@@ -115,24 +124,38 @@ impl PeerMonitor {
     }
 
     pub fn is_suspecting(&self) -> bool {
-        self.silent_periods >= SUSPICION_PERIODS
+        self.silent_periods + PING_LEAD_PERIODS >= self.get_timeout_periods()
+    }
+
+    pub fn get_timeout_periods(&self) -> u32 {
+        let own_periods = 2 * self.scaled_delay / DELAY_DECAY_PERIODS;
+        own_periods.max(self.peer_timeout_periods).clamp(TIMEOUT_PERIODS, MAX_TIMEOUT_PERIODS)
+    }
+
+    pub fn record_delay(&mut self, period_count: u32) {
+        let period_count = period_count.min(MAX_TIMEOUT_PERIODS / 2);
+        self.scaled_delay = self.scaled_delay.max(period_count * DELAY_DECAY_PERIODS);
     }
 
     pub fn count_period(&mut self) {
-        self.silent_periods = self.silent_periods.saturating_add(1);
+        self.silent_periods += 1;
+        self.scaled_delay = self.scaled_delay.saturating_sub(1);
     }
 
     /// `peer_silent_periods` is how long the peer itself had received nothing. A peer that sends
     /// but does not receive is as silent as one that does neither.
-    pub fn record_input(&mut self, peer_silent_periods: u32) {
+    pub fn record_input(&mut self, peer_silent_periods: u32, peer_timeout_periods: u32) {
         if !self.has_failed {
+            self.record_delay(self.silent_periods.saturating_sub(peer_silent_periods));
+            self.peer_timeout_periods = peer_timeout_periods;
             self.silent_periods = self.silent_periods.min(peer_silent_periods);
             self.min_ping_id = self.min_ping_id.filter(|_| self.is_suspecting());
         }
     }
 
     pub fn record_failure(&mut self) {
-        (self.has_failed, self.silent_periods) = (true, self.silent_periods.max(TIMEOUT_PERIODS));
+        (self.has_failed, self.scaled_delay, self.peer_timeout_periods) = (true, 0, 0);
+        self.silent_periods = self.silent_periods.max(TIMEOUT_PERIODS);
     }
 
     /// Returns whether this executor may now ask to continue without the peer.
@@ -156,7 +179,7 @@ impl PeerMonitor {
             Isolation::Possible => 2 * TIE_PERIODS,
             Isolation::Unlikely => 0,
         };
-        self.silent_periods >= TIMEOUT_PERIODS + delay_periods && has_answer
+        self.silent_periods >= self.get_timeout_periods() + delay_periods && has_answer
     }
 }
 
@@ -167,7 +190,7 @@ mod tests {
     /// Each peer is its address and whether it is silent. This executor is on host `a`.
     fn classify_peers(peers: &[(&str, bool)]) -> Isolation {
         let create_monitor = |is_silent| PeerMonitor {
-            silent_periods: u32::from(is_silent) * SUSPICION_PERIODS,
+            silent_periods: u32::from(is_silent) * TIMEOUT_PERIODS,
             ..PeerMonitor::default()
         };
         let monitors: Vec<_> = peers.iter().map(|peer| create_monitor(peer.1)).collect();

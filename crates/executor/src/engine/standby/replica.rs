@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
+use bytes::Bytes;
 use leasehold_machine::{DelegationMachine, Transition};
 use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::wire::{
     MemberIndex, StreamHeartbeat, StreamRecord, decode_value, take_frame,
 };
-use leasehold_protocol::{DelegationNumber, Error, LogEntry, Time, check_limit};
+use leasehold_protocol::{DelegationNumber, Error, GroupEpoch, LogEntry, Time, check_limit};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -33,7 +34,7 @@ pub(in crate::engine) struct ReplicaMember {
 }
 
 impl ReplicaMember {
-    fn new(state: MemberState, modules: &mut Modules, now: Time) -> Self {
+    pub fn new(state: MemberState, modules: &mut Modules, now: Time) -> Self {
         let timer = state.timer.map(|position| Timer::from_position(position, now));
         let module = state.program.map(|hash| modules.acquire_module((state.owner, hash)));
         Self { state, timer, module }
@@ -44,13 +45,17 @@ impl ReplicaMember {
     }
 }
 
-pub(super) struct Replica {
+pub(in crate::engine) struct Replica {
     members: Vec<Option<ReplicaMember>>,
     pub member_count: usize,
     pub value_bytes: u64,
     /// The length of the records that have been applied.
     pub position: u64,
     pub heartbeat: StreamHeartbeat,
+    /// The number and the proof of the stream that the primary has asked this executor to open.
+    pub switch_request: Option<(GroupEpoch, Bytes)>,
+    /// The primary has ended its term, and has the same state.
+    pub has_marker: bool,
     /// The start of a record whose rest has not arrived.
     partial_record: Vec<u8>,
     transition: Transition,
@@ -65,10 +70,19 @@ impl Replica {
             value_bytes: 0,
             position: 0,
             heartbeat: StreamHeartbeat::default(),
+            switch_request: None,
+            has_marker: false,
             partial_record: Vec::new(),
             transition: Transition::default(),
             pending_modules: PendingModules::default(),
         }
+    }
+
+    pub fn get_member_indexes(&self) -> FxHashMap<DelegationNumber, MemberIndex> {
+        let members = self.members.iter().zip(0..);
+        members
+            .filter_map(|(it, member)| Some((it.as_ref()?.state.assignment.number, member)))
+            .collect()
     }
 
     pub fn into_members(self) -> FxHashMap<DelegationNumber, ReplicaMember> {
@@ -147,14 +161,22 @@ impl Replica {
                     Some(Timer::from_position(position, now));
             }
             StreamRecord::Insert { member, state } => {
-                let new = ReplicaMember::new(decode_value(state)?, modules, now);
-                new.module.iter().for_each(|module| self.pending_modules.add_module(module));
-                self.replace_member(member, Some(new))?;
+                self.insert_member(member, ReplicaMember::new(decode_value(state)?, modules, now))?;
             }
             StreamRecord::Remove { member } => self.replace_member(member, None)?,
             StreamRecord::Heartbeat(heartbeat) => self.heartbeat = heartbeat,
+            StreamRecord::Empty => {}
+            StreamRecord::SwitchRequest { number, proof } => {
+                self.switch_request = Some((number, Bytes::copy_from_slice(proof)));
+            }
+            StreamRecord::End => self.has_marker = true,
         }
         Ok(())
+    }
+
+    pub fn insert_member(&mut self, member: MemberIndex, new: ReplicaMember) -> Result<(), Error> {
+        new.module.iter().for_each(|module| self.pending_modules.add_module(module));
+        self.replace_member(member, Some(new))
     }
 
     fn replace_member(

@@ -1,28 +1,22 @@
-//! The standby's side of streams: accepting them, acknowledging them, and taking over.
+//! The groups that this executor stands by for: accepting their streams, and taking them over.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use leasehold_protocol::wire::{ExecutorResponse, OpenStream, RequestId, StreamStatus};
+use leasehold_protocol::wire::{OpenStream, RequestId, StreamStatus};
 use leasehold_protocol::{
-    DelegationNumber, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport,
-    Height, LeaseInfo, Time,
+    Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport, Height,
+    LeaseInfo, Time,
 };
-use rustc_hash::FxHashMap;
 
 use super::groups::Groups;
 use super::monitor::{Isolation, LedgerPing, PeerMonitor};
-use super::replica::{Replica, ReplicaMember};
+use super::receiver::{Phase, Receiver};
+use super::replica::Replica;
 use super::{SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
-use crate::engine::programs::Readiness;
 
 /// Anyone can send `OpenStream`, and each one costs the ledger a query.
 const MAX_PENDING_STREAMS: usize = 256;
-/// A client repeats its report of a silent primary within this time.
-const CLIENT_REPORT_LIFETIME: Duration = Duration::from_millis(500);
-/// Bounds the time for which one owner's slow compilations leave a whole group unprotected.
-const COMPILATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// An `OpenStream` whose proof waits for the primary's key.
 struct PendingStream {
@@ -30,69 +24,6 @@ struct PendingStream {
     connection: Option<ConnectionId>,
     open: Box<OpenStream>,
     period_count: u32,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    Acknowledging,
-    /// For good, because the primary must release nothing more once `Promote` is submitted.
-    Stopped,
-    /// A record could not be applied, so the replica must never serve.
-    Corrupt,
-}
-
-struct Receiver {
-    replica: Replica,
-    number: GroupEpoch,
-    primary: LeaseInfo,
-    connection: Option<ConnectionId>,
-    phase: Phase,
-    /// The feed has shown this executor as the standby of epoch `number`.
-    is_attached: bool,
-    /// From then on, a candidate is attached without waiting for its compilations.
-    ready_at: Time,
-    monitor: PeerMonitor,
-    /// The bytes that the connection had received, and the replica's position, a period ago.
-    previous_progress: (u64, u64),
-    client_report_time: Time,
-    /// The report that is still to be relayed, and whether it is a repeated one.
-    client_report: Option<bool>,
-    query: Option<RequestId>,
-    /// At this height the ledger was past the epoch in which the primary could attach this stream.
-    superseded_height: Height,
-}
-
-impl Receiver {
-    fn acknowledge_input(&mut self, context: &mut StandbyContext<'_>, requests_detach: bool) {
-        let Some(connection) = self.connection else { return };
-        self.monitor.record_input(self.replica.heartbeat.silent_periods);
-        let readiness = self.replica.pending_modules.poll_readiness();
-        let (position, requests_detach) =
-            (self.replica.position, requests_detach || readiness == Readiness::Unavailable);
-        let is_ready = readiness == Readiness::Ready || context.now >= self.ready_at;
-        send_status(
-            context,
-            connection,
-            StreamStatus::Acknowledged { position, requests_detach, is_ready },
-        );
-    }
-
-    /// An executor that is not renewing its own lease either would gain nothing by taking over.
-    fn check_handover(&mut self, context: &StandbyContext<'_>, group: GroupId) {
-        let heights = self.replica.heartbeat.handover_height..context.handover_height;
-        if self.is_attached && heights.contains(&context.height) {
-            self.stop_acknowledging(group, "the primary has lost the ledger or its writers");
-        }
-    }
-
-    fn stop_acknowledging(&mut self, group: GroupId, reason: &str) {
-        if self.phase == Phase::Acknowledging {
-            self.phase = Phase::Stopped;
-            if self.is_attached && self.replica.member_count > 0 {
-                tracing::warn!(%group, reason, "requesting promotion");
-            }
-        }
-    }
 }
 
 #[derive(Default)]
@@ -142,6 +73,13 @@ impl Replicas {
         connection: ConnectionId,
         open: Box<OpenStream>,
     ) {
+        if let Some(receiver) = self.receivers.get_mut(&open.group)
+            && matches!(&receiver.phase, Phase::Reserved { proof } if *proof == open.proof)
+        {
+            receiver.close_stream(context);
+            receiver.connection = Some(connection);
+            return receiver.acknowledge_input(context, false);
+        }
         if self.pending.len() >= MAX_PENDING_STREAMS {
             let error = Error::Unavailable("too many streams wait for the ledger".to_owned());
             return context.channels.disconnect_client(context.delegations, connection, error);
@@ -176,21 +114,9 @@ impl Replicas {
             }
         };
         self.discard_replica(context, open.group);
-        let mut receiver = Receiver {
-            replica: Replica::new(),
-            number: open.number,
-            primary,
-            connection: Some(connection),
-            phase: Phase::Acknowledging,
-            is_attached: false,
-            ready_at: context.now + COMPILATION_TIMEOUT,
-            monitor: PeerMonitor::default(),
-            previous_progress: (0, 0),
-            client_report_time: Time::ZERO,
-            client_report: None,
-            query: None,
-            superseded_height: Height::MAX,
-        };
+        let mut receiver =
+            Receiver::new(open.group, open.number, primary, Phase::Acknowledging, context.now);
+        receiver.connection = Some(connection);
         receiver.acknowledge_input(context, false);
         self.receivers.insert(open.group, receiver);
     }
@@ -208,8 +134,10 @@ impl Replicas {
             report.ok_or_else(|| Error::NotFound(format!("group {group}")))?;
         let digest = open.compute_digest(context.config.chain_id, context.lease);
         primary_key.verify_digest(&digest, &open.proof)?;
-        let is_next = info.epoch.0 + 1 == number.0 && info.standby.is_none();
-        let is_new = self.receivers.get(&group).is_none_or(|receiver| receiver.number < number);
+        let is_next = info.epoch.0 + 1 == number.0 && info.standby != Some(context.lease);
+        // The feed may still show a switch, for which the present replica is needed.
+        let is_new =
+            self.receivers.get(&group).is_none_or(|it| it.number < number && !it.is_switching);
         if !is_next || !is_new {
             Err(Error::Invalid(format!("stream {number} is not the next of group {group}")))
         } else if info.primary == context.lease || groups.contains(group) {
@@ -230,21 +158,11 @@ impl Replicas {
         connection: ConnectionId,
         payload: &[u8],
     ) {
-        let requests_detach = self.is_unavailable(context);
-        let result = match self.receivers.iter_mut().find(|it| it.1.connection == Some(connection))
+        let is_unavailable = self.is_unavailable(context);
+        let result = match self.receivers.values_mut().find(|it| it.connection == Some(connection))
         {
             None => Err(Error::Invalid("the stream has not been accepted".to_owned())),
-            Some((_, receiver)) if receiver.phase != Phase::Acknowledging => return,
-            Some((group, receiver)) => {
-                let modules = &mut context.programs.modules;
-                let result = receiver.replica.apply_bytes(payload, modules, context.now);
-                result
-                    .inspect(|()| receiver.acknowledge_input(context, requests_detach))
-                    .inspect_err(|error| {
-                        tracing::error!(%group, %error, "cannot apply a primary's stream");
-                        receiver.phase = Phase::Corrupt;
-                    })
-            }
+            Some(receiver) => receiver.handle_payload(context, payload, is_unavailable),
         };
         if let Err(error) = result {
             context.channels.disconnect_client(context.delegations, connection, error);
@@ -267,11 +185,9 @@ impl Replicas {
         self.has_new_failure
     }
 
-    /// The next period relays the report, so that thousands of clients cost the primary one message.
     pub fn record_client_report(&mut self, group: GroupId, is_repeated: bool, now: Time) {
         if let Some(receiver) = self.receivers.get_mut(&group) {
-            receiver.client_report_time = now;
-            receiver.client_report = receiver.client_report.max(Some(is_repeated));
+            receiver.record_client_report(is_repeated, now);
         }
     }
 
@@ -287,14 +203,7 @@ impl Replicas {
         isolation: Isolation,
     ) {
         self.has_new_failure = false;
-        for (&group, receiver) in self.receivers.iter_mut().filter(|it| it.1.is_attached) {
-            let has_client_contact =
-                context.now - receiver.client_report_time < CLIENT_REPORT_LIFETIME;
-            if receiver.monitor.poll_timeout(context, ping, isolation, has_client_contact) {
-                receiver
-                    .stop_acknowledging(group, "the primary is silent, or its stream has closed");
-            }
-        }
+        self.receivers.values_mut().for_each(|it| it.check_primary(context, ping, isolation));
     }
 
     pub(super) fn run_period(&mut self, context: &mut StandbyContext<'_>) {
@@ -307,103 +216,139 @@ impl Replicas {
             }
             !is_late
         });
-        let requests_detach = self.is_unavailable(context);
-        for (&group, receiver) in &mut self.receivers {
-            if let Some(connection) = receiver.connection
-                && receiver.phase == Phase::Acknowledging
-            {
-                // On a slow link, one payload can take longer than the timeout.
-                let progress = (
-                    context.channels.connections[connection].received_bytes,
-                    receiver.replica.position,
-                );
-                let previous = std::mem::replace(&mut receiver.previous_progress, progress);
-                if progress.0 > previous.0 && progress.1 == previous.1 {
-                    receiver.acknowledge_input(context, requests_detach);
-                }
-                if let Some(is_repeated) = receiver.client_report.take() {
-                    send_status(context, connection, StreamStatus::ClientReport { is_repeated });
-                }
-            }
-            receiver.monitor.count_period();
-            receiver.check_handover(context, group);
-            // The feed tells a candidate nothing unless it is attached.
-            if !receiver.is_attached
-                && receiver.monitor.get_silent_periods().is_multiple_of(SETUP_TIMEOUT_PERIODS)
-            {
-                receiver.query = Some(context.query_group(group));
-            }
-        }
+        let is_unavailable = self.is_unavailable(context);
+        self.receivers.values_mut().for_each(|it| it.run_period(context, is_unavailable));
     }
 
     /// Follows the events of a block.
     pub fn complete_block(&mut self, context: &mut StandbyContext<'_>) {
-        let mut superseded = Vec::new();
-        for (&group, receiver) in &mut self.receivers {
-            if !receiver.is_attached {
-                superseded.extend((receiver.superseded_height <= context.height).then_some(group));
+        self.receivers.retain(|_, receiver| {
+            receiver.check_handover(context);
+            let is_superseded =
+                !receiver.is_attached && receiver.superseded_height <= context.height;
+            if is_superseded {
+                receiver.close_stream(context);
             }
-            receiver.check_handover(context, group);
-        }
-        superseded.into_iter().for_each(|group| self.discard_replica(context, group));
+            !is_superseded
+        });
     }
 
     /// Handles a `GroupChanged`. An epoch below the stream's number predates the stream.
     pub fn handle_change(&mut self, context: &mut StandbyContext<'_>, info: GroupInfo) {
-        match self.receivers.get_mut(&info.id) {
+        match self.receivers.get_mut(&info.id).filter(|receiver| info.epoch >= receiver.number) {
+            // A standby also stays through the epoch that cancels an attempt to replace it.
             Some(receiver)
-                if info.epoch == receiver.number && info.standby == Some(context.lease) =>
+                if info.standby == Some(context.lease)
+                    && (info.epoch == receiver.number || receiver.is_attached) =>
             {
-                receiver.is_attached = true;
+                (receiver.is_attached, receiver.is_switching, receiver.number) =
+                    (true, false, info.epoch);
             }
-            Some(receiver) if info.epoch >= receiver.number => {
-                self.discard_replica(context, info.id)
-            }
-            _ => {}
+            Some(_) => self.discard_replica(context, info.id),
+            None => {}
         }
     }
 
-    /// Removes the replica of a group in which the ledger has promoted this executor. Returns
-    /// `None` if it has no usable one.
+    /// Removes the replica of a group in which the ledger has made this executor the primary.
+    /// Returns it with the old primary, unless it is unusable.
     pub fn take_promoted(
         &mut self,
         context: &mut StandbyContext<'_>,
         info: GroupInfo,
-    ) -> Option<FxHashMap<DelegationNumber, ReplicaMember>> {
-        let receiver = self.receivers.remove(&info.id)?;
-        if let Some(connection) = receiver.connection {
+    ) -> Option<(Replica, LeaseInfo)> {
+        let mut receiver = self.receivers.remove(&info.id)?;
+        if info.standby.is_none() {
             // A primary that has lost the ledger learns of its successor only from here.
-            send_status(context, connection, StreamStatus::Promoted);
-            close_stream(context, connection, info.id);
+            receiver.send_status(context, StreamStatus::Promoted);
+        } else if receiver.replica.has_marker {
+            receiver.acknowledge_input(context, false);
         }
+        receiver.close_stream(context);
         let is_usable = receiver.phase != Phase::Corrupt && receiver.number.0 + 1 == info.epoch.0;
-        is_usable.then(|| receiver.replica.into_members())
+        is_usable.then_some((receiver.replica, receiver.primary))
     }
 
     pub fn discard_replica(&mut self, context: &mut StandbyContext<'_>, group: GroupId) {
-        if let Some(Receiver { connection: Some(connection), .. }) = self.receivers.remove(&group) {
-            close_stream(context, connection, group);
+        if let Some(receiver) = self.receivers.remove(&group) {
+            receiver.close_stream(context);
         }
     }
 
     /// To be called when this executor's lease has ended.
     pub fn discard_all(&mut self, context: &mut StandbyContext<'_>) {
-        while let Some(&group) = self.receivers.keys().next() {
-            self.discard_replica(context, group);
-        }
-        for PendingStream { connection, open, .. } in
-            std::mem::take(&mut self.pending).into_values()
+        std::mem::take(&mut self.receivers).values().for_each(|it| it.close_stream(context));
+        for connection in
+            std::mem::take(&mut self.pending).into_values().filter_map(|it| it.connection)
         {
-            connection.inspect(|&connection| close_stream(context, connection, open.group));
+            let error = Error::LeaseEnded(context.lease);
+            context.channels.disconnect_client(context.delegations, connection, error);
         }
     }
 }
 
-fn send_status(context: &mut StandbyContext<'_>, connection: ConnectionId, status: StreamStatus) {
-    context.channels.connections.send_response(connection, &ExecutorResponse::Replicated(status));
-}
+/// The steps of a planned switch, which `switch.rs` describes.
+impl Replicas {
+    /// Returns a primary that has asked for a switch, and the request that opens a stream to it.
+    pub(super) fn poll_switch_request(
+        &mut self,
+        context: &StandbyContext<'_>,
+    ) -> Option<(LeaseInfo, OpenStream)> {
+        let mut ready = self.receivers.iter_mut().filter(|(_, receiver)| {
+            receiver.is_attached && receiver.phase == Phase::Acknowledging && !context.is_draining
+        });
+        ready.find_map(|(&group, receiver)| {
+            let (number, proof) =
+                receiver.replica.switch_request.take_if(|it| it.0.0 <= receiver.number.0 + 1)?;
+            receiver.is_switching = true;
+            Some((receiver.primary.clone(), OpenStream { group, number, proof }))
+        })
+    }
 
-fn close_stream(context: &mut StandbyContext<'_>, connection: ConnectionId, group: GroupId) {
-    let error = Error::Unavailable(format!("the executor no longer stands by for group {group}"));
-    context.channels.disconnect_client(context.delegations, connection, error);
+    /// Whether this executor acknowledges the group's stream as the standby of `epoch`.
+    pub(super) fn is_standby(&self, group: GroupId, epoch: GroupEpoch) -> bool {
+        self.receivers
+            .get(&group)
+            .is_some_and(|it| it.number == epoch && it.phase == Phase::Acknowledging)
+    }
+
+    /// Lets `standby` open its stream before the switch.
+    pub(super) fn reserve_receiver(
+        &mut self,
+        context: &StandbyContext<'_>,
+        standby: LeaseInfo,
+        open: OpenStream,
+    ) {
+        let OpenStream { group, number, proof } = open;
+        let create_receiver =
+            || Receiver::new(group, number, standby, Phase::Reserved { proof }, context.now);
+        self.receivers.entry(group).or_insert_with(create_receiver);
+    }
+
+    /// Makes this executor the standby of `info`, with the state that it had as the primary.
+    pub fn keep_replica(
+        &mut self,
+        context: &StandbyContext<'_>,
+        info: GroupInfo,
+        primary: LeaseInfo,
+        replica: Replica,
+    ) {
+        let mut receiver =
+            Receiver::new(info.id, info.epoch, primary, Phase::Acknowledging, context.now);
+        receiver.replica = replica;
+        receiver.connection =
+            self.receivers.remove(&info.id).and_then(|reserved| reserved.connection);
+        self.receivers.insert(info.id, receiver);
+    }
+
+    /// The feed's next event is the switch of `group`. Returns whether it must wait.
+    pub fn request_marker(&mut self, context: &mut StandbyContext<'_>, group: GroupId) -> bool {
+        self.receivers.get_mut(&group).is_some_and(|receiver| {
+            receiver.request_marker(context);
+            receiver.is_awaiting_marker()
+        })
+    }
+
+    pub fn is_awaiting_marker(&self) -> bool {
+        self.receivers.values().any(Receiver::is_awaiting_marker)
+    }
 }

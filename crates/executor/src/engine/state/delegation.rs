@@ -92,6 +92,12 @@ impl Delegation {
         }
     }
 
+    pub fn into_member_state(mut self, now: Time) -> MemberState {
+        let MemberState { assignment, owner, program, timer, .. } = self.to_member_state(now);
+        self.machine.resume_applying();
+        MemberState { machine: self.machine, assignment, owner, program, timer }
+    }
+
     pub fn to_program_status(&self, clock: LedgerClock) -> Option<Box<ProgramStatus>> {
         let status = ProgramStatus {
             next_tick_ms: self.timer.and_then(|timer| timer.to_ledger_ms(clock)),

@@ -266,12 +266,13 @@ impl Delegations {
 
     /// Starts moves until grants of `move_bytes` are on their way to other executors. A moving
     /// delegation keeps applying until its snapshot.
-    pub fn request_moves(&mut self, move_bytes: u64) {
+    pub fn request_moves(&mut self, move_bytes: u64, must_move: impl Fn(&Delegation) -> bool) {
         let count_bytes = |delegation: &Delegation| {
             let keys = delegation.machine.get_keys().get_keys();
             u64::from(count_grant_bytes(keys, delegation.get_value_bytes()))
         };
         let (ending, serving): (Vec<_>, Vec<_>) = (self.table.iter())
+            .filter(|(_, delegation)| must_move(delegation))
             .map(|(index, delegation)| (index, count_bytes(delegation)))
             .partition(|(index, _)| self.schedule.is_ending(*index));
         let mut moving_bytes: u64 = ending.iter().map(|(_, byte_count)| byte_count).sum();

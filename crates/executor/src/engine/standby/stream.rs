@@ -1,0 +1,238 @@
+//! The primary's end of one stream, from its connection attempt until its receiver is attached.
+
+use std::collections::VecDeque;
+
+use leasehold_protocol::wire::{
+    ExecutorRequest, MemberIndex, OpenStream, RequestId, StreamAcknowledgement, StreamHeartbeat,
+    StreamRecord, encode_value,
+};
+use leasehold_protocol::{Height, LeaseInfo};
+
+use super::SETUP_TIMEOUT_PERIODS;
+use super::flow_meter::FlowMeter;
+use super::monitor::PeerMonitor;
+use crate::engine::clients::gate::Gate;
+use crate::engine::clients::stream_buffer::StreamId;
+
+/// A stream with more unsent bytes is closed.
+const MAX_UNSENT_BYTES: usize = 64 * 1024 * 1024;
+/// A standby that lags this far counts as failed, although it makes progress.
+const MAX_LAG_PERIODS: u32 = 80;
+/// A candidate that lags this far is not attached yet, because every output would wait as long.
+const MAX_ATTACH_LAG_PERIODS: u32 = 16;
+/// A commit does not wait for a receiver that is silent or lags for this long.
+const STALL_SILENT_PERIODS: u32 = 4;
+const STALL_LAG_PERIODS: u32 = 32;
+
+/// What the driver must do about the connection of a stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StreamAction {
+    /// Connects to another executor's client port, and exchanges `Hello`s.
+    Connect { id: StreamId, address: String },
+    /// Drops the connection or the attempt, if it still exists.
+    Close(StreamId),
+}
+
+/// The connections that the driver has been asked to keep.
+#[derive(Default)]
+pub(super) struct StreamConnections {
+    pub actions: VecDeque<StreamAction>,
+    open_ids: Vec<StreamId>,
+    last_id: StreamId,
+}
+
+impl StreamConnections {
+    pub fn connect_stream(&mut self, receiver: LeaseInfo, open: OpenStream) -> Stream {
+        self.last_id += 1;
+        let (id, address) = (self.last_id, receiver.address.clone());
+        self.open_ids.push(id);
+        self.actions.push_back(StreamAction::Connect { id, address });
+        Stream::new(id, receiver, encode_value(&ExecutorRequest::OpenStream(Box::new(open))))
+    }
+
+    /// Returns a stream to `receiver` that will never be acknowledged.
+    pub fn create_closed_stream(&mut self, receiver: LeaseInfo) -> Stream {
+        self.last_id += 1;
+        Stream { is_closed: true, ..Stream::new(self.last_id, receiver, Vec::new()) }
+    }
+
+    /// Closes the connections of the streams that have been dropped.
+    pub fn close_unused(&mut self, is_used: impl Fn(StreamId) -> bool) {
+        let unused = self.open_ids.extract_if(.., |id| !is_used(*id));
+        self.actions.extend(unused.map(StreamAction::Close));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Phase {
+    Connecting,
+    /// `OpenStream` was sent, so this epoch's one attempt is used.
+    Opening,
+    Accepted,
+    Copying,
+    /// Outputs wait for the stream from here on. `position` covers all that did not.
+    Synchronizing {
+        position: u64,
+    },
+    /// The ledger may name the receiver as the standby at any time, and then promote it.
+    Synchronized,
+}
+
+pub(super) struct Stream {
+    pub id: StreamId,
+    pub receiver: LeaseInfo,
+    pub phase: Phase,
+    /// The `OpenStream` that is still to be sent.
+    request: Vec<u8>,
+    pub monitor: PeerMonitor,
+    pub meter: FlowMeter,
+    /// The end of the last member that was copied.
+    pub copy_position: u64,
+    pub is_closed: bool,
+    /// Counts from the receiver's first request to be detached.
+    pub leaving_periods: Option<u32>,
+    /// For that request, because a primary that has lost the ledger must keep its standby.
+    pub min_ping_id: Option<RequestId>,
+}
+
+impl Stream {
+    fn new(id: StreamId, receiver: LeaseInfo, request: Vec<u8>) -> Self {
+        Self {
+            id,
+            receiver,
+            phase: Phase::Connecting,
+            request,
+            monitor: PeerMonitor::default(),
+            meter: FlowMeter::new(),
+            copy_position: 0,
+            is_closed: false,
+            leaving_periods: None,
+            min_ping_id: None,
+        }
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.phase = self.phase.max(Phase::Opening);
+    }
+
+    /// The functions of a stream take no `gate` before the switch that it was opened for.
+    pub fn take_output(&mut self, gate: Option<&mut Gate>, payload: &mut Vec<u8>) {
+        match gate {
+            _ if self.phase == Phase::Opening => payload.append(&mut self.request),
+            Some(gate) => gate.take_output(self.id, payload),
+            None => {}
+        }
+    }
+
+    /// The caller releases the gate's messages.
+    pub fn handle_acknowledgement(
+        &mut self,
+        gate: Option<&mut Gate>,
+        StreamAcknowledgement { position, requests_detach, is_ready }: StreamAcknowledgement,
+    ) {
+        if self.is_closed {
+            return;
+        }
+        // A receiver acknowledges only in reaction to input, so any acknowledgement is progress.
+        self.monitor.record_input(0, 0);
+        if self.phase <= Phase::Copying {
+            // The delays of a handshake or of a copy say nothing about the live stream.
+            self.monitor = PeerMonitor::default();
+        }
+        self.leaving_periods = self.leaving_periods.or(requests_detach.then_some(0));
+        self.phase = self.phase.max(Phase::Accepted);
+        let Some(gate) = gate else { return };
+        if self.phase == Phase::Accepted {
+            gate.insert_stream(self.id);
+            self.phase = Phase::Copying;
+        }
+        let Some(buffer) = gate.find_stream(self.id) else { return };
+        buffer.acknowledge_position(position);
+        self.meter.record_acknowledgement(buffer.get_acknowledged());
+        match self.phase {
+            Phase::Copying
+                if is_ready
+                    && buffer.copied_count == MemberIndex::MAX
+                    && self.meter.get_queue_periods() < MAX_ATTACH_LAG_PERIODS =>
+            {
+                buffer.append_record(&StreamRecord::Empty);
+                self.phase = Phase::Synchronizing { position: buffer.get_position() };
+                gate.require_stream(self.id);
+            }
+            // Only this acknowledgement is certain to cover the programs of all members.
+            Phase::Synchronizing { position }
+                if buffer.get_acknowledged() >= position && is_ready =>
+            {
+                self.phase = Phase::Synchronized;
+            }
+            _ => {}
+        }
+    }
+
+    /// Continues the log for a receiver that has kept every member from its own term.
+    pub fn start_synchronized(&mut self, gate: &mut Gate) {
+        gate.insert_stream(self.id);
+        gate.require_stream(self.id);
+        gate.find_stream(self.id).expect("it was just inserted").copied_count = MemberIndex::MAX;
+        (self.phase, self.monitor) = (Phase::Synchronized, PeerMonitor::default());
+        if self.is_closed {
+            self.close_stream(Some(gate));
+        }
+    }
+
+    pub fn run_period(&mut self, gate: &mut Gate, handover_height: Height) {
+        self.monitor.count_period();
+        self.leaving_periods = self.leaving_periods.map(|count| count + 1);
+        let is_silent = self.is_silent();
+        let Some(buffer) = gate.find_stream(self.id).filter(|_| !self.is_closed) else { return };
+        buffer.append_record(&StreamRecord::Heartbeat(StreamHeartbeat {
+            handover_height,
+            silent_periods: self.monitor.get_silent_periods(),
+            timeout_periods: self.monitor.get_timeout_periods(),
+        }));
+        self.meter.count_period(buffer.get_position(), buffer.get_acknowledged(), is_silent);
+        if !is_silent && self.phase == Phase::Synchronized {
+            self.monitor.record_delay(self.meter.get_lag_periods());
+        }
+        if self.phase > Phase::Copying && self.meter.get_lag_periods() >= MAX_LAG_PERIODS {
+            self.monitor.record_failure();
+        }
+        if buffer.count_unsent_bytes() > MAX_UNSENT_BYTES {
+            self.close_stream(Some(gate));
+        }
+    }
+
+    fn is_silent(&self) -> bool {
+        self.monitor.get_silent_periods() >= STALL_SILENT_PERIODS
+    }
+
+    /// Whether outputs wait for this stream, and will for long.
+    pub fn is_stalled(&self) -> bool {
+        self.phase > Phase::Copying
+            && (self.is_silent() || self.meter.get_lag_periods() >= STALL_LAG_PERIODS)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.phase > Phase::Copying && !self.is_closed && self.meter.is_congested()
+    }
+
+    /// For a receiver that the ledger does not name. Giving it up removes no protection.
+    pub fn has_candidate_failed(&self) -> bool {
+        let timeout_periods = match self.phase {
+            phase if phase > Phase::Copying => self.monitor.get_timeout_periods(),
+            _ => SETUP_TIMEOUT_PERIODS,
+        };
+        self.is_closed
+            || self.leaving_periods.is_some()
+            || self.monitor.get_silent_periods() >= timeout_periods
+    }
+
+    /// The connection is gone, so nothing more will be acknowledged.
+    pub fn close_stream(&mut self, gate: Option<&mut Gate>) {
+        self.is_closed = true;
+        self.monitor.record_failure();
+        if let Some(buffer) = gate.and_then(|gate| gate.find_stream(self.id)) {
+            buffer.close_stream();
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Planned switches, and the replacement of a standby without a gap in the protection.
+
+use std::time::Duration;
+
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, STEPS_PER_BLOCK};
+use crate::standby::{PRIMARY, STANDBY, start_match};
+
+/// A writer that adds 1 to a counter at every step, and follows its delegation as a client does.
+struct Game {
+    cluster: Cluster,
+    assignment: Assignment,
+    /// The open channel, and its executor.
+    channel: Option<(usize, Writer)>,
+    attempt: u32,
+    step_count: usize,
+    applied_count: u64,
+    /// The steps since the last acknowledgement, and their maximum.
+    pause_steps: usize,
+    max_pause_steps: usize,
+    was_unprotected: bool,
+}
+
+impl Game {
+    fn start(executor_count: usize) -> Self {
+        let (cluster, assignment, writer) = start_match(executor_count);
+        Self {
+            cluster,
+            assignment,
+            channel: Some((PRIMARY, writer)),
+            attempt: 1,
+            step_count: 0,
+            applied_count: 0,
+            pause_steps: 0,
+            max_pause_steps: 0,
+            was_unprotected: false,
+        }
+    }
+
+    fn get_executors(&self) -> (usize, Option<usize>) {
+        let group = self.cluster.get_group(self.assignment);
+        let find_executor = |lease| self.cluster.find_executor(lease);
+        (find_executor(group.primary), group.standby.map(find_executor))
+    }
+
+    fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            self.step_count += 1;
+            self.send_request();
+            self.cluster.run_step(self.step_count);
+            self.pause_steps += 1;
+            self.receive_responses();
+            self.max_pause_steps = self.max_pause_steps.max(self.pause_steps);
+            self.was_unprotected |= self.get_executors().1.is_none();
+        }
+    }
+
+    fn send_request(&mut self) {
+        let primary = self.get_executors().0;
+        self.channel.take_if(|channel| self.cluster.executors[channel.0].is_paused);
+        match &mut self.channel {
+            Some((executor, writer)) if writer.count != u64::MAX => {
+                writer.count += 1;
+                let operations = &encode_put(0, &writer.count.to_le_bytes());
+                let request =
+                    ExecutorRequest::Apply { channel: 0, number: writer.count, operations };
+                self.cluster.executors[*executor].send_requests(writer.connection, &[request]);
+            }
+            None if !self.cluster.executors[primary].is_paused => {
+                self.attempt += 1;
+                let assignment = self.cluster.executors[0].get_info(self.assignment).assignment;
+                let open =
+                    Open { writer: Some(create_claim(1, self.attempt)), ..create_open(assignment) };
+                let fixture = &mut self.cluster.executors[primary];
+                let connection = fixture.engine.open_connection(fixture.now);
+                fixture.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+                self.channel = Some((primary, Writer { connection, count: u64::MAX }));
+            }
+            _ => {}
+        }
+    }
+
+    fn receive_responses(&mut self) {
+        let Some((executor, writer)) = &mut self.channel else { return };
+        for response in self.cluster.executors[*executor].receive_responses(writer.connection) {
+            match response {
+                Response::Applied { number, .. } => {
+                    (self.applied_count, self.pause_steps) = (number, 0)
+                }
+                Response::Opened { opened, .. } => {
+                    writer.count = opened.writer.unwrap().count;
+                    assert!(
+                        writer.count >= self.applied_count,
+                        "an acknowledged transaction is lost"
+                    );
+                }
+                Response::Closed { reason, .. } => {
+                    if let CloseReason::Switched { .. } = *reason
+                        && !self.cluster.executors.iter().any(|it| it.is_paused || it.holds_feed)
+                    {
+                        assert!(
+                            writer.count - self.applied_count <= 1,
+                            "an acknowledgement is missing"
+                        );
+                    }
+                    return self.channel = None;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..20 * STEPS_PER_BLOCK {
+            if is_done(self) {
+                return;
+            }
+            self.run_steps(1);
+        }
+        panic!("the condition is false after 20 blocks, with {:?}", self.get_executors());
+    }
+
+    fn request_move(&mut self, target: usize) {
+        let state = &self.cluster.executors[0].state;
+        let lease = state.find_lease(self.cluster.executors[target].get_lease().unwrap()).unwrap();
+        let (group, target) =
+            (self.cluster.get_group(self.assignment).id, lease.info.clone().into());
+        let primary = self.get_executors().0;
+        self.cluster.executors[primary]
+            .added_events
+            .push(LeaseEvent::GroupMoveRequested { group, target });
+    }
+
+    /// Checks that the match continues, and that it commits all that was acknowledged.
+    fn assert_continues(&mut self) {
+        let applied_count = self.applied_count;
+        self.run_until(|game| game.applied_count > applied_count + 100);
+        self.cluster.run_blocks(3);
+        let value = u64::from_le_bytes(self.cluster.read_value().unwrap().try_into().unwrap());
+        assert!(value >= self.applied_count, "{value} of {}", self.applied_count);
+        assert_eq!(self.cluster.executors[0].get_info(self.assignment).end, None);
+    }
+
+    fn assert_undisturbed(&mut self) {
+        self.assert_continues();
+        assert!(self.max_pause_steps <= 6, "a pause of {} steps", self.max_pause_steps);
+        assert!(!self.was_unprotected);
+    }
+}
+
+#[test]
+fn drains_a_primary_without_a_pause_or_a_gap_in_the_protection() {
+    let mut game = Game::start(3);
+    let standby = game.get_executors().1.unwrap();
+    game.cluster.executors[PRIMARY].engine.start_drain();
+    game.run_until(|game| game.cluster.executors[PRIMARY].engine.is_drained());
+    game.cluster.kill_executor(PRIMARY);
+    game.assert_undisturbed();
+    assert_eq!(game.get_executors(), (standby, Some(3 - standby)));
+}
+
+#[test]
+fn replaces_a_draining_standby_without_a_gap_in_the_protection() {
+    let mut game = Game::start(3);
+    let standby = game.get_executors().1.unwrap();
+    game.cluster.executors[standby].engine.start_drain();
+    game.run_until(|game| game.cluster.executors[standby].engine.is_drained());
+    game.assert_undisturbed();
+    assert_eq!(game.get_executors(), (PRIMARY, Some(3 - standby)));
+}
+
+#[test]
+fn moves_a_group_to_any_executor_that_the_ledger_names() {
+    let mut game = Game::start(3);
+    for target in [1, 2, 0, 2, 1, 0] {
+        let previous = game.get_executors().0;
+        game.request_move(target);
+        game.run_until(|game| game.get_executors() == (target, Some(previous)));
+        game.run_steps(10);
+    }
+    game.assert_undisturbed();
+}
+
+#[test]
+fn keeps_its_standby_when_the_replacement_fails() {
+    for delay_steps in (STEPS_PER_BLOCK..STEPS_PER_BLOCK + 24).step_by(3) {
+        let mut game = Game::start(3);
+        let standby = game.get_executors().1.unwrap();
+        // The candidate cannot be attached in the meantime.
+        game.cluster.executors[PRIMARY].holds_commits = true;
+        game.request_move(3 - standby);
+        game.run_steps(delay_steps);
+        game.cluster.kill_executor(3 - standby);
+        game.run_steps(STEPS_PER_BLOCK);
+        game.cluster.executors[PRIMARY].holds_commits = false;
+        game.assert_continues();
+        assert_eq!((game.get_executors(), game.was_unprotected), ((PRIMARY, Some(standby)), false));
+        // The standby has followed the epoch that cancelled the attempt.
+        game.cluster.kill_executor(PRIMARY);
+        game.assert_continues();
+    }
+}
+
+#[test]
+fn survives_the_failure_of_any_executor_at_each_step_of_a_move() {
+    // The copy, the replacement and the switch each begin just after a block.
+    let block_offsets = [1, 2, 3, 6, 9, 12, 18, 40];
+    for delay_steps in
+        (1..=3).flat_map(|block| block_offsets.map(|it| block * STEPS_PER_BLOCK + it - 2))
+    {
+        for (victim, is_reset) in (0..3).flat_map(|victim| [(victim, true), (victim, false)]) {
+            println!("executor {victim} fails after {delay_steps} steps, is_reset = {is_reset}");
+            let mut game = Game::start(3);
+            game.request_move(3 - game.get_executors().1.unwrap());
+            game.run_steps(delay_steps);
+            game.cluster.executors[victim].is_paused = true;
+            if is_reset {
+                game.cluster.kill_executor(victim);
+            }
+            game.run_steps(4 * STEPS_PER_BLOCK);
+            game.assert_continues();
+        }
+    }
+}
+
+#[test]
+fn switches_without_a_pause_when_the_feed_of_the_old_primary_is_late() {
+    let mut game = Game::start(2);
+    game.request_move(STANDBY);
+    game.run_steps(STEPS_PER_BLOCK + 1);
+    game.cluster.executors[PRIMARY].holds_feed = true;
+    game.run_steps(2 * STEPS_PER_BLOCK);
+    assert_eq!(game.get_executors(), (STANDBY, Some(PRIMARY)));
+    game.cluster.executors[PRIMARY].holds_feed = false;
+    game.assert_undisturbed();
+}
+
+#[test]
+fn keeps_its_replica_for_a_switch_that_its_feed_shows_late() {
+    let mut game = Game::start(2);
+    game.request_move(STANDBY);
+    game.run_steps(2 * STEPS_PER_BLOCK - 1);
+    game.cluster.executors[STANDBY].holds_feed = true;
+    // The old primary takes the group back, and offers the other a new stream.
+    game.run_steps(7 * STEPS_PER_BLOCK);
+    assert_eq!(game.cluster.get_group(game.assignment).term, GroupEpoch(3));
+    game.cluster.executors[STANDBY].holds_feed = false;
+    let lease = game.cluster.executors[STANDBY].get_lease();
+    game.assert_continues();
+    assert_eq!(game.cluster.executors[STANDBY].get_lease(), lease);
+}
+
+#[test]
+fn releases_nothing_after_a_switch_without_the_marker_until_the_detachment() {
+    let mut game = Game::start(2);
+    game.request_move(STANDBY);
+    game.run_steps(2 * STEPS_PER_BLOCK - 2);
+    game.cluster.executors[PRIMARY].is_paused = true;
+    game.cluster.executors[STANDBY].holds_commits = true;
+    game.run_steps(3);
+    let applied_count = game.applied_count;
+    game.cluster.advance_time(Duration::from_millis(400));
+    game.run_steps(2 * STEPS_PER_BLOCK);
+    assert_eq!(
+        (game.get_executors(), game.applied_count),
+        ((STANDBY, Some(PRIMARY)), applied_count)
+    );
+    game.cluster.executors[STANDBY].holds_commits = false;
+    game.assert_continues();
+    assert_eq!(game.get_executors(), (STANDBY, None));
+}
