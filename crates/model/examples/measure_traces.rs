@@ -34,6 +34,9 @@ struct Arguments {
     /// The bytes of the training samples. The default is the least that a busy executor collects.
     #[arg(long, default_value_t = leasehold_model::MAX_SAMPLE_BYTES / 2)]
     sample_bytes: usize,
+    /// How often each checkpoint is timed.
+    #[arg(long, default_value_t = 40)]
+    pass_count: usize,
 }
 
 #[derive(serde::Deserialize)]
@@ -77,7 +80,7 @@ fn draw_sample(matches: &[Vec<RecordSet>], tick_count: usize, rng: &mut StdRng) 
 
 fn main() -> Result<()> {
     const TEST_COUNT: usize = 2000;
-    let Arguments { training, test, ticks, training_ticks, spread, seed, sample_bytes } =
+    let Arguments { training, test, ticks, training_ticks, spread, seed, sample_bytes, pass_count } =
         Arguments::parse();
     let (training, test) = (load_trace(&training)?, load_trace(&test)?);
     let mean = training_ticks.unwrap_or(ticks);
@@ -95,18 +98,19 @@ fn main() -> Result<()> {
     let mut rng = StdRng::seed_from_u64(2);
     let samples: Vec<_> = (0..TEST_COUNT).map(|_| draw_sample(&test, ticks, &mut rng)).collect();
     let (mut plain_encoder, mut model_encoder) = (DeltaEncoder::default(), ModelEncoder::default());
-    let (plain, plain_time) = time_each(&samples, |Sample { base, current, .. }| {
-        let mut delta = Vec::new();
-        plain_encoder.encode_delta(base, current, &mut delta);
-        delta
-    });
-    let (modeled, encode_time) = time_each(&samples, |sample| {
+    let (plain, plain_time) =
+        time_each(&samples, pass_count, |Sample { base, current, .. }| {
+            let mut delta = Vec::new();
+            plain_encoder.encode_delta(base, current, &mut delta);
+            delta
+        });
+    let (modeled, encode_time) = time_each(&samples, pass_count, |sample| {
         let mut delta = Vec::with_capacity(256);
         model_encoder.encode_delta(&model, sample.as_change(), &mut delta);
         delta
     });
     let pairs: Vec<_> = samples.iter().zip(&modeled).collect();
-    let (results, decode_time) = time_each(&pairs, |(sample, delta)| {
+    let (results, decode_time) = time_each(&pairs, pass_count, |(sample, delta)| {
         let result = model.apply_delta(&sample.base, sample.transaction_count, delta);
         result.is_ok_and(|(records, _)| records == sample.current)
     });
@@ -121,11 +125,24 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// Returns the results, and the mean time of one call in the fastest of several passes.
-fn time_each<T, R>(inputs: &[T], mut function: impl FnMut(&T) -> R) -> (Vec<R>, Duration) {
-    let run_pass = |_| {
-        let start = Instant::now();
-        (inputs.iter().map(&mut function).collect(), start.elapsed() / inputs.len() as u32)
-    };
-    (0..12).map(run_pass).min_by_key(|&(_, time)| time).expect("there are passes")
+/// Returns the results, and the mean time of one call. Each batch counts with its fastest pass,
+/// which leaves out most disturbances by other processes.
+#[inline(never)]
+fn time_each<T, R>(
+    inputs: &[T],
+    pass_count: usize,
+    mut function: impl FnMut(&T) -> R,
+) -> (Vec<R>, Duration) {
+    const BATCH_SIZE: usize = 20;
+    let mut best_times = vec![Duration::MAX; inputs.len().div_ceil(BATCH_SIZE)];
+    let mut results = Vec::new();
+    for _ in 0..pass_count {
+        results.clear();
+        for (batch, best_time) in inputs.chunks(BATCH_SIZE).zip(&mut best_times) {
+            let start = Instant::now();
+            results.extend(batch.iter().map(&mut function));
+            *best_time = start.elapsed().min(*best_time);
+        }
+    }
+    (results, best_times.iter().sum::<Duration>() / inputs.len() as u32)
 }
