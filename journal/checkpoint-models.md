@@ -106,3 +106,22 @@ overflow checks, 465,000 inputs in 13 minutes, found nothing. Only the last run 
 A training row has three features for every field of its layout, twice. Protocol Buffers messages with 3 of 150 optional fields therefore took 653 MB for
 3.1 MB of samples. Sparse rows would slow every column scan for a rare case, and a lower limit on fields would lose dense records. Training now skips
 samples evenly once the rows exceed 16 times the samples' bytes, which takes 62 MB there.
+
+## A faster codec in the same format
+
+With every match in every block, each ledger node decodes 100,000 checkpoints a second. The guess was that mispredicted branches dominate. Callgrind
+showed 110,000 instructions for the 452 symbols of one SMAX checkpoint, so the first step was to remove instructions. Times are from `measure_traces
+--ticks 4` on held-out matches, on a quiet machine, as the best of three runs. The bytes do not change.
+
+| Change, cumulative | Instructions to encode, to decode SMAX structs | SMAX structs, µs | microRTS structs, µs | SMAX as JSON, µs |
+|---|---|---|---|---|
+| `a5ade5c` | 180,000; 110,000 | 14.5; 10.2 | 7.1; 6.3 | 32.2; 24.0 |
+| Structs read and patched in place through 8-byte windows; unused features skipped; a leaf's likeliest symbol in its link | 110,000; 71,000 | not timed | | |
+| Floats within one binade without conversion; no search for a bin that cannot beat a constant; 32-byte branches | not counted | 8.4; 7.0 | 4.0; 4.0 | 30.0; 22.1 |
+| A real branch in the tree walk | | 8.1; 6.2 | 3.5; 3.6 | 28.3; 21.6 |
+| Rejected: twice the price per tree level, which costs 4% and 30% more bytes | | 7.4; 5.6 | 3.2; 3.3 | 27.8; 21.0 |
+| Rejected: x86-64-v3 | | 7.9; 6.3 | 3.6; 3.7 | 27.6; 20.8 |
+
+That is 1.8 and 1.65 times faster. A prototype with one symbol per record and a column-major order reached 2.3 times, but it is a second format, and
+the first one's decoder would have to stay for good. The difference is 0.18 cores per ledger node at the peak, so it was not built. JSON gains little,
+because its time goes to splitting, parsing and printing text.

@@ -10,7 +10,7 @@ use leasehold_protocol::limits::MAX_RECORD_BYTES;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::features::TRANSACTION_COUNT_INDEX;
+use crate::features::{Features, TRANSACTION_COUNT_INDEX, to_slot};
 use crate::layout::{Field, are_equal};
 use crate::range_coder::{RangeDecoder, RangeEncoder};
 use crate::syntax::Syntax;
@@ -44,6 +44,8 @@ pub(crate) struct Alphabet {
     /// Bin `index` has the differences `edges[index]..edges[index + 1]`.
     edges: Vec<i64>,
     weights: Box<[u8]>,
+    /// Of any rate or bin.
+    max_bin_weight: u8,
 }
 
 /// What a bin or a rate is relative to.
@@ -96,12 +98,26 @@ impl Alphabet {
             rates: rates.clone(),
             edges,
             weights: weights[..].into(),
+            max_bin_weight: weights[weights.len() - rates.len() - bin_widths.len()..]
+                .iter()
+                .copied()
+                .max()
+                .unwrap_or(0),
         })
     }
 
+    pub fn get_reference(&self) -> Option<usize> {
+        self.reference
+    }
+
+    /// Returns whether every token has the width of a struct's field.
+    pub fn has_one_width(&self) -> bool {
+        self.constants.iter().all(|(_, token)| Some(token.len()) == self.field.syntax.get_width())
+    }
+
     #[inline(always)]
-    pub fn get_anchor(&self, features: &[i64]) -> Anchor {
-        let reference = self.reference.map_or(0, |index| features[index]);
+    pub fn get_anchor(&self, features: &Features) -> Anchor {
+        let reference = self.reference.map_or(0, |index| features[to_slot(index)]);
         Anchor { reference, transaction_count: features[TRANSACTION_COUNT_INDEX] }
     }
 
@@ -122,9 +138,7 @@ impl Alphabet {
                 )
             }
         };
-        let origin = self.field.number.to_fixed(reference);
-        let [first, end] =
-            [start, end].map(|edge| self.field.number.find_ordinal(origin.saturating_add(edge)));
+        let [first, end] = self.field.number.add_differences(reference, [start, end]);
         (first, end.abs_diff(first))
     }
 
@@ -136,27 +150,35 @@ impl Alphabet {
         anchor: Anchor,
         buffer: &mut Vec<u8>,
     ) -> Choice {
-        let start = self.constants.partition_point(|&(other, _)| other < value);
-        let mut equal = self.constants[start..].iter().take_while(|&&(other, _)| other == value);
-        let constant = equal.position(|(_, other)| are_equal(other, token));
-        let constant = constant.map(|index| Choice::from_symbol(FIRST_CONSTANT + start + index));
-        let get_score = |choice: Choice| {
-            let extra_bits = choice.count.ilog2() as i32;
-            i32::from(self.weights[usize::from(choice.symbol)])
-                - i32::from(WEIGHT_STEPS) * extra_bits
-        };
-        let bin = self.find_bin(value, anchor).filter(|&bin| {
-            constant.is_none_or(|constant| get_score(bin) > get_score(constant))
-                && is_reproducible(self.field.syntax, token, value, buffer)
-        });
-        bin.or(constant).unwrap_or(Choice::from_symbol(LITERAL.into()))
+        let constant = self.find_constant(token, value).map(Choice::from_symbol);
+        let get_weight = |choice: Choice| i32::from(self.weights[usize::from(choice.symbol)]);
+        let min_score = constant.map_or(i32::MIN, |constant| get_weight(constant) + 1);
+        if min_score <= self.max_bin_weight.into()
+            && let Some(bin) = self.find_bin(value, anchor)
+            && get_weight(bin) - i32::from(WEIGHT_STEPS) * bin.count.ilog2() as i32 >= min_score
+            && is_reproducible(self.field.syntax, token, value, buffer)
+        {
+            return bin;
+        }
+        constant.unwrap_or(Choice::from_symbol(LITERAL.into()))
+    }
+
+    #[inline(always)]
+    fn find_constant(&self, token: &[u8], value: i64) -> Option<usize> {
+        let mut index = self.constants.partition_point(|&(other, _)| other < value);
+        while let Some((_, other)) = self.constants.get(index).filter(|it| it.0 == value) {
+            if are_equal(other, token) {
+                return Some(FIRST_CONSTANT + index);
+            }
+            index += 1;
+        }
+        None
     }
 
     /// Returns the rate that has `value`, or else its bin.
     #[inline(always)]
     fn find_bin(&self, value: i64, anchor: Anchor) -> Option<Choice> {
-        let number = self.field.number;
-        let difference = number.to_fixed(value) - number.to_fixed(anchor.reference);
+        let difference = self.field.number.subtract(value, anchor.reference);
         let index = find_rate(&self.rates, difference, anchor.transaction_count).or_else(|| {
             let bin = self.edges.partition_point(|&edge| edge <= difference).checked_sub(1)?;
             (bin + 1 < self.edges.len()).then_some(self.rates.len() + bin)
@@ -191,18 +213,37 @@ impl Alphabet {
         output: &mut Vec<u8>,
     ) -> Option<i64> {
         let syntax = self.field.syntax;
-        let Some(index) = usize::from(symbol).checked_sub(FIRST_CONSTANT) else {
+        if symbol == LITERAL {
             return decode_literal(decoder, syntax, output);
+        }
+        let value = self.decode_ordinal(decoder, symbol, anchor)?;
+        match self.constants.get(usize::from(symbol) - FIRST_CONSTANT) {
+            Some((_, token)) => output.extend_from_slice(token),
+            None => syntax.format_ordinal(value, output),
+        }
+        (output.len() <= MAX_RECORD_BYTES).then_some(value)
+    }
+
+    /// Does what `decode_token` does, without the token. In a struct, the ordinal determines that.
+    #[inline(always)]
+    pub fn decode_ordinal(
+        &self,
+        decoder: &mut RangeDecoder<'_>,
+        symbol: u8,
+        anchor: Anchor,
+    ) -> Option<i64> {
+        let Some(index) = usize::from(symbol).checked_sub(FIRST_CONSTANT) else {
+            return decode_literal(decoder, self.field.syntax, &mut Vec::new());
         };
-        if let Some((value, token)) = self.constants.get(index) {
-            output.extend_from_slice(token);
-            return (output.len() <= MAX_RECORD_BYTES).then_some(*value);
+        if let Some(&(value, _)) = self.constants.get(index) {
+            return Some(value);
         }
         let (first, count) = self.find_ordinals(index - self.constants.len(), anchor);
-        let value = first
-            .wrapping_add_unsigned(decoder.decode_uniform(Some(count).filter(|&count| count > 0)?));
-        syntax.format_ordinal(value, output);
-        Some(value)
+        Some(
+            first.wrapping_add_unsigned(
+                decoder.decode_uniform(Some(count).filter(|&count| count > 0)?),
+            ),
+        )
     }
 }
 

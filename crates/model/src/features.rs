@@ -6,13 +6,24 @@
 
 use std::ops::Range;
 
-use crate::layout::{Field, Layout};
+use crate::layout::{Field, Layout, MAX_FIELDS};
 
 pub(crate) const GLOBAL_COUNT: usize = 4;
 pub(crate) const TRANSACTION_COUNT_INDEX: usize = 0;
 pub(crate) const FEATURES_PER_FIELD: usize = 3;
 
-pub(crate) fn count_features(field_count: usize) -> usize {
+const SLOT_COUNT: usize = count_features(MAX_FIELDS).next_power_of_two();
+
+/// A layout's features, followed by others. The fixed length spares the codec its bounds checks.
+pub(crate) type Features = [i64; SLOT_COUNT + FEATURES_PER_FIELD];
+
+/// Returns the index of a valid feature unchanged.
+#[inline(always)]
+pub(crate) fn to_slot(index: usize) -> usize {
+    index % SLOT_COUNT
+}
+
+pub(crate) const fn count_features(field_count: usize) -> usize {
     GLOBAL_COUNT + FEATURES_PER_FIELD * field_count
 }
 
@@ -24,6 +35,11 @@ pub(crate) fn get_old_index(field_index: usize) -> usize {
 #[inline]
 pub(crate) fn get_new_index(field_index: usize) -> usize {
     get_old_index(field_index) + 1
+}
+
+#[inline]
+pub(crate) fn get_difference_index(field_index: usize) -> usize {
+    get_old_index(field_index) + 2
 }
 
 /// The features that do not belong to a field.

@@ -7,15 +7,17 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `layout`, `syntax`, `message_pack`, `protobuf` | Splits a record into the tokens of its fields, and reads each as a number |
+//! | `layout`, `window`, `syntax`, `message_pack`, `protobuf` | Splits a record into the tokens of its fields, and reads each as a number |
 //! | `alphabet`, `number` | The symbols of one field: unchanged, a constant, or a range of differences |
 //! | `tree`, `features` | Chooses a symbol's probability table from what is already decoded |
-//! | `codec`, `range_coder` | Encodes and decodes a delta |
+//! | `encoder`, `decoder`, `context`, `range_coder` | Encodes and decodes a delta |
 //! | `remainder` | The records that fit no layout |
 //! | `training` | Learns all of the above from samples |
 
 mod alphabet;
-mod codec;
+mod context;
+mod decoder;
+mod encoder;
 mod features;
 mod layout;
 mod message_pack;
@@ -27,7 +29,8 @@ mod remainder;
 mod syntax;
 mod training;
 mod tree;
+mod window;
 
-pub use codec::{Change, ModelEncoder};
+pub use encoder::{Change, ModelEncoder};
 pub use model::{MAX_MODEL_BYTES, Model};
 pub use training::{MAX_SAMPLE_BYTES, Sample, improve_model, train_model};

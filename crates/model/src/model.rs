@@ -1,16 +1,15 @@
 //! A model's stored form, and the checked form that the codec runs on.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use leasehold_protocol::wire::{decode_value, encode_value};
 use leasehold_protocol::{Error, check_limit};
 use serde::{Deserialize, Serialize};
 
 use crate::alphabet::{Alphabet, StoredAlphabet};
-use crate::features::{GLOBAL_COUNT, count_features};
-use crate::layout::Layout;
+use crate::features::{GLOBAL_COUNT, count_features, get_difference_index, get_old_index};
+use crate::layout::{Field, Layout};
 use crate::tree::{Node, Tree};
+use crate::window::{Window, list_windows};
 
 pub const MAX_MODEL_BYTES: usize = 64 * 1024;
 pub(crate) const MAX_TEMPLATES: usize = 32;
@@ -76,16 +75,33 @@ pub struct Model {
 /// The coders of the records that have one layout.
 pub(crate) struct Template {
     pub layout: Layout,
-    /// Its part of a delta's features.
-    pub features: Range<usize>,
+    /// Where its part of a delta's features starts.
+    pub first_feature: usize,
+    /// If its records are structs whose fields are read and written through their windows.
+    pub struct_length: Option<usize>,
+    /// The fields whose old value a coder may use.
+    pub context_fields: Vec<LocatedField>,
+    /// The fields without an update coder.
+    pub fixed_fields: Vec<LocatedField>,
     pub status: Tree,
     /// In ascending order of their fields.
     pub updates: Vec<FieldCoder>,
     pub creations: Vec<FieldCoder>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct LocatedField {
+    pub index: usize,
+    /// The index of its old value in the features.
+    pub old_index: usize,
+    pub field: Field,
+    /// Means nothing without a `struct_length`.
+    pub window: Window,
+}
+
 pub(crate) struct FieldCoder {
-    pub field_index: usize,
+    pub location: LocatedField,
+    pub is_difference_used: bool,
     pub alphabet: Alphabet,
     pub tree: Tree,
 }
@@ -116,7 +132,7 @@ impl Model {
         let mut feature_count = 0;
         let templates = templates.into_iter().map(|template| {
             let template = Template::from_stored(template, &status_weights, feature_count)?;
-            feature_count = template.features.end;
+            feature_count += count_features(template.layout.fields.len());
             Some(template)
         });
         let templates = templates.collect::<Option<_>>()?;
@@ -139,24 +155,50 @@ impl Template {
             return None;
         }
         let feature_count = count_features(field_count);
-        let load_coder = |(field_index, StoredCoder { alphabet, tree }): (usize, &StoredCoder)| {
+        let windows = list_windows(&layout);
+        let locate_field = |index: usize| LocatedField {
+            index,
+            old_index: get_old_index(index),
+            field: layout.fields[index],
+            window: windows.as_ref().map(|(_, windows)| windows[index]).unwrap_or_default(),
+        };
+        let load_coder = |(index, StoredCoder { alphabet, tree }): (usize, &StoredCoder)| {
             Some(FieldCoder {
-                field_index,
+                location: locate_field(index),
+                is_difference_used: false,
                 tree: Tree::from_nodes(tree, &alphabet.weights, feature_count)?,
-                alphabet: Alphabet::from_stored(
-                    alphabet,
-                    layout.fields[field_index],
-                    feature_count,
-                )?,
+                alphabet: Alphabet::from_stored(alphabet, layout.fields[index], feature_count)?,
             })
         };
-        let updates =
+        let coded =
             updates.iter().enumerate().filter_map(|(index, coder)| Some((index, coder.as_ref()?)));
+        let fixed_indexes = (0..field_count).filter(|&index| updates[index].is_none());
+        let status = Tree::from_nodes(&status, status_weights, feature_count)?;
+        let mut update_coders: Vec<_> = coded.map(load_coder).collect::<Option<_>>()?;
+        let mut creations: Vec<_> =
+            creations.iter().enumerate().map(load_coder).collect::<Option<_>>()?;
+
+        let mut is_used = vec![false; feature_count];
+        let coder_features = (update_coders.iter().chain(&creations))
+            .flat_map(|coder| coder.tree.list_features().chain(coder.alphabet.get_reference()));
+        status.list_features().chain(coder_features).for_each(|index| is_used[index] = true);
+        for coder in update_coders.iter_mut().chain(&mut creations) {
+            coder.is_difference_used = is_used[get_difference_index(coder.location.index)];
+        }
+        // An update derives a field's other features from its old value.
+        let is_context = |&index: &usize| {
+            let features = &is_used[get_old_index(index)..get_old_index(index + 1)];
+            features[0] || updates[index].is_some() && features.contains(&true)
+        };
+        let keeps_length = update_coders.iter().all(|coder| coder.alphabet.has_one_width());
         Some(Self {
-            features: first_feature..first_feature + feature_count,
-            status: Tree::from_nodes(&status, status_weights, feature_count)?,
-            updates: updates.map(load_coder).collect::<Option<_>>()?,
-            creations: creations.iter().enumerate().map(load_coder).collect::<Option<_>>()?,
+            first_feature,
+            struct_length: windows.as_ref().map(|&(length, _)| length).filter(|_| keeps_length),
+            context_fields: (0..field_count).filter(is_context).map(locate_field).collect(),
+            fixed_fields: fixed_indexes.map(locate_field).collect(),
+            status,
+            updates: update_coders,
+            creations,
             layout,
         })
     }

@@ -20,6 +20,22 @@ pub(crate) enum Number {
     },
 }
 
+/// The floats with one sign and exponent. Their fixed-point values are `1 << step_bits` apart, so a
+/// change among them, as most are, needs no conversion.
+#[derive(Clone, Copy)]
+struct Binade {
+    member: i64,
+    size: u64,
+    step_bits: u64,
+}
+
+impl Binade {
+    #[inline(always)]
+    fn contains(self, ordinal: i64) -> bool {
+        ((ordinal ^ self.member) as u64) < self.size
+    }
+}
+
 #[inline]
 pub(crate) fn to_f32_ordinal(bits: u32) -> i64 {
     (bits as i32 ^ ((bits as i32 >> 31) as u32 >> 1) as i32).into()
@@ -52,6 +68,40 @@ impl Number {
                     && (u16::from(fraction_bits) + 1..=Self::MAX_SCALE).contains(&scale)
             }
         }
+    }
+
+    /// Returns `to_fixed(ordinal) - to_fixed(origin)`.
+    #[inline(always)]
+    pub fn subtract(self, ordinal: i64, origin: i64) -> i64 {
+        match self.find_binade(origin) {
+            Some(binade) if binade.contains(ordinal) => (ordinal - origin) << binade.step_bits,
+            _ => self.to_fixed(ordinal) - self.to_fixed(origin),
+        }
+    }
+
+    /// Returns `find_ordinal` of the fixed-point value of `origin` plus each of `differences`.
+    #[inline(always)]
+    pub fn add_differences(self, origin: i64, differences: [i64; 2]) -> [i64; 2] {
+        if let Some(binade) = self.find_binade(origin) {
+            let ordinals =
+                differences.map(|it| origin.wrapping_sub(it.wrapping_neg() >> binade.step_bits));
+            // Below the binade's first ordinal, the steps are of another size.
+            let is_inside = |it: i64| binade.contains(it) & binade.contains(it.wrapping_sub(1));
+            if is_inside(ordinals[0]) & is_inside(ordinals[1]) {
+                return ordinals;
+            }
+        }
+        let origin = self.to_fixed(origin);
+        differences.map(|difference| self.find_ordinal(origin.saturating_add(difference)))
+    }
+
+    /// Returns `None` for an integer, and for a float whose fixed-point value is not exact.
+    #[inline(always)]
+    fn find_binade(self, ordinal: i64) -> Option<Binade> {
+        let Self::Float { fraction_bits, scale } = self else { return None };
+        let step_bits = (((ordinal ^ ordinal >> 63) >> fraction_bits) - i64::from(scale)) as u64;
+        let binade = Binade { member: ordinal, size: 1 << fraction_bits, step_bits };
+        (step_bits < 60 - u64::from(fraction_bits)).then_some(binade)
     }
 
     /// Is monotonic, and saturates.
@@ -94,6 +144,26 @@ mod tests {
     use super::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn computes_the_same_within_a_binade(
+            exponent in 100i64..155,
+            fraction in prop_oneof![any::<i64>(), -4i64..4],
+            differences in proptest::array::uniform2((prop_oneof![9 => any::<i64>(), 1 => Just(i64::MIN)], 0..64)),
+            is_double: bool,
+            is_negative: bool,
+        ) {
+            let fraction_bits = if is_double { 52 } else { 23 };
+            let number = Number::Float { fraction_bits, scale: 110 };
+            let magnitude = exponent << fraction_bits | fraction & ((1 << fraction_bits) - 1);
+            let origin = if is_negative { !magnitude } else { magnitude };
+            let (fixed, differences) = (number.to_fixed(origin), differences.map(|(it, shift)| it >> shift));
+            let expected = differences.map(|it| number.find_ordinal(fixed.saturating_add(it)));
+            prop_assert_eq!(number.add_differences(origin, differences), expected);
+            prop_assert_eq!(number.subtract(expected[0], origin), number.to_fixed(expected[0]) - fixed);
+        }
+
         #[test]
         fn finds_the_least_ordinal_of_a_fixed_point_value(
             fixed in -MAX_FIXED + 1..MAX_FIXED, shift in 0..62, is_double: bool,

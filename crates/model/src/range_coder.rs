@@ -30,7 +30,7 @@ impl<'a> RangeEncoder<'a> {
     }
 
     /// Encodes one of `count` equally likely values.
-    #[inline]
+    #[inline(always)]
     pub fn encode_uniform(&mut self, value: u64, count: u64) {
         if count == 1 {
             return;
@@ -104,10 +104,9 @@ impl<'a> RangeDecoder<'a> {
     #[inline]
     pub fn is_below(&self, end: u16) -> bool {
         self.offset < (self.range >> PROBABILITY_BITS) * u64::from(end)
-            || end == 1 << PROBABILITY_BITS
     }
 
-    /// `is_below` must hold for `end`, and not for `start`.
+    /// `is_below` must not hold for `start`.
     #[inline]
     pub fn consume_interval(&mut self, start: u16, end: u16) {
         self.narrow_range(self.range >> PROBABILITY_BITS, start.into(), (end - start).into());

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::features::{Features, to_slot};
 use crate::range_coder::{PROBABILITY_BITS, RangeDecoder, RangeEncoder};
 
 /// Ends each leaf's table, and continues with the table of all symbols.
 pub(crate) const ESCAPE: u8 = u8::MAX;
 pub(crate) const MAX_DEPTH: usize = 16;
-/// Marks a child that is an index into `Tree::entries`, and not into `Tree::branches`.
-const LEAF_FLAG: u32 = 1 << 31;
+/// A link's `branch` if it leads to a leaf. A model is too small for that many branches.
+const LEAF: u16 = u16::MAX;
 
 /// A weight is logarithmic, with this many steps per factor of two.
 pub(crate) const WEIGHT_STEPS: u8 = 8;
@@ -33,11 +34,21 @@ pub(crate) enum Node {
 struct Branch {
     low: i64,
     width: u64,
-    feature: u16,
-    children: [u32; 2],
+    children: [Link; 2],
 }
 
-#[derive(Clone, Copy)]
+/// Leads to a branch or a leaf. Most symbols are their leaf's first, and need no further load.
+#[derive(Clone, Copy, Default)]
+#[repr(align(8))]
+struct Link {
+    branch: u16,
+    /// The feature that the branch tests, or the start of the leaf's table in `Tree::entries`.
+    index: u16,
+    /// Has an empty interval if it is `ESCAPE`.
+    first: Entry,
+}
+
+#[derive(Clone, Copy, Default)]
 struct Entry {
     /// The cumulative frequency, which is the total in a table's last entry.
     end: u16,
@@ -45,7 +56,7 @@ struct Entry {
 }
 
 pub(crate) struct Tree {
-    root: u32,
+    root: Link,
     branches: Vec<Branch>,
     /// The table of all symbols, and then those of the leaves.
     entries: Vec<Entry>,
@@ -57,12 +68,12 @@ impl Tree {
         if !(1..=usize::from(ESCAPE)).contains(&weights.len()) {
             return None;
         }
-        let mut tree = Self { root: 0, branches: Vec::new(), entries: Vec::new() };
+        let mut tree = Self { root: Link::default(), branches: Vec::new(), entries: Vec::new() };
         tree.append_table((0..ESCAPE).zip(weights.iter().copied()));
         let mut nodes = nodes.iter();
         tree.root = tree.append_subtree(&mut nodes, weights.len(), 0)?;
-        let is_in_range = |branch: &Branch| usize::from(branch.feature) < feature_count;
-        (nodes.next().is_none() && tree.branches.iter().all(is_in_range)).then_some(tree)
+        let is_in_range = tree.list_features().all(|feature| feature < feature_count);
+        (nodes.next().is_none() && is_in_range).then_some(tree)
     }
 
     fn append_subtree(
@@ -70,7 +81,7 @@ impl Tree {
         nodes: &mut std::slice::Iter<'_, Node>,
         symbol_count: usize,
         depth: usize,
-    ) -> Option<u32> {
+    ) -> Option<Link> {
         let (feature, low, width) = match *nodes.next().filter(|_| depth <= MAX_DEPTH)? {
             Node::AtMost { feature, high } => (feature, i64::MIN, high.abs_diff(i64::MIN)),
             Node::Within { feature, low, width } => (feature, low, width),
@@ -82,18 +93,20 @@ impl Tree {
                 if symbols.len() > symbol_count || !symbols.iter().all(is_known) {
                     return None;
                 }
-                let start = self.entries.len() as u32;
+                let start = self.entries.len();
                 self.append_table(pairs.iter().map(|&[symbol, weight]| (symbol, weight)));
-                return Some(start | LEAF_FLAG);
+                let Entry { end, symbol } = self.entries[start];
+                let first = Entry { end: if symbol == ESCAPE { 0 } else { end }, symbol };
+                return Some(Link { branch: LEAF, index: start.try_into().ok()?, first });
             }
         };
         let index = self.branches.len();
-        self.branches.push(Branch { low, width, feature, children: [0; 2] });
+        self.branches.push(Branch { low, width, children: Default::default() });
         for side in 0..2 {
             self.branches[index].children[side] =
                 self.append_subtree(nodes, symbol_count, depth + 1)?;
         }
-        Some(index as u32)
+        Some(Link { branch: index as u16, index: feature, first: Entry::default() })
     }
 
     /// Each symbol gets a frequency of at least 1.
@@ -109,27 +122,50 @@ impl Tree {
         }));
     }
 
-    #[inline(always)]
-    fn find_table(&self, features: &[i64]) -> &[Entry] {
-        let mut child = self.root;
-        while child & LEAF_FLAG == 0 {
-            let Branch { low, width, feature, ref children } = self.branches[child as usize];
-            let is_outside = features[usize::from(feature)].wrapping_sub(low) as u64 > width;
-            child = std::hint::select_unpredictable(is_outside, children[1], children[0]);
-        }
-        &self.entries[(child & !LEAF_FLAG) as usize..]
+    pub fn list_features(&self) -> impl Iterator<Item = usize> {
+        let links = self.branches.iter().flat_map(|branch| branch.children).chain([self.root]);
+        links.filter(|link| link.branch != LEAF).map(|link| link.index.into())
     }
 
     #[inline(always)]
-    pub fn encode_symbol(&self, encoder: &mut RangeEncoder<'_>, features: &[i64], symbol: u8) {
-        if encode_entry(encoder, self.find_table(features), symbol) == ESCAPE {
+    fn find_leaf(&self, features: &Features) -> Link {
+        let mut link = &self.root;
+        while let Some(branch) = self.branches.get(usize::from(link.branch)) {
+            let value = features[to_slot(link.index.into())];
+            if value.wrapping_sub(branch.low) as u64 <= branch.width {
+                link = &branch.children[0];
+            } else {
+                // Keeps this a branch. A conditional move would make each level wait for the last.
+                std::hint::cold_path();
+                link = &branch.children[1];
+            }
+        }
+        *link
+    }
+
+    #[inline(always)]
+    fn get_table(&self, leaf: Link) -> &[Entry] {
+        &self.entries[leaf.index.into()..]
+    }
+
+    #[inline(always)]
+    pub fn encode_symbol(&self, encoder: &mut RangeEncoder<'_>, features: &Features, symbol: u8) {
+        let leaf = self.find_leaf(features);
+        if leaf.first.symbol == symbol {
+            encoder.encode_interval(0, leaf.first.end);
+        } else if encode_entry(encoder, self.get_table(leaf), symbol) == ESCAPE {
             encode_entry(encoder, &self.entries, symbol);
         }
     }
 
     #[inline(always)]
-    pub fn decode_symbol(&self, decoder: &mut RangeDecoder<'_>, features: &[i64]) -> u8 {
-        match decode_entry(decoder, self.find_table(features)) {
+    pub fn decode_symbol(&self, decoder: &mut RangeDecoder<'_>, features: &Features) -> u8 {
+        let leaf = self.find_leaf(features);
+        if decoder.is_below(leaf.first.end) {
+            decoder.consume_interval(0, leaf.first.end);
+            return leaf.first.symbol;
+        }
+        match decode_entry(decoder, self.get_table(leaf)) {
             ESCAPE => decode_entry(decoder, &self.entries),
             symbol => symbol,
         }
@@ -154,7 +190,7 @@ fn encode_entry(encoder: &mut RangeEncoder<'_>, table: &[Entry], symbol: u8) -> 
 fn decode_entry(decoder: &mut RangeDecoder<'_>, table: &[Entry]) -> u8 {
     let mut start = 0;
     for entry in table {
-        if decoder.is_below(entry.end) {
+        if decoder.is_below(entry.end) || entry.end == 1 << PROBABILITY_BITS {
             decoder.consume_interval(start, entry.end);
             return entry.symbol;
         }

@@ -1,0 +1,96 @@
+//! What the encoder and the decoder both know at each point of a delta.
+//!
+//! A feature that no coder of the model uses is not computed.
+
+use std::ops::Range;
+
+use crate::features::{Features, GLOBAL_COUNT, Position, get_old_index, to_slot};
+use crate::model::{FieldCoder, Model, Template};
+use crate::tree::Tree;
+
+#[derive(Default)]
+pub(crate) struct Context {
+    /// Those of each template, and then those of the records without one.
+    features: Vec<i64>,
+    /// The fields of the record's base, if it has a template without a `struct_length`.
+    base_tokens: Vec<Range<usize>>,
+}
+
+/// A record's base, as far as the model understands it.
+pub(crate) struct Base<'a> {
+    pub template: Option<&'a Template>,
+    pub status_tree: &'a Tree,
+    pub features: &'a mut Features,
+    pub tokens: &'a [Range<usize>],
+}
+
+impl Context {
+    pub fn start_delta(&mut self, model: &Model) {
+        self.features.resize(model.feature_count + size_of::<Features>() / size_of::<i64>(), 0);
+        self.features[..model.feature_count].fill(0);
+    }
+
+    #[inline(always)]
+    pub fn load_base<'a>(
+        &'a mut self,
+        model: &'a Model,
+        position: Position,
+        base: Option<&[u8]>,
+    ) -> Base<'a> {
+        let tokens = &mut self.base_tokens;
+        let template = base.and_then(|base| {
+            model.templates.iter().find(|template| match template.struct_length {
+                Some(length) => length == base.len(),
+                None => template.layout.split_record(base, tokens),
+            })
+        });
+        let first_feature = template.map_or(model.feature_count, |it| it.first_feature);
+        let features = select_features(&mut self.features, first_feature);
+        features[..GLOBAL_COUNT].copy_from_slice(&position.to_features());
+        let (Some(found), Some(base)) = (template, base) else {
+            let status_tree = &model.other_statuses[usize::from(base.is_some())];
+            return Base { template, status_tree, features, tokens };
+        };
+        if found.struct_length.is_some() {
+            for location in &found.context_fields {
+                features[to_slot(location.old_index)] = location.window.read_ordinal(base);
+            }
+        } else {
+            for location in &found.context_fields {
+                features[to_slot(location.old_index)] =
+                    location.field.syntax.parse_token(&base[tokens[location.index].clone()]);
+            }
+        }
+        Base { template, status_tree: &found.status, features, tokens }
+    }
+
+    /// Starts a record that is coded without its base.
+    pub fn start_creation(&mut self, template: &Template, position: Position) -> &mut Features {
+        let features = select_features(&mut self.features, template.first_feature);
+        crate::features::clear_base(
+            &mut features[..get_old_index(template.creations.len())],
+            position,
+        );
+        features
+    }
+}
+
+#[inline(always)]
+fn select_features(features: &mut [i64], first_feature: usize) -> &mut Features {
+    features[first_feature..].first_chunk_mut().expect("`start_delta` has added the padding")
+}
+
+impl FieldCoder {
+    /// Completes the field, as `features::store_field` does. `new` is `None` if it is unchanged.
+    #[inline(always)]
+    pub fn store_value(&self, features: &mut Features, new: Option<i64>) {
+        let slots = features[to_slot(self.location.old_index)..].first_chunk_mut();
+        let [old, value, difference] = slots.expect("the features have padding");
+        (*value, *difference) = (new.unwrap_or(*old), 0);
+        if let Some(new) = new
+            && self.is_difference_used
+        {
+            *difference = self.location.field.number.subtract(new, *old);
+        }
+    }
+}

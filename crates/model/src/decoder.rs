@@ -1,0 +1,165 @@
+//! The decoding of what `encoder` writes.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use leasehold_protocol::limits::{MAX_DELEGATION_BYTES, MAX_RECORD_BYTES};
+use leasehold_protocol::{Error, RecordIndex, RecordSet};
+
+use crate::alphabet::UNCHANGED;
+use crate::context::{Base, Context};
+use crate::features::{Features, Position};
+use crate::model::{FieldCoder, Model, Template, status};
+use crate::range_coder::RangeDecoder;
+use crate::remainder::decode_records;
+
+thread_local! {
+    /// With a buffer for one record. Nothing in them outlasts a delta.
+    static CONTEXT: RefCell<(Context, Vec<u8>)> = RefCell::default();
+}
+
+impl Model {
+    /// Returns the records that result from `delta`, and the indexes of those that it changes, in
+    /// ascending order. A corrupt delta usually yields other records, which their checksum detects.
+    pub fn apply_delta(
+        &self,
+        base: &RecordSet,
+        transaction_count: u64,
+        delta: &[u8],
+    ) -> Result<(RecordSet, Vec<RecordIndex>), Error> {
+        CONTEXT
+            .with_borrow_mut(|buffers| self.decode_delta(base, transaction_count, delta, buffers))
+            .ok_or_else(|| Error::Malformed("the delta is not valid for its model".to_owned()))
+    }
+
+    fn decode_delta(
+        &self,
+        base: &RecordSet,
+        transaction_count: u64,
+        delta: &[u8],
+        (context, value): &mut (Context, Vec<u8>),
+    ) -> Option<(RecordSet, Vec<RecordIndex>)> {
+        context.start_delta(self);
+        let mut decoder = RangeDecoder::new(delta);
+        let mut position = Position::new(transaction_count);
+        let mut records = RecordSet::with_capacity(base.len(), base.get_value_bytes());
+        let (mut changed, mut remainder) = (Vec::with_capacity(base.len()), Vec::new());
+        for (index, old) in (0..).zip(base.iter()) {
+            let Base { template, status_tree, features, tokens } =
+                context.load_base(self, position, old);
+            let record_status = status_tree.decode_symbol(&mut decoder, features);
+            value.clear();
+            match record_status {
+                status::UNCHANGED => records.push_value(old),
+                status::DELETED => records.push_value(None),
+                status::REMAINDER => {
+                    remainder.push(index);
+                    records.push_value(None);
+                }
+                status::UPDATED if template?.struct_length.is_some() => {
+                    records.push_value(old);
+                    update_struct(
+                        &mut decoder,
+                        template?,
+                        features,
+                        records.get_value_mut(index)?,
+                    )?;
+                }
+                status::UPDATED => {
+                    decode_update(&mut decoder, template?, features, (old?, tokens), value)?;
+                    records.push_value(Some(value));
+                }
+                status::FIRST_CREATED.. => {
+                    let template =
+                        &self.templates[usize::from(record_status - status::FIRST_CREATED)];
+                    let features = context.start_creation(template, position);
+                    decode_creation(&mut decoder, template, features, value)?;
+                    records.push_value(Some(value));
+                }
+            }
+            if value.len() > MAX_RECORD_BYTES || records.get_value_bytes() > MAX_DELEGATION_BYTES {
+                return None;
+            }
+            changed.extend((record_status != status::UNCHANGED).then_some(index));
+            position.advance_record(record_status);
+        }
+        if !remainder.is_empty() {
+            let is_compressed = decoder.decode_uniform(2) == 1;
+            let encoding = &delta[delta.len().checked_sub(decoder.decode_length())?..];
+            let bases =
+                RecordSet::copy_values(remainder.iter().map(|&index| base.get_value(index)));
+            let values = decode_records(&bases, encoding, is_compressed)?;
+            remainder
+                .iter()
+                .zip(values.iter())
+                .for_each(|(&index, new)| records.set_value(index, new));
+        }
+        // The ledger keeps these records, so they must not have spare capacity.
+        let is_exact = remainder.is_empty() && records.get_value_bytes() == base.get_value_bytes();
+        Some((if is_exact { records } else { RecordSet::copy_values(records.iter()) }, changed))
+    }
+}
+
+#[inline(always)]
+fn update_struct(
+    decoder: &mut RangeDecoder<'_>,
+    template: &Template,
+    features: &mut Features,
+    record: &mut [u8],
+) -> Option<()> {
+    for coder @ FieldCoder { location, alphabet, tree, .. } in &template.updates {
+        let symbol = tree.decode_symbol(decoder, features);
+        if symbol == UNCHANGED {
+            coder.store_value(features, None);
+            continue;
+        }
+        let value = alphabet.decode_ordinal(decoder, symbol, alphabet.get_anchor(features))?;
+        location.window.write_ordinal(record, value);
+        coder.store_value(features, Some(value));
+    }
+    Some(())
+}
+
+#[inline(always)]
+fn decode_update(
+    decoder: &mut RangeDecoder<'_>,
+    template: &Template,
+    features: &mut Features,
+    (base, tokens): (&[u8], &[Range<usize>]),
+    output: &mut Vec<u8>,
+) -> Option<()> {
+    let mut copied_length = 0;
+    for coder @ FieldCoder { location, alphabet, tree, .. } in &template.updates {
+        let symbol = tree.decode_symbol(decoder, features);
+        if symbol == UNCHANGED {
+            coder.store_value(features, None);
+            continue;
+        }
+        let token = &tokens[location.index];
+        output.extend_from_slice(&base[copied_length..token.start]);
+        copied_length = token.end;
+        let value =
+            alphabet.decode_token(decoder, symbol, alphabet.get_anchor(features), output)?;
+        coder.store_value(features, Some(value));
+    }
+    output.extend_from_slice(&base[copied_length..]);
+    Some(())
+}
+
+fn decode_creation(
+    decoder: &mut RangeDecoder<'_>,
+    Template { layout, creations, .. }: &Template,
+    features: &mut Features,
+    output: &mut Vec<u8>,
+) -> Option<()> {
+    for coder @ FieldCoder { location, alphabet, tree, .. } in creations {
+        output.extend_from_slice(layout.get_literal(location.index));
+        let symbol =
+            Some(tree.decode_symbol(decoder, features)).filter(|&symbol| symbol != UNCHANGED)?;
+        let value =
+            alphabet.decode_token(decoder, symbol, alphabet.get_anchor(features), output)?;
+        coder.store_value(features, Some(value));
+    }
+    output.extend_from_slice(layout.get_literal(layout.fields.len()));
+    Some(())
+}
