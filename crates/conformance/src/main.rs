@@ -236,6 +236,7 @@ fn describe_event(event_type: &str, event: Event) -> Option<String> {
         ("ended", Event::Ended(info)) => match info.end.as_ref()?.reason {
             EndReason::TimedOut => "timed_out".to_owned(),
             EndReason::LeaseExpired => "lease_expired".to_owned(),
+            EndReason::ProgramFailed => "program_failed".to_owned(),
             reason => format!("{reason:?}").to_lowercase(),
         },
         ("standby", Event::Standby(name)) => name.as_deref().unwrap_or("-").to_owned(),

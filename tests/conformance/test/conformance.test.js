@@ -164,21 +164,27 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
       assert.equal(view.random_seed, `${seed}`);
     });
 
-    test(`${sdk} resumes a failed match with more fuel, and refunds on abandonment`, async (context) => {
-      const [run, key] = [await startOwner(context, sdk), `${sdk}/fuel`];
+    test(`${sdk} resumes a failed match with more fuel, and refunds one that it abandons`, async (context) => {
+      const [run, wallet] = [await startOwner(context, sdk), `${sdk}/fuel-wallet`];
       const hash = await run(`deploy ${RACE_PROGRAM}`);
-      await run(`write add:${key}/wallet:5`);
-      const options = `program=${hash},tick_hz=50,fuel=1,auto_resume,fee=${key}/wallet:${key}/pool:5`;
-      const number = await run(`delegate game ${key} ${key},${key}/pool ${options}`);
-      assert.equal(await run("event game ended"), "program_failed");
-      assert.equal(await run(`read ${key}/wallet`), toInteger(0));
+      await run(`write add:${wallet}:10`);
+      const failMatch = async (name) => {
+        const key = `${sdk}/${name}`;
+        const options = `program=${hash},tick_hz=50,fuel=1,auto_resume,fee=${wallet}:${key}:5`;
+        const number = await run(`delegate ${name} ${key} ${key} ${options}`);
+        assert.equal(await run(`event ${name} ended`), "program_failed");
+        return number;
+      };
+      const number = await failMatch("resumed");
       await assert.rejects(run(`resume_with ${number} ${"0".repeat(64)} 1`), { code: "not_found" });
       await run(`resume_with ${number} ${hash} 2000000`);
-      await run(`attach second ${key}`);
+      await run(`attach second ${sdk}/resumed`);
       assert.match(await run("call second roll"), /^rolled/);
-      await run("revoke second");
-      await run("abandon second");
-      assert.equal(await run(`read ${key}/wallet`), toInteger(5));
+
+      await failMatch("abandoned");
+      assert.equal(await run(`read ${wallet}`), toInteger(0));
+      await run("abandon abandoned");
+      assert.equal(await run(`read ${wallet}`), toInteger(5));
     });
 
     test(`${sdk} fences a holder, and revokes, resumes and abandons`, async (context) => {

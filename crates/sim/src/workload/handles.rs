@@ -386,13 +386,18 @@ impl Workload {
         if !context.rng.random_ratio(1, 20) {
             return;
         }
-        let will_resume = |target: &Match| {
-            self.handles.values().any(|it| it.resumes_automatically && it.get_name() == target.name)
+        let will_resume = |info: &DelegationInfo| {
+            !info.has_program_failed()
+                && self
+                    .handles
+                    .values()
+                    .any(|it| it.resumes_automatically && it.get_name() == info.name)
         };
         let budget = context.checker.get_state().get_parameters().budget;
         let numbers: Vec<_> = (context.matches.iter())
-            .filter(|target| target.owner == self.process && !will_resume(target))
+            .filter(|target| target.owner == self.process)
             .filter_map(|target| find_latest_delegation(context, target))
+            .filter(|it| !will_resume(it))
             .filter(|it| {
                 it.end.as_ref().is_some_and(|end| end.continuation == Continuation::Resumable)
             })
