@@ -100,10 +100,17 @@ public sealed class Records : RecordTable
 }
 
 /// <summary>Why the ledger holds a record's credit.</summary>
-/// <param name="Reason">locked, resumable, joining, too_short, overflow or queued.</param>
-/// <param name="Delegation">The delegation that the credit waits for, with the first three reasons.</param>
-/// <param name="UntilHeight">The height at which it times out (locked) or is abandoned (resumable).</param>
-public sealed record CreditHold(string Reason, ulong? Delegation, ulong? UntilHeight);
+public sealed class CreditHold(string reason, ulong? delegation, ulong? untilHeight)
+{
+    /// <summary>locked, resumable, joining, too_short, overflow or queued.</summary>
+    public string Reason { get; } = reason;
+
+    /// <summary>The delegation that the credit waits for, with the first three reasons.</summary>
+    public ulong? Delegation { get; } = delegation;
+
+    /// <summary>The height at which it times out (locked) or is abandoned (resumable).</summary>
+    public ulong? UntilHeight { get; } = untilHeight;
+}
 
 /// <summary>All records of a delegation at one sequence.</summary>
 public sealed class State : RecordTable
