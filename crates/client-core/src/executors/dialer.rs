@@ -110,6 +110,10 @@ impl Dialer {
                 *backoff = Backoff::default();
             }
         }
+        // The executor waits only `WRITER_SILENCE_TIMEOUT`, so each stall gets its probe at once.
+        if !is_stalled {
+            self.probe_backoff = Backoff::default();
+        }
         let is_due = self.probe_backoff.is_due(now);
         match self.probe {
             None if is_stalled && is_due => ProbeStep::Start,

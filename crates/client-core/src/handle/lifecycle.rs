@@ -637,8 +637,9 @@ impl Handle {
                 None => self.close(context, Error::not_found(format!("delegation {delegation}"))),
             },
             (Answer::Checkpoint(_), _) if !is_rolling_back => {}
-            // A closing handle may have asked while the delegation was still committing.
-            (Answer::Checkpoint(_), Phase::Ended(info)) if height < info.committed_height => {}
+            // A closing handle may have asked while the delegation was still committing or adding keys.
+            (Answer::Checkpoint(_), Phase::Ended(info))
+                if info.end.as_ref().is_some_and(|end| height < end.height) => {}
             (Answer::Checkpoint(Some(mut state)), _) => {
                 if let Some(filter) = self.credential.create_read_filter(&state.keys) {
                     state = filter.filter_checkpoint(&state);

@@ -51,6 +51,8 @@ pub struct Fixture {
     pub ledger_chain_id: ChainId,
     pub connect_count: usize,
     pub has_checkpoints: bool,
+    /// The next answer with a checkpoint is from the preceding height, and is empty.
+    pub delays_next_checkpoint: bool,
     pub query_count: usize,
     pub submissions: VecDeque<Submission>,
     /// Encoded requests to the executor.
@@ -91,6 +93,7 @@ impl Fixture {
             connect_count: 0,
             has_checkpoints: true,
             received_bytes: BTreeMap::new(),
+            delays_next_checkpoint: false,
             query_count: 0,
             submissions: VecDeque::new(),
             executor_input: Vec::new(),
@@ -287,6 +290,11 @@ impl Fixture {
                     divergence_count: 0,
                 };
                 LedgerResponse::Status { id, status }
+            }
+            LedgerRequest::Query { id, query: Query::Checkpoint(_), .. }
+                if std::mem::take(&mut self.delays_next_checkpoint) =>
+            {
+                LedgerResponse::Answer { id, height: height - 1, answer: Answer::Checkpoint(None) }
             }
             LedgerRequest::Query { id, query, .. } => {
                 LedgerResponse::Answer { id, height, answer: self.answer_query(query) }

@@ -62,6 +62,17 @@ fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
 }
 
 #[test]
+fn reports_no_checkpoint_that_was_read_before_the_end_of_its_delegation() {
+    let (mut fixture, _) = open_handles(1, 1, false);
+    acknowledge_run(&mut fixture, 0, 1, 1);
+    fixture.advance_time(2 * BLOCK_TIME);
+    fixture.delays_next_checkpoint = true;
+    revert_delegations(&mut fixture, Continuation::Resumable);
+    assert!(!fixture.delays_next_checkpoint);
+    assert_eq!(take_outcomes(&mut fixture), ["applied 1..=1", "rolled back 1..=1"]);
+}
+
+#[test]
 fn reports_no_state_for_a_rollback_whose_checkpoint_the_ledger_has_dropped() {
     let (mut fixture, handles) = open_handles(1, 4, false);
     acknowledge_run(&mut fixture, 0, 3, 3);

@@ -85,6 +85,23 @@ fn replaces_a_silently_dropped_connection_and_reports_nothing() {
 }
 
 #[test]
+fn probes_a_new_stall_without_the_backoff_of_an_earlier_one() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.is_executor_silent = true;
+    fixture.advance_time(Duration::from_secs(3));
+    let connect_count = fixture.connect_count;
+    while fixture.connect_count == connect_count {
+        fixture.advance_time(Duration::from_millis(50));
+    }
+    fixture.is_executor_silent = false;
+    fixture.advance_time(Duration::from_millis(100));
+    assert_eq!(take_connection_states(&mut fixture), [Reconnecting, Connected]);
+    fixture.silent_connections.extend(fixture.executor);
+    fixture.advance_time(Duration::from_millis(1500));
+    assert_eq!(take_opens(&mut fixture).len(), 1);
+}
+
+#[test]
 fn holds_transactions_during_a_stall_and_then_paces_them_on_the_same_connection() {
     let (mut fixture, handles) = open_handles(1, 0, false);
     let connection = fixture.executor.unwrap();
