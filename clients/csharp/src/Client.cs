@@ -86,6 +86,10 @@ public sealed class Client(ClientOptions options) : IDisposable
     /// <summary>Returns the ID of the principal that has this client's key.</summary>
     public Task<ulong> GetOwnerIdAsync(CancellationToken cancellation = default) => CallAsync<ulong>("get_owner_id", null, cancellation);
 
+    /// <summary>Returns a bearer token with which HTTP requests read this key's private records. It lasts one hour by default.</summary>
+    public Task<string> IssueReaderTokenAsync(TimeSpan? validity = null, CancellationToken cancellation = default) =>
+        CallAsync<string>("issue_reader_token", new() { ["validity_ms"] = validity }, cancellation);
+
     public Task<ulong> GetHeightAsync(CancellationToken cancellation = default) => CallAsync<ulong>("get_height", null, cancellation);
 
     /// <summary>Closes every handle and connection. Uncommitted transactions fail with <c>outcome_unknown</c>.</summary>

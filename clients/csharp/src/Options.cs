@@ -21,6 +21,9 @@ public sealed class ClientOptions
     /// <summary>The contents of a key file. Without a key the client can read, and join with a token.</summary>
     public string? Key { get; set; }
 
+    /// <summary>A token that reads and watches present instead of the key, to see its private records.</summary>
+    public string? Token { get; set; }
+
     /// <summary>Limits a ledger request with its retries, and the opening of a handle. 30 s by default.</summary>
     public TimeSpan? Timeout { get; set; }
 
@@ -32,6 +35,7 @@ public sealed class ClientOptions
         ["replicas"] = Replicas,
         ["ca"] = CertificateAuthority,
         ["key"] = Key,
+        ["token"] = Token,
         ["timeout_ms"] = Timeout,
     };
 }
@@ -103,6 +107,9 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>The temporary records that hold money.</summary>
     public IReadOnlyList<Remainder> Remainders { get; set; } = [];
 
+    /// <summary>Until the outcome, only the owner, and tokens that allow it, read its records under these.</summary>
+    public IReadOnlyList<string> PrivatePrefixes { get; set; } = [];
+
     /// <summary>The hash that <see cref="Client.DeployProgramAsync"/> returned.</summary>
     public string? Program { get; set; }
 
@@ -149,6 +156,7 @@ public sealed class DelegateOptions : HandleOptions
         fields["prefixes"] = Prefixes;
         fields["temporary"] = Temporary;
         fields["remainders"] = Remainders.Select(remainder => remainder.ToFields());
+        fields["private_prefixes"] = PrivatePrefixes;
         fields["program"] = Program;
         fields["tick_ns"] = TickPeriod;
         fields["random_seed"] = RandomSeed;

@@ -51,7 +51,7 @@ public abstract class RecordTable
     public string? GetText(string key) => GetValue(key) is { } value ? Encoding.UTF8.GetString(value) : null;
 
     /// <summary>Returns the unsigned 64-bit integer at the offset, or 0 for an absent record.</summary>
-    public ulong GetInteger(string key, int offset = 0) =>
+    public virtual ulong GetInteger(string key, int offset = 0) =>
         GetValue(key) is { } value ? BinaryPrimitives.ReadUInt64LittleEndian(value.AsSpan(offset)) : 0;
 
     public string? GetVersion(string key) => IsAbsentUnderPrefix(key) ? null : versions[GetIndex(key)];
@@ -74,6 +74,7 @@ public abstract class RecordTable
 public sealed class Records : RecordTable
 {
     private readonly Fields?[] locks;
+    private readonly bool[] privateFlags;
     private readonly ulong[] heldCredits;
     private readonly Fields?[] creditHolds;
 
@@ -81,6 +82,7 @@ public sealed class Records : RecordTable
     {
         Height = fields.Get<ulong>("height");
         locks = fields.GetList<Fields?>("delegations");
+        privateFlags = fields.GetList<bool>("private");
         heldCredits = fields.GetList<ulong>("held_credits");
         creditHolds = fields.GetList<Fields?>("credit_holds");
     }
@@ -89,6 +91,13 @@ public sealed class Records : RecordTable
 
     /// <summary>Returns the number of the active delegation that locks the key.</summary>
     public ulong? GetDelegation(string key) => locks[GetIndex(key)]?.Get<ulong>("number");
+
+    /// <summary>Returns whether the ledger withheld the record from this client. Its value is then null.</summary>
+    public bool IsPrivate(string key) => privateFlags[GetIndex(key)];
+
+    /// <summary>Throws for a private record, which is not known to be 0.</summary>
+    public override ulong GetInteger(string key, int offset = 0) =>
+        IsPrivate(key) ? throw LeaseholdException.Create("invalid", $"Key \"{key}\" is private.") : base.GetInteger(key, offset);
 
     /// <summary>Returns the sum of the credits that the ledger holds for the key.</summary>
     public ulong GetHeldCredit(string key) => heldCredits[GetIndex(key)];

@@ -45,8 +45,11 @@ public sealed class TokenRule
 /// <summary>A token allows guards, and only the changes that its rules list.</summary>
 public sealed class TokenOptions(params TokenRule[] rules)
 {
-    /// <summary>The records that the holder sees. The others look absent. All by default.</summary>
+    /// <summary>The records that the holder sees. The others look absent. All by default, private ones too.</summary>
     public KeySet? Readable { get; set; }
+
+    /// <summary>Allows <see cref="Readable"/> to hide public records, which anyone can still read on the ledger.</summary>
+    public bool FilterOnly { get; set; }
 
     public bool MayFinish { get; set; }
 
@@ -71,6 +74,7 @@ public sealed class TokenOptions(params TokenRule[] rules)
         ["rules"] = rules.Select(rule => rule.Fields),
         ["may_finish"] = MayFinish,
         ["readable"] = Readable?.ToFields(),
+        ["filter_only"] = FilterOnly,
         ["may_call"] = MayCall,
         ["max_bytes"] = MaxBytes,
         ["transactions_per_second"] = TransactionsPerSecond,

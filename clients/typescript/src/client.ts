@@ -36,13 +36,14 @@ export class Client {
     chainId,
     ledgerUrls,
     key,
+    token,
     timeoutMs = 30_000,
     createSocket = (url) => new WebSocket(url),
   }: ClientOptions) {
     this.#driver = new Driver(
       { ledgerUrls, createSocket },
       // TypeScript checks the names of options, and one object may serve several methods.
-      { chainId, key, timeoutMs, ignoresUnknownArguments: true },
+      { chainId, key, token, timeoutMs, ignoresUnknownArguments: true },
     );
     this.#timeoutMs = timeoutMs;
     if ("addEventListener" in globalThis) addEventListener("pagehide", this.#handlePageHide);
@@ -190,6 +191,11 @@ export class Client {
   /** Refuses every new name of this key's principal with `prefix`, for good, which frees quota. */
   async retireNames(prefix: string): Promise<void> {
     await this.#call("retire_names", { prefix });
+  }
+
+  /** Returns a bearer token with which HTTP requests read this key's private records. */
+  issueReaderToken(validityMs?: number): Promise<string> {
+    return this.#call("issue_reader_token", { validityMs });
   }
 
   /** Returns the ID of the principal that has this client's key. */

@@ -8,6 +8,8 @@ export interface ClientOptions {
   ledgerUrls: readonly string[];
   /** The contents of a `.key` file. Without it the client can read, and join with a token. */
   key?: string;
+  /** A token that reads and watches present instead of `key`, to see its private records. */
+  token?: string;
   /** Limits a ledger request with its retries, and the opening of a handle. 30 s by default. */
   timeoutMs?: number;
   createSocket?: (url: string) => WebSocket;
@@ -66,6 +68,8 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
    * leave of their balances is credited to `target`.
    */
   remainders?: readonly { prefix: string; target: string }[];
+  /** Until the outcome, only the owner, and tokens that allow it, read its records under these. */
+  privatePrefixes?: readonly string[];
   /** The hash that `deployProgram` returned. */
   program?: string;
   /** The period of the program's timer, such as `1000 / 60`. It has none by default. */
@@ -112,8 +116,10 @@ export interface TokenOptions {
   /** The records on which the holder may use `operations` without further restriction. */
   keys?: readonly string[];
   operations?: readonly ("patch" | "put" | "delete" | "add")[];
-  /** The records that the holder sees. The others look absent. All by default. */
+  /** The records that the holder sees. The others look absent. All by default, private ones too. */
   readable?: readonly string[] | KeySet;
+  /** Allows `readable` to hide public records, which anyone can still read on the ledger. */
+  filterOnly?: boolean;
   mayFinish?: boolean;
   /** Allows inputs to the delegation's program. */
   mayCall?: boolean;

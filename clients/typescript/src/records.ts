@@ -21,6 +21,7 @@ export interface CreditHold {
 export interface RecordsFields extends TableFields {
   height: number;
   delegations: readonly ({ number: number; sequence: number } | null)[];
+  private: readonly boolean[];
   heldCredits: readonly bigint[];
   creditHolds: readonly (CreditHold | null)[];
 }
@@ -88,6 +89,7 @@ abstract class RecordTable {
 export class Records extends RecordTable {
   readonly height: number;
   readonly #delegations: RecordsFields["delegations"];
+  readonly #private: readonly boolean[];
   readonly #heldCredits: readonly bigint[];
   readonly #creditHolds: RecordsFields["creditHolds"];
 
@@ -95,8 +97,20 @@ export class Records extends RecordTable {
     super(fields);
     this.height = fields.height;
     this.#delegations = fields.delegations;
+    this.#private = fields.private;
     this.#heldCredits = fields.heldCredits;
     this.#creditHolds = fields.creditHolds;
+  }
+
+  /** Returns whether the ledger withheld the record from this client. Its value is then null. */
+  isPrivate(key: string): boolean {
+    return this.#private[this.getIndex(key)] ?? false;
+  }
+
+  /** Throws for a private record, which is not known to be 0. */
+  override getInteger(key: string, offset = 0): bigint {
+    if (this.isPrivate(key)) throw createInvalidError(`key ${JSON.stringify(key)} is private`);
+    return super.getInteger(key, offset);
   }
 
   /** Returns the sum of the credits that the ledger holds for `key`. */

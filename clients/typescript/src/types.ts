@@ -120,6 +120,7 @@ export interface DelegationInfo {
   /** Null if they were not requested, or are no longer retained. */
   keys: readonly string[] | null;
   prefixes: readonly string[] | null;
+  privatePrefixes: readonly string[];
 }
 
 export interface OutcomeEntry {

@@ -54,6 +54,7 @@ describe("a token", { concurrency: true, timeout: 120_000 }, () => {
       keys: ["hand/ann"],
       operations: ["put"],
       readable: ["hand/ann"],
+      filterOnly: true,
     });
     const player = await keyless.join(token, { subscribe: true });
     const update = waitForEvent(player, "update");
@@ -99,6 +100,7 @@ test("no error, rollback or conflict shows a token's holder a hidden record", as
   const game = await client.delegate("fog", {
     keys: [own, hidden],
     prefixes: ["fog/unit/"],
+    privatePrefixes: ["fog/"],
     executor: "executor-1",
     transaction: new Transaction().put(own, "mine").add(hidden, 987_654_321),
   });

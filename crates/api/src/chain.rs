@@ -54,7 +54,7 @@ pub struct Block {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockTransaction {
-    pub id: String,
+    pub id: Option<String>,
     #[schema(example = "commit")]
     pub kind: String,
     /// The length of `raw`.
@@ -64,7 +64,10 @@ pub struct BlockTransaction {
     pub delegations: u32,
     pub write_count: u32,
     /// The whole encoding, signature included.
-    pub raw: Base64,
+    pub raw: Option<Base64>,
+    /// It involves private records that the caller may not read, so `id` and `raw` are null.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub private: bool,
 }
 
 /// The settings that are fixed for the life of the chain.

@@ -41,6 +41,10 @@ pub struct Delegation {
     /// Maps each prefix of temporary records that hold money to the key that gets what is left of
     /// it. Null exactly if `keys` is.
     pub remainders: Option<std::collections::BTreeMap<String, String>>,
+    /// Its records under these are private until the outcome, and `keys` omits those that the
+    /// caller may not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub private_prefixes: Vec<String>,
     /// The number of the delegation that continues this one.
     pub successor: Option<u64>,
     /// The number of the first delegation with this name.
@@ -228,6 +232,7 @@ impl From<&DelegationInfo> for Delegation {
             remainders: info.temporary.as_ref().map(|it| {
                 it.remainders.iter().map(|it| (it.prefix.clone(), it.target.clone())).collect()
             }),
+            private_prefixes: info.private_prefixes.iter().map(str::to_owned).collect(),
             prefixes: info.prefixes.as_ref().map(|all| all.iter().map(str::to_owned).collect()),
             successor: match continuation {
                 Some(Continuation::Successor(successor)) => Some(successor.number.0),

@@ -1,14 +1,19 @@
 //! Records, listings and watch events.
 
 use leasehold_protocol::{CommittedState, RecordMetadata, Records, WatchBlock};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::{Base64, Delegation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Record {
     pub key: String,
+    /// The caller may not read the record, which may be present or absent. It then has only `key`,
+    /// `delegation` and `sequence`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub private: bool,
     /// Null if the record is absent.
     pub value: Option<Base64>,
     /// `HEIGHT.INDEX` of the transaction that last changed the record. Null if it is absent.
@@ -75,10 +80,34 @@ pub struct WatchEvent {
     pub delegations: Vec<Delegation>,
 }
 
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct PrivateRecord<'a> {
+            key: &'a str,
+            private: bool,
+            delegation: Option<u64>,
+            sequence: Option<u64>,
+        }
+        let &Self { ref key, private, delegation, sequence, .. } = self;
+        match private {
+            true => PrivateRecord { key, private, delegation, sequence }.serialize(serializer),
+            false => Self::serialize(self, serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer)
+    }
+}
+
 impl Record {
     pub fn new(key: &str, value: Option<&[u8]>, metadata: RecordMetadata) -> Self {
         Self {
             key: key.to_owned(),
+            private: metadata.is_private,
             value: value.map(Base64::from),
             version: metadata.version.map(|version| version.to_string()),
             delegation: metadata.delegation.map(|(number, _)| number.0),

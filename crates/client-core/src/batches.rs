@@ -16,7 +16,7 @@ use crate::backoff::{Backoff, Schedule};
 use crate::environment::Environment;
 use crate::executors::Executors;
 use crate::ledger::Ledger;
-use crate::{Error, HandleId, ReadOptions, Reply, RequestOptions, Result};
+use crate::{Credential, Error, HandleId, ReadOptions, Reply, RequestOptions, Result};
 
 /// Small enough that handling one answer does not delay other handles' acknowledgements.
 const POLL_BATCH_LENGTH: usize = 512;
@@ -32,7 +32,7 @@ type SignedGroups<T> = FxHashMap<(PublicKey, T), (Arc<SigningKey>, Vec<Member>)>
 /// Why the core sent a ledger request of its own.
 pub(crate) enum Purpose {
     Delegate(Member),
-    Fetch(Member),
+    Fetch(Member, Credential),
     Poll(Vec<Member>),
     Leases(Vec<LeaseId>),
     Resume(Placement, Vec<Member>),
@@ -101,8 +101,8 @@ impl Batches {
         self.delegates.push((member, key, delegate, options));
     }
 
-    pub fn queue_fetch(&mut self, member: Member, query: Query) {
-        self.queries.push((query, Purpose::Fetch(member)));
+    pub fn queue_fetch(&mut self, member: Member, query: Query, credential: Credential) {
+        self.queries.push((query, Purpose::Fetch(member, credential)));
     }
 
     pub fn queue_poll(&mut self, member: Member, min_height: Option<Height>) {
@@ -158,7 +158,12 @@ impl Batches {
         let mut start_query = |query, min_height: Option<Height>, purpose| {
             let consistency = min_height.map_or(Consistency::Linearizable, Consistency::MinHeight);
             let read = ReadOptions { consistency, ..ReadOptions::default() };
-            let id = ledger.start_query(environment, query, read, RequestOptions::default());
+            let credential = match &purpose {
+                Purpose::Fetch(_, credential) => Some(credential.clone()),
+                _ => None,
+            };
+            let id =
+                ledger.start_query(environment, query, credential, read, RequestOptions::default());
             self.purposes.insert(id, purpose);
         };
         for (height, leases) in executors.take_requested_leases() {
@@ -193,7 +198,7 @@ impl Batches {
         }
         match purpose {
             Purpose::Delegate(member) => vec![(member, Response::Delegated(to_effect(reply)))],
-            Purpose::Fetch(member) => vec![(member, Response::Fetched(to_answer(reply)))],
+            Purpose::Fetch(member, _) => vec![(member, Response::Fetched(to_answer(reply)))],
             Purpose::Poll(members) => split_polls(members, to_answer(reply)),
             Purpose::Resume(placement, members) => {
                 let responses = split_resumes(members, to_effect(reply));

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, Time, WatchFilter,
+    Body, ChainId, Height, KeyList, KeyTable, NodeIndex, Placement, Query, SigningKey, Time,
+    WatchFilter,
 };
 use slotmap::SlotMap;
 
@@ -15,7 +16,6 @@ use crate::environment::Environment;
 use crate::executors::Executors;
 use crate::handle::Handle;
 use crate::ledger::Ledger;
-use crate::owner_tokens::OwnerTokens;
 use crate::{
     Action, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions, ReadOptions,
     Reply, RequestOptions, Result, Rollback, Started, Target, TransactionBuffer, TransactionNumber,
@@ -48,7 +48,6 @@ pub(crate) struct Context {
     pub ledger: Ledger,
     pub executors: Executors,
     pub batches: Batches,
-    pub owner_tokens: OwnerTokens,
 }
 
 /// One client's state.
@@ -77,7 +76,6 @@ impl Core {
             environment,
             executors: Executors::new(config.connections_per_executor),
             batches: Batches::new(),
-            owner_tokens: OwnerTokens::default(),
         };
         Self {
             context,
@@ -155,16 +153,18 @@ impl Core {
         self.context.environment.revoke_results.pop()
     }
 
+    /// Without a `credential`, the answer lacks all private records.
     pub fn start_query(
         &mut self,
         now: Time,
         query: Query,
+        credential: Option<Credential>,
         read: ReadOptions,
         options: RequestOptions,
     ) -> RequestId {
         self.context.ledger.observe_application_read(now);
         self.use_ledger(now, |ledger, environment| {
-            ledger.start_query(environment, query, read, options)
+            ledger.start_query(environment, query, credential, read, options)
         })
     }
 
@@ -194,10 +194,11 @@ impl Core {
         &mut self,
         now: Time,
         filter: WatchFilter,
+        credential: Option<Credential>,
         after_height: Height,
     ) -> RequestId {
         self.use_ledger(now, |ledger, environment| {
-            ledger.start_watch(environment, filter, after_height)
+            ledger.start_watch(environment, filter, credential, after_height)
         })
     }
 
@@ -291,6 +292,11 @@ impl Core {
 
     pub fn get_started(&self, id: HandleId) -> Option<Arc<Started>> {
         self.handles.get(id)?.get_started()
+    }
+
+    /// Returns the keys at the handle's last `Opened`, and its delegation's private prefixes.
+    pub fn get_key_table(&self, id: HandleId) -> Option<(&KeyTable, &KeyList)> {
+        self.handles.get(id)?.get_key_table()
     }
 
     pub fn get_close_reason(&self, id: HandleId) -> Option<&Error> {

@@ -2,13 +2,15 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use leasehold_protocol::wire::RequestId;
-use leasehold_protocol::{ChainId, Time};
+use leasehold_protocol::{ChainId, Height, LeaseId, Time};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::network::Network;
-use crate::{Event, HandleId, Reply, Result};
+use crate::owner_tokens::OwnerTokens;
+use crate::{Credential, Event, HandleId, Reply, Result};
 
 /// The ID of health probes and leader discovery. No other request has it.
 pub(crate) const PROBE_ID: RequestId = 0;
@@ -18,6 +20,7 @@ pub(crate) struct Environment {
     pub now: Time,
     pub random: StdRng,
     pub network: Network,
+    owner_tokens: OwnerTokens,
     /// The results of ledger requests, the core's own included.
     pub replies: VecDeque<(RequestId, Result<Reply>)>,
     pub events: Vec<(HandleId, Event)>,
@@ -33,11 +36,27 @@ impl Environment {
             now,
             random: StdRng::from_seed(seed),
             network: Network::new(chain_id),
+            owner_tokens: OwnerTokens::default(),
             replies: VecDeque::new(),
             events: Vec::new(),
             revoke_results: Vec::new(),
             ready: Vec::new(),
             last_request_id: PROBE_ID,
+        }
+    }
+
+    /// Returns what `credential` presents to the executor with `lease`, or else to the ledger.
+    pub fn get_token(
+        &mut self,
+        credential: &Credential,
+        lease: Option<LeaseId>,
+        height: Height,
+    ) -> Bytes {
+        match credential {
+            Credential::Owner(key) => {
+                self.owner_tokens.get_token(key, self.network.chain_id, lease, height)
+            }
+            Credential::Token(token) => token.clone(),
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Record<'a> {
     pub held_credit: u64,
     /// Present if `held_credit` is not 0.
     pub hold_reason: Option<protocol::CreditHold>,
+    /// This client may not read the record. It then looks absent, but may be present.
+    pub is_private: bool,
 }
 
 impl Records {
@@ -41,6 +43,7 @@ impl Records {
             version: metadata.version,
             delegation: metadata.delegation,
             held_credit: metadata.held_credit,
+            is_private: metadata.is_private,
             hold_reason: metadata.hold_reason,
         })
     }
@@ -55,9 +58,9 @@ impl Records {
     }
 
     /// Returns the integer at offset 0, which is 0 for an absent record. Returns `None` if `key`
-    /// was not read or its value is shorter than 8 bytes.
+    /// was not read, is private, or has a value shorter than 8 bytes.
     pub fn get_integer(&self, key: &str) -> Option<u64> {
-        decode_integer(self.get_record(key)?.value)
+        decode_integer(self.get_record(key).filter(|record| !record.is_private)?.value)
     }
 }
 

@@ -19,6 +19,6 @@ mod view;
 pub use class::{Class, PerClass};
 pub use message::{Command, ConnectionId, Output, Requester};
 pub use sequencer::Sequencer;
-pub use session::{ReadBatchId, Session, Transfers};
+pub use session::{ReadBatchId, Session, Tokens, Transfers};
 pub use validation::Validation;
 pub use view::{BlockRecord, TransactionRecord, View};

@@ -96,6 +96,7 @@ impl Delegation {
         let own_bytes = ROW_BYTES
             + (name.len() + self.executor.len() + size_of::<u64>() * epoch_count) as u64
             + temporary.count_text_bytes() as u64
+            + 2 * self.lineage.private_prefixes.get_text_bytes() as u64
             + SLOT_BYTES * self.slots.len() as u64
             + self.get_program_error().map_or(0, str::len) as u64
             + RECORD_BYTES * key_count;
@@ -167,6 +168,7 @@ impl Delegation {
                     .expect("a prefix is a valid key")
             }),
             temporary: with_keys.then(|| self.lineage.temporary.clone()),
+            private_prefixes: self.lineage.private_prefixes.clone(),
             group: None,
             standby: None,
             is_reserved: self.reserved_until.is_some(),

@@ -9,12 +9,12 @@ use leasehold_protocol::{
     WatchFilter,
 };
 
-use crate::State;
 use crate::delegation::Delegation;
 use crate::intake::Intake;
 use crate::lineage::Lineage;
 use crate::records::collect_records;
 use crate::store::{Digest, compute_digest};
+use crate::{State, Viewer};
 
 pub struct BlockEffects {
     state: State,
@@ -206,20 +206,30 @@ impl BlockEffects {
         FeedBlock { height: self.get_height(), events, move_bytes }
     }
 
-    /// The keys are in ascending order, and so are the delegations.
-    pub fn to_watch_block(&self, filter: &WatchFilter) -> WatchBlock {
+    /// The keys are in ascending order, and so are the delegations. Private records are omitted,
+    /// so that a watch does not show which of them changed.
+    pub fn to_watch_block(&self, filter: &WatchFilter, viewer: Viewer<'_>) -> WatchBlock {
         let (mut keys, numbers) = match filter {
             WatchFilter::Prefix(prefix) => (self.list_changed_keys(prefix), BTreeSet::new()),
             WatchFilter::Delegation(number) => self.list_lineage_changes(*number),
         };
         keys.sort_unstable();
         keys.dedup();
-        let infos = numbers.into_iter().filter_map(|number| self.state.find_info(number, false));
+        let state = &self.state;
+        let views = state.read_views(keys.iter().copied());
+        let (keys, views): (Vec<_>, Vec<_>) = std::iter::zip(keys, views)
+            .filter(|(key, view)| {
+                !state.has_private_records() || !state.hides_record(key, view, viewer)
+            })
+            .unzip();
+        let mut delegations: Vec<_> =
+            numbers.into_iter().filter_map(|number| state.find_info(number, false)).collect();
+        delegations.iter_mut().for_each(|info| state.filter_info(info, viewer));
         WatchBlock {
             height: self.get_height(),
-            records: collect_records(&self.state, &self.state.read_views(keys.iter().copied())),
+            records: collect_records(state, &views),
             keys: keys.into_iter().map(str::to_owned).collect(),
-            delegations: infos.collect(),
+            delegations,
         }
     }
 

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{KeyAddition, KeyTable, Principal, PrincipalId, TemporaryRecords};
+use leasehold_protocol::{
+    KeyAddition, KeyList, KeyTable, Principal, PrincipalId, TemporaryRecords,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Digest, compute_digest};
 
-type Fields = (PrincipalId, String, KeyTable, Vec<Arc<KeyAddition>>, TemporaryRecords);
+type Fields = (PrincipalId, String, KeyTable, Vec<Arc<KeyAddition>>, TemporaryRecords, KeyList);
 
 #[derive(Deserialize)]
 #[serde(from = "Fields")]
@@ -20,6 +22,8 @@ pub struct Lineage {
     /// executor encodes its deltas without them, and a revert leaves them as they are.
     pub additions: Vec<Arc<KeyAddition>>,
     pub temporary: TemporaryRecords,
+    /// See [`crate::privacy`].
+    pub private_prefixes: KeyList,
     /// A prefix of all keys and prefixes, which often answers a question about each of them.
     pub key_prefix: Box<str>,
     /// Covers all other fields.
@@ -29,22 +33,43 @@ pub struct Lineage {
 impl From<Fields> for Lineage {
     fn from(fields: Fields) -> Self {
         let digest = compute_digest(&fields);
-        let (owner, name, table, additions, temporary) = fields;
-        let lineage =
-            Self { owner, name, table, additions, temporary, key_prefix: Box::default(), digest };
+        let (owner, name, table, additions, temporary, private_prefixes) = fields;
+        let lineage = Self {
+            owner,
+            name,
+            table,
+            additions,
+            temporary,
+            private_prefixes,
+            key_prefix: Box::default(),
+            digest,
+        };
         Self { key_prefix: find_common_prefix(lineage.iterate_claims()).into(), ..lineage }
     }
 }
 
 impl Default for Lineage {
     fn default() -> Self {
-        Self::new(PrincipalId(0), String::new(), KeyTable::default(), TemporaryRecords::default())
+        Self::new(
+            PrincipalId(0),
+            String::new(),
+            KeyTable::default(),
+            TemporaryRecords::default(),
+            KeyList::default(),
+        )
     }
 }
 
 impl Serialize for Lineage {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.owner, &self.name, &self.table, &self.additions, &self.temporary)
+        (
+            self.owner,
+            &self.name,
+            &self.table,
+            &self.additions,
+            &self.temporary,
+            &self.private_prefixes,
+        )
             .serialize(serializer)
     }
 }
@@ -55,12 +80,14 @@ impl Lineage {
         name: String,
         table: KeyTable,
         temporary: TemporaryRecords,
+        private_prefixes: KeyList,
     ) -> Self {
-        (owner, name, table, Vec::new(), temporary).into()
+        (owner, name, table, Vec::new(), temporary, private_prefixes).into()
     }
 
     pub fn with_keys(&self, table: KeyTable, additions: Vec<Arc<KeyAddition>>) -> Arc<Self> {
-        Arc::new((self.owner, self.name.clone(), table, additions, self.temporary.clone()).into())
+        let (temporary, private) = (self.temporary.clone(), self.private_prefixes.clone());
+        Arc::new((self.owner, self.name.clone(), table, additions, temporary, private).into())
     }
 
     /// Yields the keys of the table, and then the added ones.

@@ -19,8 +19,8 @@ define_map_set! {
 /// UTF-8 never has this byte.
 const TERMINATOR: u8 = 0xff;
 
-fn encode_prefix(prefix: &str) -> Vec<u8> {
-    [prefix.as_bytes(), &[TERMINATOR]].concat()
+pub(crate) fn encode_prefix(prefix: impl AsRef<[u8]>) -> Vec<u8> {
+    [prefix.as_ref(), &[TERMINATOR]].concat()
 }
 
 impl State {

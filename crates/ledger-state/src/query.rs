@@ -5,8 +5,8 @@ use leasehold_protocol::{
     Answer, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
 
-use crate::State;
 use crate::records::{RecordReader, collect_records};
+use crate::{State, Viewer};
 
 /// The delegations or outcomes of one page.
 const MAX_PAGE_ENTRIES: usize = 1024;
@@ -16,14 +16,34 @@ const MAX_LISTING_BYTES: usize = 4 * 1024 * 1024;
 const MAX_ANSWER_KEYS: usize = 64 * MAX_BATCH_DELEGATIONS;
 
 impl State {
+    /// Withholds nothing, so a client's query needs [`answer_viewer`](Self::answer_viewer).
     pub fn answer_query(&self, query: &Query) -> Result<Answer, Error> {
+        self.answer_viewer(query, Viewer::Unrestricted)
+    }
+
+    pub fn answer_viewer(&self, query: &Query, viewer: Viewer<'_>) -> Result<Answer, Error> {
+        let mut answer = self.compute_answer(query, viewer)?;
+        match &mut answer {
+            Answer::Delegations(infos) => {
+                infos.iter_mut().flatten().for_each(|info| self.filter_info(info, viewer));
+            }
+            Answer::DelegationPage { delegations, .. } => {
+                delegations.iter_mut().for_each(|info| self.filter_info(info, viewer));
+            }
+            _ => {}
+        }
+        Ok(answer)
+    }
+
+    fn compute_answer(&self, query: &Query, viewer: Viewer<'_>) -> Result<Answer, Error> {
         Ok(match query {
-            Query::Records(keys) => {
-                Answer::Records(collect_records(self, &self.read_views(keys.iter())))
-            }
-            Query::ListRecords { prefix, after, limit } => {
-                self.list_records(prefix, after.as_deref(), clamp_limit(*limit, MAX_RECORDS)?)?
-            }
+            Query::Records(keys) => Answer::Records(self.read_records(keys, viewer)),
+            Query::ListRecords { prefix, after, limit } => self.list_records(
+                prefix,
+                after.as_deref(),
+                clamp_limit(*limit, MAX_RECORDS)?,
+                viewer,
+            )?,
             Query::Delegations { numbers, with_keys } => {
                 self.find_delegations(numbers, *with_keys)?
             }
@@ -38,10 +58,15 @@ impl State {
             Query::ListDelegations { owner, after, limit } => {
                 self.list_delegations(*owner, *after, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)
             }
-            Query::Checkpoint(number) => Answer::Checkpoint(
-                self.find_delegation(*number)
-                    .map(|row| self.add_deposits(row, row.to_committed_state())),
-            ),
+            Query::Checkpoint(number) => {
+                Answer::Checkpoint(self.find_delegation(*number).map(|row| {
+                    self.filter_checkpoint(
+                        row,
+                        self.add_deposits(row, row.to_committed_state()),
+                        viewer,
+                    )
+                }))
+            }
             &Query::Addition { delegation, addition } => {
                 Answer::Addition(self.get_addition_status(delegation, addition)?)
             }
@@ -81,6 +106,7 @@ impl State {
         prefix: &str,
         after: Option<&str>,
         limit: usize,
+        viewer: Viewer<'_>,
     ) -> Result<Answer, Error> {
         let mut reader = RecordReader::new(self);
         let start = after.unwrap_or_default().max(prefix);
@@ -99,7 +125,8 @@ impl State {
         let mut present = std::iter::from_fn(read_next)
             .skip_while(|&(key, _)| Some(key) == after)
             .take_while(|(key, _)| key.starts_with(prefix))
-            .filter(|(_, view)| view.value.is_some() || view.get_held_amount() > 0);
+            .filter(|(_, view)| view.value.is_some() || view.get_held_amount() > 0)
+            .filter(|(key, view)| !self.hides_record(key, view, viewer));
         let (mut keys, mut views, mut value_bytes) = (Vec::new(), Vec::new(), 0);
         while keys.len() < limit
             && value_bytes < MAX_LISTING_BYTES

@@ -302,6 +302,7 @@ pub fn collect_records(state: &State, views: &[RecordView<'_>]) -> Records {
             .map(|holder| (holder.get_number(), holder.sequence)),
         held_credit: view.get_held_amount(),
         hold_reason: (view.get_held_amount() > 0).then(|| state.find_hold_reason(view)),
+        is_private: false,
     });
     Records { values: collect_values(views), metadata: metadata.collect() }
 }

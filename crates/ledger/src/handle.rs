@@ -116,7 +116,7 @@ impl NodeHandle {
 
     /// A node that does not lead relays the transaction, or refuses with `Error::NotLeader`.
     pub async fn submit(&self, transaction: Bytes) -> Result<Receipt, SubmitError> {
-        let mut session = self.start_request(LedgerRequest::Relay { id: 0, transaction });
+        let mut session = self.start_requests([LedgerRequest::Relay { id: 0, transaction }]);
         match session.receive_response().await {
             LedgerResponse::Receipt { receipt, .. } => Ok(receipt),
             LedgerResponse::Refused { error, .. } => Err(SubmitError::Refused(error)),
@@ -129,8 +129,11 @@ impl NodeHandle {
         &self,
         consistency: Consistency,
         query: Query,
+        token: Option<Bytes>,
     ) -> Result<(Height, Answer), Error> {
-        let mut session = self.start_request(LedgerRequest::Query { id: 0, consistency, query });
+        let request = LedgerRequest::Query { id: 0, consistency, query };
+        let mut session = self
+            .start_requests(token.map(LedgerRequest::Authenticate).into_iter().chain([request]));
         match session.receive_response().await {
             LedgerResponse::Answer { height, answer, .. } => Ok((height, answer)),
             LedgerResponse::Refused { error, .. } => Err(error),
@@ -162,9 +165,9 @@ impl NodeHandle {
         drop(views.wait_for(|view| is_ready(view)).await.expect("the handle owns the sender"));
     }
 
-    fn start_request(&self, request: LedgerRequest) -> SessionDriver {
+    fn start_requests(&self, requests: impl IntoIterator<Item = LedgerRequest>) -> SessionDriver {
         let mut session = SessionDriver::new(self.clone(), [0; 16]);
-        session.handle_request(request, 0);
+        requests.into_iter().for_each(|request| session.handle_request(request, 0));
         session
     }
 }

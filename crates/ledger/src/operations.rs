@@ -68,7 +68,8 @@ async fn check_administrator(
     key: PublicKey,
     proof: &[u8],
 ) -> Result<(), Error> {
-    let (_, answer) = node.query(Consistency::Linearizable, Query::Principals(Some(key))).await?;
+    let (_, answer) =
+        node.query(Consistency::Linearizable, Query::Principals(Some(key)), None).await?;
     let is_administrator = matches!(answer, Answer::Principals(infos)
         if infos.iter().any(|info| info.principal.permissions.contains(&Permission::Administer)));
     if !is_administrator {

@@ -27,6 +27,8 @@ pub struct DelegationInfo {
     pub prefixes: Option<KeyList>,
     /// Present exactly if `keys` is.
     pub temporary: Option<crate::TemporaryRecords>,
+    /// Its records under these are private until the outcome, and `keys` may then omit them.
+    pub private_prefixes: KeyList,
     /// Present while a delegation with `Terms::has_standby` is active.
     pub group: Option<GroupInfo>,
     /// The name of the group's standby, while one is attached.

@@ -97,6 +97,12 @@ impl KeyList {
         (0..self.len() as RecordIndex).map(|index| self.get_key(index))
     }
 
+    /// For a list of prefixes.
+    #[inline]
+    pub fn has_prefix_of(&self, key: &str) -> bool {
+        self.iter().any(|prefix| key.starts_with(prefix))
+    }
+
     /// A read may repeat a key. A transaction may not, or two indexes would alias one record.
     pub fn check_distinct(&self) -> Result<(), Error> {
         let mut keys: Vec<&str> = self.iter().collect();

@@ -66,6 +66,21 @@ pub enum Query {
     Addition { delegation: DelegationNumber, addition: u32 },
 }
 
+impl Query {
+    /// Whether the answer can depend on who reads it.
+    pub fn may_be_private(&self) -> bool {
+        matches!(
+            self,
+            Self::Records(_)
+                | Self::ListRecords { .. }
+                | Self::Checkpoint(_)
+                | Self::Delegations { .. }
+                | Self::DelegationByName { .. }
+                | Self::ListDelegations { .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Records(Records),
@@ -114,6 +129,8 @@ pub struct RecordMetadata {
     pub held_credit: u64,
     /// Present if `held_credit` is not 0.
     pub hold_reason: Option<crate::CreditHold>,
+    /// The record is withheld from this reader, and may be present or absent.
+    pub is_private: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,5 @@
-//! Tokens, with which an owner admits writers and observers to its delegations on an executor.
+//! Tokens, with which an owner admits writers and observers to its delegations on an executor,
+//! and with which a client reads private records on the ledger.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -42,13 +43,15 @@ pub enum Access {
     Observer {
         origin: DelegationNumber,
     },
+    /// Reading on ledger nodes whatever the signer's principal may. No executor accepts it.
+    Reader,
 }
 
 impl Access {
     pub fn get_scope(&self) -> Option<&Scope> {
         match self {
             Self::Writer { scope, .. } => Some(scope),
-            Self::Owner { .. } | Self::Observer { .. } => None,
+            Self::Owner { .. } | Self::Observer { .. } | Self::Reader => None,
         }
     }
 }

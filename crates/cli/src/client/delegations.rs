@@ -28,6 +28,10 @@ pub struct DelegateArguments {
     /// Let the temporary records under PREFIX take payments, and credit what is left to TARGET.
     #[arg(long = "remainder", value_names = ["PREFIX", "TARGET"], requires = "temporary")]
     remainders: Vec<String>,
+    /// Until the outcome, only the owner, administrators and tokens that may read them get the
+    /// delegation's records under this prefix from the ledger. It locks nothing.
+    #[arg(long = "private", value_name = "PREFIX")]
+    private_prefixes: Vec<String>,
     /// Repeating a name changes nothing, and prints its delegation [default: a random name]
     #[arg(long)]
     name: Option<String>,
@@ -150,6 +154,9 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
     }
     for [prefix, target] in arguments.remainders.as_chunks().0 {
         builder = builder.remainder(prefix, target);
+    }
+    for prefix in arguments.private_prefixes {
+        builder = builder.private(prefix);
     }
     for (wallet, pool, amount) in parse_payments(&arguments.payments.fees)? {
         builder = builder.fee(wallet, pool, amount);
@@ -311,6 +318,8 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
         delegation.keys.as_ref().map(|keys| ("keys", keys.join(" "))),
         (delegation.temporary.as_ref().filter(|prefixes| !prefixes.is_empty()))
             .map(|prefixes| ("temporary", prefixes.join(" "))),
+        (!delegation.private_prefixes.is_empty())
+            .then(|| ("private", delegation.private_prefixes.join(" "))),
     ];
     format_rows(fields.into_iter().flatten().map(|(name, value)| [name.to_owned(), value]))
 }

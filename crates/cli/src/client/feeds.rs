@@ -12,6 +12,7 @@ use super::Context;
 use super::delegations::format_delegations;
 use super::listing::{Listing, Summary};
 use super::output::{RecordFormat, Result, format_outcome, format_rows};
+use super::tokens::Reader;
 
 const PAGE_LENGTH: u32 = 1000;
 
@@ -43,6 +44,8 @@ pub struct WatchArguments {
     after: Option<u64>,
     #[command(flatten)]
     format: RecordFormat,
+    #[command(flatten)]
+    reader: Reader,
 }
 
 pub(super) async fn show_outcomes(context: &Context, arguments: OutcomesArguments) -> Result {
@@ -103,7 +106,8 @@ pub(super) async fn watch_changes(context: &Context, arguments: WatchArguments) 
         }
         None => WatchFilter::Prefix(arguments.prefix),
     };
-    let mut watch = context.client.watch(filter, arguments.after.map(Height)).await?;
+    let client = arguments.reader.create_client(context)?;
+    let mut watch = client.watch(filter, arguments.after.map(Height)).await?;
     loop {
         let event = WatchEvent::from(&watch.next_block().await?);
         if !event.records.is_empty() || !event.delegations.is_empty() {

@@ -51,6 +51,8 @@ pub enum ClientCommand {
     Undelegate(Invocation<writer::UndelegateArguments>),
     /// Issue a token, with which a client that has no key writes to a delegation or observes it.
     Token(Invocation<tokens::TokenArguments>),
+    /// Issue a token that reads the private records which the profile's key may read, also over HTTP.
+    ReaderToken(Invocation<tokens::ReaderTokenArguments>),
     /// Show a delegation.
     Delegation(Invocation<delegations::NumberArgument>),
     /// List the active and resumable delegations of the profile's principal.
@@ -126,6 +128,7 @@ impl ClientCommand {
             }
             Self::Undelegate(invocation) => invocation.run(writer::finish_delegation),
             Self::Token(invocation) => invocation.run(tokens::issue_token),
+            Self::ReaderToken(invocation) => invocation.run(tokens::issue_reader_token),
             Self::Delegation(invocation) => invocation.run(delegations::show_delegation),
             Self::Delegations(invocation) => invocation.run(delegations::list_delegations),
             Self::Revoke(invocation) => invocation.run(delegations::revoke_delegation),

@@ -186,6 +186,7 @@ impl RecordFormat {
 
     pub fn to_row(self, record: &Record) -> [String; 5] {
         let value = match &record.value {
+            None if record.private => "(private)".to_owned(),
             None => "(absent)".to_owned(),
             Some(value) if !self.is_integer => format_value(&value.0),
             Some(value) => match decode_integer(&value.0) {

@@ -15,6 +15,7 @@ use serde_json::json;
 use super::Context;
 use super::listing::{Listing, Summary};
 use super::output::{Failure, RECORD_HEADINGS, RecordFormat, Result};
+use super::tokens::Reader;
 
 #[derive(Args)]
 pub struct PutArguments {
@@ -63,6 +64,8 @@ pub struct GetArguments {
     min_height: Option<u64>,
     #[command(flatten)]
     format: RecordFormat,
+    #[command(flatten)]
+    reader: Reader,
 }
 
 #[derive(Args)]
@@ -77,6 +80,8 @@ pub struct ListArguments {
     limit: u32,
     #[command(flatten)]
     format: RecordFormat,
+    #[command(flatten)]
+    reader: Reader,
 }
 
 impl TransactionOptions {
@@ -172,7 +177,8 @@ pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> R
     let consistency =
         arguments.min_height.map(Height).map_or_else(Consistency::default, Consistency::MinHeight);
     let options = ReadOptions { consistency, ..ReadOptions::default() };
-    let records = context.client.read_with_options(KeyList::new(arguments.keys)?, options).await?;
+    let client = arguments.reader.create_client(context)?;
+    let records = client.read_with_options(KeyList::new(arguments.keys)?, options).await?;
     let (height, records, format) = (records.height, to_json_records(&records), arguments.format);
     let items: Vec<_> = records.iter().map(|record| format.to_json(record)).collect();
     context.output.print_value(&json!({ "height": height, "records": items }), |_| {
@@ -182,13 +188,14 @@ pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> R
 
 /// Each page is read at one height, so the listing is atomic only if its two heights are equal.
 pub(super) async fn list_records(context: &Context, arguments: ListArguments) -> Result {
-    let ListArguments { prefix, mut after, limit, format } = arguments;
+    let ListArguments { prefix, mut after, limit, format, reader } = arguments;
+    let client = reader.create_client(context)?;
     let mut listing = Listing::new(context.output, "records", RECORD_HEADINGS);
     let print_pages = async {
         let mut first_height = None;
         let height = loop {
             let page_length = (limit - listing.item_count as u32).min(MAX_RECORDS as u32);
-            let page = context.client.list_records(&prefix, after.as_deref(), page_length).await?;
+            let page = client.list_records(&prefix, after.as_deref(), page_length).await?;
             let records = to_json_records(&page.records);
             listing.print_page(
                 &records,

@@ -51,12 +51,15 @@ struct ScopeArguments {
     /// Transfer between the integers at offset 0, in this direction only.
     #[arg(long, value_names = ["SOURCE", "TARGET"], num_args = 2)]
     transfer: Vec<String>,
-    /// Read only these records on the executor. The default is all.
+    /// Read only these records. The default is all, the private ones included.
     #[arg(long, value_name = "KEY", num_args = 1..)]
     read: Vec<String>,
     /// Read only the records under these prefixes, and those of --read.
     #[arg(long, value_name = "PREFIX", num_args = 1..)]
     read_prefix: Vec<String>,
+    /// Allow --read and --read-prefix to hide public records, which stay readable on the ledger.
+    #[arg(long)]
+    filter_only: bool,
     /// Finish the delegation.
     #[arg(long)]
     finish: bool,
@@ -99,6 +102,7 @@ impl ScopeArguments {
         let Self { finish: may_finish, max_bytes, transactions_per_s, bytes_per_s, .. } = self;
         Ok(TokenOptions {
             readable,
+            is_filter_only: self.filter_only,
             may_finish,
             may_call: self.call,
             max_bytes,
@@ -120,6 +124,39 @@ pub(super) async fn issue_token(context: &Context, arguments: TokenArguments) ->
         None => handle.issue_observer_token(validity)?,
     };
     context.output.print_value(&json!({ "token": token }), |_| token.clone())
+}
+
+#[derive(Args)]
+pub struct ReaderTokenArguments {
+    /// The time after which the token expires.
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    validity: Duration,
+}
+
+pub(super) async fn issue_reader_token(
+    context: &Context,
+    arguments: ReaderTokenArguments,
+) -> Result {
+    let token = context.client.issue_reader_token(arguments.validity).await?;
+    context.output.print_value(&json!({ "token": token }), |_| token.clone())
+}
+
+/// The option of the commands that read records.
+#[derive(Args)]
+pub struct Reader {
+    /// Read as this token's holder, instead of with the profile's key.
+    #[arg(long)]
+    token: Option<String>,
+}
+
+impl Reader {
+    pub(super) fn create_client(&self, context: &Context) -> Result<Client> {
+        let client = &context.client;
+        Ok(self
+            .token
+            .as_ref()
+            .map_or_else(|| Ok(client.clone()), |token| client.with_token(token))?)
+    }
 }
 
 /// Checks that `token` is a writer's, for delegation `number` or another with its name.

@@ -94,6 +94,7 @@ impl Fixture {
             reassigns: false,
             prefixes: Default::default(),
             temporary: Default::default(),
+            private_prefixes: Default::default(),
             program: None,
             affinity: None,
         });

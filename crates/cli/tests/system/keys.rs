@@ -124,7 +124,11 @@ fn token_holder_sees_only_its_readable_records() {
         game.apply(put_all(&["ann/hand", "cy/hand", "unit/ann/1", "unit/cy/1"], "first")).await?;
         let prefixes = vec!["cy/".to_owned(), "unit/cy/".to_owned()];
         let readable = Some(KeySet { keys: Vec::new(), prefixes });
-        let options = TokenOptions { readable, ..TokenOptions::from_rules([Rule::put("cy/hand")]) };
+        let options = TokenOptions {
+            readable,
+            is_filter_only: true,
+            ..TokenOptions::from_rules([Rule::put("cy/hand")])
+        };
         let events = system.client.create_event_stream();
         let token = game.issue_token(1, &options)?;
         let player = system.client.join(&token).subscribe().events(&events, 0).await?;

@@ -21,7 +21,8 @@ fn add_flooder(options: &mut ClusterOptions, budget: Budget) {
 fn audit_blocks(blocks: &[Block], budget: Budget) -> Duration {
     for block in blocks {
         for transaction in &block.transactions {
-            let by_bytes = (transaction.raw.0.len() as u32).div_ceil(budget.max_write_bytes);
+            let by_bytes =
+                (transaction.raw.as_ref().unwrap().0.len() as u32).div_ceil(budget.max_write_bytes);
             let by_delegations = transaction.delegations.div_ceil(budget.max_delegations_per_write);
             let expected = by_bytes.max(transaction.items.div_ceil(64)).max(by_delegations);
             assert_eq!(transaction.write_count, expected);

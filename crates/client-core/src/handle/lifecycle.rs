@@ -82,6 +82,7 @@ impl Handle {
             requests: Requests::new(),
             started: None,
             opened: None,
+            private_prefixes: Default::default(),
             connection_state: ConnectionState::Connected,
             credential,
             options,
@@ -94,6 +95,7 @@ impl Handle {
             }
             (Target::New(delegate), Credential::Owner(key)) => {
                 let (member, options) = (handle.get_member(), handle.options.request);
+                handle.private_prefixes = delegate.private_prefixes.clone();
                 context.batches.queue_delegate(member, key.clone(), *delegate, options);
             }
             (Target::New(_), Credential::Token(_)) => {
@@ -245,7 +247,7 @@ impl Handle {
     }
 
     fn open_channel(&mut self, context: &mut Context, assignment: Assignment) {
-        let Context { environment, executors, ledger, owner_tokens, .. } = context;
+        let Context { environment, executors, ledger, .. } = context;
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         let (id, is_dedicated) = (self.outcomes.handle, self.options.has_dedicated_connection);
         let Some(address) = executors.bind_channel(environment, assignment.lease, id, is_dedicated)
@@ -253,13 +255,8 @@ impl Handle {
             return;
         };
         *channel = Channel::Opening(address);
-        let token = match &self.credential {
-            Credential::Owner(key) => {
-                let height = ledger.nodes.get_height().max(assignment.start_height);
-                owner_tokens.get_token(key, environment.network.chain_id, assignment.lease, height)
-            }
-            Credential::Token(token) => token.clone(),
-        };
+        let height = ledger.nodes.get_height().max(assignment.start_height);
+        let token = environment.get_token(&self.credential, Some(assignment.lease), height);
         let is_closing = self.admission.get_close_reason().is_some();
         let open = Box::new(Open {
             channel: address.channel,
@@ -377,7 +374,7 @@ impl Handle {
     }
 
     fn start_fetch(&mut self, context: &mut Context, query: Query) {
-        self.requests.start_fetch(context, self.get_member(), query);
+        self.requests.start_fetch(context, self.get_member(), (query, &self.credential));
     }
 
     fn start_resume(&mut self, context: &mut Context) {
@@ -559,6 +556,7 @@ impl Handle {
             }
             (&Phase::Locating { is_exact }, Some(info)) => {
                 self.requests.poll_height = Some(height);
+                self.private_prefixes = info.private_prefixes.clone();
                 match get_continuation(&info) {
                     None => self.start_delegation(context, info.assignment),
                     Some(Continuation::Successor(successor)) if !is_exact => {

@@ -29,7 +29,7 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{
     self as protocol, AdditionId, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId,
-    KeyTable, Origin, Sequence, SigningKey, SlotIndex, Time, check_limit,
+    KeyList, KeyTable, Origin, Sequence, SigningKey, SlotIndex, Time, check_limit,
 };
 use outcomes::{Outcomes, Recovery};
 use reads::Reads;
@@ -133,6 +133,7 @@ pub(crate) struct Handle {
     connection_state: ConnectionState,
     /// The value of `started` at the last `Opened`.
     opened: Option<Arc<Started>>,
+    private_prefixes: KeyList,
     credential: Credential,
     pub options: HandleOptions,
 }
@@ -264,6 +265,11 @@ impl Handle {
 
     pub fn get_started(&self) -> Option<Arc<Started>> {
         self.started.clone()
+    }
+
+    pub fn get_key_table(&self) -> Option<(&KeyTable, &KeyList)> {
+        let Startup::Complete(table) = &self.startup else { return None };
+        Some((table, &self.private_prefixes))
     }
 
     pub fn get_standby(&self) -> Option<&str> {

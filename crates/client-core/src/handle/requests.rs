@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use leasehold_protocol::{Height, Query, Time};
 
+use crate::Credential;
 use crate::batches::Member;
 use crate::core::Context;
 
@@ -73,9 +74,14 @@ impl Requests {
         }
     }
 
-    pub fn start_fetch(&mut self, context: &mut Context, member: Member, query: Query) {
+    pub fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        member: Member,
+        (query, credential): (Query, &Credential),
+    ) {
         if self.fetch.try_start(context.environment.now) {
-            context.batches.queue_fetch(member, query);
+            context.batches.queue_fetch(member, query, credential.clone());
         }
     }
 

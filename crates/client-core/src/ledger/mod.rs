@@ -25,7 +25,7 @@ use watches::Watches;
 
 use crate::backoff::Schedule;
 use crate::environment::{Environment, PROBE_ID};
-use crate::{ConnectionId, NodeChoice, ReadOptions, RequestOptions, Result};
+use crate::{ConnectionId, Credential, NodeChoice, ReadOptions, RequestOptions, Result};
 
 /// A connection that leaves a probe unanswered for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -103,17 +103,19 @@ impl Ledger {
         &mut self,
         environment: &mut Environment,
         query: Query,
+        credential: Option<Credential>,
         read: ReadOptions,
         options: RequestOptions,
     ) -> RequestId {
         let id = environment.allocate_request_id();
         if self.admit_request(environment, id) {
+            let credential = credential.filter(|_| query.may_be_private());
             let request = LedgerRequest::Query { id, consistency: read.consistency, query };
             self.queries.start_query(
                 environment,
                 &mut self.nodes,
                 id,
-                &request,
+                (&request, credential),
                 read.node,
                 options,
             );
@@ -130,7 +132,14 @@ impl Ledger {
         let id = environment.allocate_request_id();
         if self.admit_request(environment, id) {
             let (request, choice) = (LedgerRequest::Status { id }, NodeChoice::Only(node));
-            self.queries.start_query(environment, &mut self.nodes, id, &request, choice, options);
+            self.queries.start_query(
+                environment,
+                &mut self.nodes,
+                id,
+                (&request, None),
+                choice,
+                options,
+            );
         }
         id
     }
@@ -154,10 +163,17 @@ impl Ledger {
         &mut self,
         environment: &mut Environment,
         filter: WatchFilter,
+        credential: Option<Credential>,
         after_height: Height,
     ) -> RequestId {
         self.watch_nodes.copy_leader(&self.nodes);
-        self.watches.start_watch(environment, &mut self.watch_nodes, filter, after_height)
+        self.watches.start_watch(
+            environment,
+            &mut self.watch_nodes,
+            filter,
+            credential,
+            after_height,
+        )
     }
 
     pub fn stop_watch(&mut self, environment: &mut Environment, request: RequestId) {
@@ -235,7 +251,7 @@ impl Ledger {
                 self.watches.handle_block(environment, &mut self.watch_nodes, id, block);
             }
             LedgerResponse::Refused { id, error } if source.is_for_watches => {
-                self.watches.handle_refusal(environment, &self.watch_nodes, id, error);
+                self.watches.handle_refusal(environment, &mut self.watch_nodes, id, error);
             }
             _ if source.is_for_watches => {}
             response => self.handle_request_response(environment, source.node, response),

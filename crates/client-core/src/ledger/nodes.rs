@@ -10,6 +10,7 @@ use leasehold_protocol::{
 use rand::Rng;
 
 use super::route::{Outage, Route};
+use crate::Credential;
 use crate::backoff::{Backoff, Schedule};
 use crate::environment::{Environment, PROBE_ID};
 use crate::network::{ConnectionId, Peer};
@@ -229,6 +230,19 @@ impl Nodes {
             node.connection = Some(environment.network.connect(Peer::Ledger(index)));
         }
         node.connection
+    }
+
+    /// Makes the next request on `connection` read as `credential`.
+    pub(super) fn authenticate_request(
+        &self,
+        environment: &mut Environment,
+        connection: ConnectionId,
+        credential: Option<&Credential>,
+    ) {
+        if let Some(credential) = credential {
+            let token = environment.get_token(credential, None, self.height);
+            environment.network.send(connection, &LedgerRequest::Authenticate(token));
+        }
     }
 
     pub(super) fn get_connection(&self, index: NodeIndex) -> Option<ConnectionId> {

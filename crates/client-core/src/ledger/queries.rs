@@ -11,7 +11,7 @@ use leasehold_protocol::{Consistency, Error, NodeIndex, Time, check_limit};
 use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
-use crate::{NodeChoice, RequestOptions, Result};
+use crate::{Credential, NodeChoice, RequestOptions, Result};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// For long polls, which wait for a block, and when no node is healthy, where more copies would
@@ -22,6 +22,7 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct PendingQuery {
     encoding: Vec<u8>,
+    credential: Option<Credential>,
     /// The node answers from its own state, and may wait for a block.
     is_local: bool,
     choice: NodeChoice,
@@ -50,7 +51,7 @@ impl Queries {
         environment: &mut Environment,
         nodes: &mut Nodes,
         id: RequestId,
-        request: &LedgerRequest,
+        (request, credential): (&LedgerRequest, Option<Credential>),
         choice: NodeChoice,
         options: RequestOptions,
     ) {
@@ -69,6 +70,7 @@ impl Queries {
         }
         let query = PendingQuery {
             encoding,
+            credential,
             is_local: matches!(
                 request,
                 LedgerRequest::Query { consistency: Consistency::MinHeight(_), .. }
@@ -142,6 +144,13 @@ impl Queries {
                 query.backoff.start_delay(environment, UNAVAILABLE_SCHEDULE, 0);
                 nodes.has_healthy_node() && !matches!(query.choice, NodeChoice::Only(_))
             }
+            // The token was signed at an outdated height.
+            Error::Expired { height, .. }
+                if matches!(query.credential, Some(Credential::Owner(_))) =>
+            {
+                nodes.raise_height(environment.now, height);
+                true
+            }
             error => return self.complete_query(environment, id, Err(error.into())),
         };
         (query.node, query.last_refusal) = (None, Some(error));
@@ -193,6 +202,7 @@ impl PendingQuery {
         };
         (self.node, self.retry_at) = (None, environment.now);
         if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
+            nodes.authenticate_request(environment, connection, self.credential.as_ref());
             environment.network.send_encoded(connection, &self.encoding);
             let has_short_timeout = nodes.has_healthy_node()
                 && !matches!(self.choice, NodeChoice::Only(_))

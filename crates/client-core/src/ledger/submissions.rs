@@ -227,7 +227,14 @@ impl Submissions {
                 let (consistency, query) = (Consistency::Linearizable, Query::Receipt(transaction));
                 let request = LedgerRequest::Query { id: lookup, consistency, query };
                 let options = RequestOptions::default();
-                queries.start_query(environment, nodes, lookup, &request, NodeChoice::Any, options);
+                queries.start_query(
+                    environment,
+                    nodes,
+                    lookup,
+                    (&request, None),
+                    NodeChoice::Any,
+                    options,
+                );
             }
         }
     }

@@ -8,6 +8,7 @@ use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Error, Height, NodeIndex, Time, WatchBlock, WatchFilter, check_limit};
 
 use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use crate::Credential;
 use crate::backoff::Backoff;
 use crate::environment::Environment;
 
@@ -16,6 +17,7 @@ const BLOCK_TIMEOUT: Duration = Duration::from_millis(1200);
 struct Watch {
     request: RequestId,
     filter: WatchFilter,
+    credential: Option<Credential>,
     /// The last delivered block.
     height: Height,
     node: Option<NodeIndex>,
@@ -41,6 +43,7 @@ impl Watches {
         environment: &mut Environment,
         nodes: &mut Nodes,
         filter: WatchFilter,
+        credential: Option<Credential>,
         height: Height,
     ) -> RequestId {
         let request = environment.allocate_request_id();
@@ -52,8 +55,16 @@ impl Watches {
             return request;
         }
         let (retry_at, backoff) = (environment.now, Backoff::default());
-        let watch =
-            Watch { request, filter, height, node: None, retry_at, refusal_count: 0, backoff };
+        let watch = Watch {
+            request,
+            filter,
+            credential,
+            height,
+            node: None,
+            retry_at,
+            refusal_count: 0,
+            backoff,
+        };
         self.send_watch(environment, nodes, Box::new(watch));
         request
     }
@@ -92,7 +103,7 @@ impl Watches {
     pub fn handle_refusal(
         &mut self,
         environment: &mut Environment,
-        nodes: &Nodes,
+        nodes: &mut Nodes,
         id: RequestId,
         error: Error,
     ) {
@@ -106,6 +117,13 @@ impl Watches {
             }
             Error::Unavailable(_) | Error::NotLeader { .. } | Error::SlowConsumer => {
                 watch.backoff.start_delay(environment, UNAVAILABLE_SCHEDULE, 0);
+            }
+            // The token was signed at an outdated height.
+            Error::Expired { height, .. }
+                if matches!(watch.credential, Some(Credential::Owner(_))) =>
+            {
+                nodes.raise_height(environment.now, height);
+                return self.send_watch(environment, nodes, watch);
             }
             error => return environment.fail_request(watch.request, error),
         }
@@ -145,6 +163,7 @@ impl Watches {
         let (id, node) = (environment.allocate_request_id(), nodes.choose_node(environment.now));
         (watch.node, watch.retry_at) = (None, environment.now);
         if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
+            nodes.authenticate_request(environment, connection, watch.credential.as_ref());
             let (filter, after_height) = (watch.filter.clone(), Some(watch.height));
             environment
                 .network

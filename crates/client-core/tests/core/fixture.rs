@@ -303,7 +303,9 @@ impl Fixture {
                 let signed = SignedTransaction::decode(transaction).unwrap();
                 return self.submissions.push_back(Submission { connection, id, signed });
             }
-            LedgerRequest::Watch { .. } | LedgerRequest::Cancel { .. } => return,
+            LedgerRequest::Watch { .. }
+            | LedgerRequest::Cancel { .. }
+            | LedgerRequest::Authenticate(_) => return,
             request => panic!("unexpected request {request:?}"),
         };
         self.send_message(connection, &response);

@@ -74,7 +74,7 @@ fn reads_from_the_leader_only_when_no_other_node_responds() {
     let mut fixture = Fixture::new();
     let is_read_answered = |fixture: &mut Fixture, delay_ms| {
         let (read, options) = (ReadOptions::default(), RequestOptions::default());
-        fixture.core.start_query(fixture.now, Query::Parameters, read, options);
+        fixture.core.start_query(fixture.now, Query::Parameters, None, read, options);
         fixture.exchange_messages();
         fixture.advance_time(Duration::from_millis(delay_ms));
         fixture.core.poll_reply().is_some_and(|(_, reply)| reply.is_ok())
@@ -93,7 +93,13 @@ fn moves_a_read_off_a_silent_node_and_then_skips_that_node() {
     fixture.silent_nodes.insert(2);
     let read = ReadOptions { node: NodeChoice::Preferred(2), ..ReadOptions::default() };
     for delay_ms in [250, 0] {
-        fixture.core.start_query(fixture.now, Query::Parameters, read, RequestOptions::default());
+        fixture.core.start_query(
+            fixture.now,
+            Query::Parameters,
+            None,
+            read,
+            RequestOptions::default(),
+        );
         fixture.exchange_messages();
         fixture.advance_time(Duration::from_millis(delay_ms));
         assert!(fixture.core.poll_reply().is_some_and(|(_, reply)| reply.is_ok()));
@@ -102,12 +108,12 @@ fn moves_a_read_off_a_silent_node_and_then_skips_that_node() {
 
 fn start_query(fixture: &mut Fixture, query: Query, timeout: Duration) {
     let options = RequestOptions { timeout, ..RequestOptions::default() };
-    fixture.core.start_query(fixture.now, query, ReadOptions::default(), options);
+    fixture.core.start_query(fixture.now, query, None, ReadOptions::default(), options);
     fixture.exchange_messages();
 }
 
 fn start_watch(fixture: &mut Fixture, prefix: String) -> u64 {
-    fixture.core.start_watch(fixture.now, WatchFilter::Prefix(prefix), fixture.get_height())
+    fixture.core.start_watch(fixture.now, WatchFilter::Prefix(prefix), None, fixture.get_height())
 }
 
 fn take_error_codes(fixture: &mut Fixture) -> Vec<&'static str> {

@@ -44,6 +44,7 @@ pub fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assi
         program_error: None,
         standby: None,
         prefixes: None,
+        private_prefixes: KeyList::default(),
     };
     fixture.delegations.insert(number, info);
     assignment

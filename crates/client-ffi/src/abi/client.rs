@@ -70,6 +70,9 @@ impl Client {
             if let Some(seed) = options.take("key")? {
                 client = client.with_key(leasehold_client::protocol::SigningKey::from_seed(seed));
             }
+            if let Some(token) = options.take::<Option<String>>("token")? {
+                client = client.with_token(token)?;
+            }
             if let Some(timeout) = options.take("timeout_ms")? {
                 client = client.with_timeout(timeout);
             }

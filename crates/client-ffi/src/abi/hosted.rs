@@ -81,7 +81,7 @@ fn to_time(now_ms: f64) -> Time {
 
 /// Creates a client that does no I/O. `now_ms` is a reading of a monotonic clock. It takes ownership
 /// of `options`, a map with `chain_id`, `node_count`, a `seed` of 32 random bytes, and optionally
-/// `key` and `timeout_ms`. Returns null after an error.
+/// `key`, `token` and `timeout_ms`. Returns null after an error.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_hosted_client(
     options: Option<Box<Value>>,

@@ -8,7 +8,7 @@ use crate::value::Value;
 
 /// Creates a client that does its I/O on one background thread. It takes ownership of `options`, a
 /// map with the path of a `profile`. Instead, it may have a profile's `chain_id` and `voters`, and
-/// optionally its `replicas` and the path of its `ca`. `key` and `timeout_ms` are optional with both.
+/// optionally its `replicas` and the path of its `ca`. `key`, `token` and `timeout_ms` are optional with both.
 /// Returns null after an error.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_client(options: Option<Box<Value>>) -> Option<Box<Client>> {

@@ -3,7 +3,7 @@
 use leasehold_client::protocol::{
     Consistency, DelegationNumber, KeyList, Placement, ProgramChange, WatchFilter,
 };
-use leasehold_client::{Client, ReadOptions, Result};
+use leasehold_client::{Client, ReadOptions, Result, TokenOptions};
 
 use super::open::NameOrNumber;
 use super::{Call, to_call, to_stream};
@@ -55,6 +55,10 @@ pub fn create_client_call(
         "list_leases" => to_call(async move { client.list_leases().await }),
         "get_owner_id" => to_call(async move { Ok(client.get_own_principal().await?.id) }),
         "get_height" => to_call(async move { client.get_height().await }),
+        "issue_reader_token" => {
+            let validity = arguments.take_or("validity_ms", TokenOptions::default().validity)?;
+            to_call(async move { client.issue_reader_token(validity).await })
+        }
         "retire_names" => {
             let prefix: String = arguments.take("prefix")?;
             to_call(async move { client.retire_names(prefix).await })

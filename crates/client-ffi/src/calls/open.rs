@@ -98,6 +98,9 @@ fn describe_delegation(
     for Remainder { prefix, target } in arguments.take_or("remainders", Vec::new())? {
         builder = builder.remainder(prefix, target);
     }
+    for prefix in arguments.take_or::<Vec<String>>("private_prefixes", Vec::new())? {
+        builder = builder.private(prefix);
+    }
     apply_options!(builder, arguments, {
         "transaction" => transaction,
         "duration_ms" => duration,

@@ -15,6 +15,7 @@ pub fn read_token_options(arguments: &mut Arguments) -> Result<TokenOptions> {
         ..TokenOptions::default()
     };
     arguments.take_into("rules", &mut options.rules)?;
+    arguments.take_into("filter_only", &mut options.is_filter_only)?;
     arguments.take_into("may_finish", &mut options.may_finish)?;
     arguments.take_into("may_call", &mut options.may_call)?;
     arguments.take_into("max_bytes", &mut options.max_bytes)?;

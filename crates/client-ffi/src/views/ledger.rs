@@ -23,7 +23,7 @@ convert_structs! {
     Assignment { number, origin, lease, start_height }
     DelegationInfo {
         assignment, name, owner, executor, terms, revoke_height, committed_sequence,
-        committed_height, slots, end, keys, prefixes, standby, is_reserved, program_error,
+        committed_height, slots, end, keys, prefixes, private_prefixes, standby, is_reserved, program_error,
     }
     End { height, is_reverted, reason, continuation }
     HolderRank { delegation, epoch }

@@ -33,6 +33,7 @@ fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Reco
         values: to_items(records.values.iter()),
         versions: to_items(records.metadata.iter().map(|metadata| metadata.version)),
         delegations: to_items(locks),
+        private: to_items(records.metadata.iter().map(|item| item.is_private)),
         held_credits: to_items(records.metadata.iter().map(|item| Value::Amount(item.held_credit))),
         credit_holds: to_items(holds),
     }

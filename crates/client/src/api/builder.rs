@@ -32,6 +32,7 @@ pub struct NewDelegation {
     keys: Result<KeyList>,
     prefixes: Vec<String>,
     temporary: TemporaryRecords,
+    private_prefixes: Vec<String>,
     terms: LockTerms,
     placement: Placement,
     duration: Duration,
@@ -62,6 +63,7 @@ impl Client {
             keys: Ok(KeyList::default()),
             prefixes: Vec::new(),
             temporary: TemporaryRecords::default(),
+            private_prefixes: Vec::new(),
             terms: LockTerms::default(),
             placement: Placement::default(),
             duration: Duration::from_secs(30 * 60),
@@ -231,6 +233,13 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Makes the delegation's records under `prefix` private until its outcome: only the owner,
+    /// administrators and tokens that may read them get them from the ledger. It locks nothing.
+    pub fn private(mut self, prefix: impl Into<String>) -> Self {
+        self.subject.private_prefixes.push(prefix.into());
+        self
+    }
+
     /// Sets the transaction that runs on the ledger atomically with the lock. It may also name
     /// records outside [`keys`](Self::keys), which stay unlocked.
     pub fn transaction(mut self, transaction: Transaction) -> Self {
@@ -384,6 +393,7 @@ impl NewDelegation {
             keys,
             prefixes,
             temporary: self.temporary.clone(),
+            private_prefixes: KeyList::new(&self.private_prefixes)?,
             placement: self.placement.clone(),
             duration_blocks: count_blocks(self.duration),
             checkpoint_interval_ms,
@@ -453,7 +463,7 @@ impl IntoFuture for HandleBuilder<ExistingDelegation> {
                     let (origin, slot) = match Token::decode_unverified(&token)?.access {
                         Access::Writer { origin, slot, .. } => (origin, Some(slot)),
                         Access::Observer { origin } => (origin, None),
-                        Access::Owner { .. } => {
+                        Access::Owner { .. } | Access::Reader => {
                             return Err(Error::invalid("the token names no delegation"));
                         }
                     };

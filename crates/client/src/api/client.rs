@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::{RECEIPT_RETENTION_BLOCKS, count_blocks};
+use leasehold_protocol::limits::{MAX_TOKEN_BYTES, RECEIPT_RETENTION_BLOCKS, count_blocks};
 use leasehold_protocol::{
-    Answer, Assignment, Body, Consistency, DelegationNumber, Effect, Height, Placement,
-    PrincipalChange, ProgramChange, PublicKey, Query, Receipt, SigningKey, TransactionId, Version,
+    Access, Answer, Assignment, Body, Consistency, DelegationNumber, Effect, Height, Placement,
+    PrincipalChange, ProgramChange, PublicKey, Query, Receipt, SigningKey, Token, TransactionId,
+    Version, check_limit, format_token, parse_token,
 };
 
 use crate::driver::Driver;
 use crate::{Error, ReadOptions, RequestOptions, Result, Transaction};
-use leasehold_client_core::Submitted;
+use leasehold_client_core::{Credential, Submitted};
 
 /// A set of connections to one deployment. Clones share them, and they close with the last clone,
 /// handle and stream.
@@ -24,6 +25,8 @@ use leasehold_client_core::Submitted;
 pub struct Client {
     pub(crate) driver: Arc<Driver>,
     key: Option<Arc<SigningKey>>,
+    /// Decides which private records its reads and watches have.
+    pub(crate) reader: Option<Credential>,
     pub(crate) request: RequestOptions,
 }
 
@@ -33,12 +36,39 @@ impl Client {
         key: Option<SigningKey>,
         request: RequestOptions,
     ) -> Self {
-        Self { driver, key: key.map(Arc::new), request }
+        let key = key.map(Arc::new);
+        Self { driver, reader: key.clone().map(Credential::Owner), key, request }
     }
 
-    /// Returns a client that shares these connections and signs with `key`.
+    /// Returns a client that shares these connections and signs and reads with `key`.
     pub fn with_key(&self, key: SigningKey) -> Self {
-        Self { key: Some(Arc::new(key)), ..self.clone() }
+        Self::from_driver(self.driver.clone(), Some(key), self.request)
+    }
+
+    /// Returns a client that shares these connections, and reads the ledger as the holder of `token`.
+    pub fn with_token(&self, token: impl AsRef<[u8]>) -> Result<Self> {
+        let token = parse_token(token.as_ref())?;
+        Token::decode_unverified(&token)?;
+        Ok(Self { reader: Some(Credential::Token(token)), ..self.clone() })
+    }
+
+    /// Signs a token that reads what this client's key may, for the HTTP API or for
+    /// [`with_token`](Self::with_token). It allows no change.
+    pub async fn issue_reader_token(&self, validity: Duration) -> Result<String> {
+        self.get_key()?;
+        self.get_height().await?;
+        self.sign_token(Access::Reader, validity)
+    }
+
+    pub(crate) fn sign_token(&self, access: Access, validity: Duration) -> Result<String> {
+        let key = self.get_key()?;
+        let (chain_id, height) =
+            self.driver.update_core(|core, now| (core.get_chain_id(), core.estimate_height(now)));
+        let valid_until_height = height.saturating_add(count_blocks(validity));
+        let token = Token { chain_id, signer: key.get_public_key(), valid_until_height, access };
+        let encoding = token.sign(&key);
+        check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
+        Ok(format_token(&encoding))
     }
 
     /// Returns a client that shares these connections and has this [`RequestOptions::timeout`].

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::{MAX_SLOTS, MAX_TOKEN_BYTES, count_blocks};
+use leasehold_protocol::limits::MAX_SLOTS;
 use leasehold_protocol::{
     self as protocol, Access, Body, DelegationNumber, KeyList, Placement, RecordIndex, Sequence,
-    SlotIndex, Token, TokenOptions, check_limit, format_token,
+    SlotIndex, TokenOptions, check_limit,
 };
 use tokio::sync::oneshot;
 
@@ -248,13 +248,17 @@ impl Delegation {
             return Err(Error::invalid("a handle with replay must be the only writer"));
         }
         let scope = options.to_scope()?;
+        self.get_driver().update_core(|core, _| {
+            let keys = core.get_key_table(self.get_id());
+            keys.map_or(Ok(()), |(table, private)| options.check_hidden_keys(table, private))
+        })?;
         let origin = self.get_placement().assignment.origin;
-        self.sign_token(Access::Writer { origin, slot, scope }, options.validity)
+        self.get_client().sign_token(Access::Writer { origin, slot, scope }, options.validity)
     }
 
     /// Signs a token with which [`Client::join`] reads and subscribes to the applied state.
     pub fn issue_observer_token(&self, validity: Duration) -> Result<String> {
-        self.sign_token(
+        self.get_client().sign_token(
             Access::Observer { origin: self.get_placement().assignment.origin },
             validity,
         )
@@ -268,18 +272,6 @@ impl Delegation {
         })?;
         let body = Body::CloseSlots { delegation: self.get_number(), slots };
         self.get_client().submit_for_one(body).await
-    }
-
-    fn sign_token(&self, access: Access, validity: Duration) -> Result<String> {
-        let key = self.get_client().get_key()?;
-        let (chain_id, height) = self
-            .get_driver()
-            .update_core(|core, now| (core.get_chain_id(), core.estimate_height(now)));
-        let valid_until_height = height.saturating_add(count_blocks(validity));
-        let token = Token { chain_id, signer: key.get_public_key(), valid_until_height, access };
-        let encoding = token.sign(&key);
-        check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
-        Ok(format_token(&encoding))
     }
 
     fn track_transaction(

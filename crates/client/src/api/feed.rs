@@ -18,7 +18,7 @@ impl Client {
             Some(height) => height,
             None => self.get_height().await?,
         };
-        let receiver = self.driver.start_watch(filter.clone(), height);
+        let receiver = self.driver.start_watch(filter.clone(), self.reader.clone(), height);
         Ok(Watch { client: self.clone(), filter, height, receiver })
     }
 
@@ -57,7 +57,9 @@ impl Watch {
                 Some(block) => return block.inspect(|block| self.height = block.height),
                 // The driver stops a watch whose queue is full.
                 None => {
-                    self.receiver = self.client.driver.start_watch(self.filter.clone(), self.height)
+                    let Client { driver, reader, .. } = &self.client;
+                    self.receiver =
+                        driver.start_watch(self.filter.clone(), reader.clone(), self.height);
                 }
             }
         }

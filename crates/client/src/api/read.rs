@@ -44,7 +44,7 @@ impl Client {
 
     /// Sends any query. Returns the answer and the height that it reflects.
     pub async fn query(&self, query: Query, options: ReadOptions) -> Result<(Height, Answer)> {
-        self.driver.query(query, options, self.request).await
+        self.driver.query(query, self.reader.clone(), options, self.request).await
     }
 
     /// Returns at most `limit` present records whose keys start with `prefix` and follow `after`.

@@ -127,10 +127,14 @@ impl Driver {
     pub async fn query(
         &self,
         query: Query,
+        credential: Option<Credential>,
         read: ReadOptions,
         options: RequestOptions,
     ) -> Result<(Height, Answer)> {
-        match self.request(|core, now| core.start_query(now, query, read, options)).await? {
+        match self
+            .request(|core, now| core.start_query(now, query, credential, read, options))
+            .await?
+        {
             Reply::Answer(height, answer) => Ok((height, answer)),
             _ => Err(Error::unexpected_response()),
         }
@@ -155,10 +159,17 @@ impl Driver {
         }
     }
 
-    pub fn start_watch(&self, filter: WatchFilter, after_height: Height) -> WatchReceiver {
+    pub fn start_watch(
+        &self,
+        filter: WatchFilter,
+        credential: Option<Credential>,
+        after_height: Height,
+    ) -> WatchReceiver {
         let (sender, receiver) = mpsc::channel(WATCH_QUEUE_BLOCKS);
         self.update(|shared, now| {
-            shared.watches.insert(shared.core.start_watch(now, filter, after_height), sender);
+            shared
+                .watches
+                .insert(shared.core.start_watch(now, filter, credential, after_height), sender);
         });
         receiver
     }

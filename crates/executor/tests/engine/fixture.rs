@@ -277,6 +277,7 @@ impl Fixture {
                 self.feed = Some((node, id, lease, after_height));
                 return;
             }
+            LedgerRequest::Authenticate(_) => return,
             LedgerRequest::CommitPart { id, bytes } => {
                 self.transfers.add_commit_part(id, &bytes);
                 LedgerResponse::Received { id }
@@ -402,6 +403,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         reassigns: false,
         prefixes: Default::default(),
         temporary: Default::default(),
+        private_prefixes: Default::default(),
         program: None,
         affinity: None,
     }

@@ -5,6 +5,7 @@
 
 mod reads;
 mod streams;
+mod tokens;
 mod transfers;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -12,12 +13,13 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use leasehold_consensus::LogIndex;
 use leasehold_ledger_state::has_payload;
-use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{Body, Error, PrincipalId, SignedTransaction, Time};
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
 use streams::Streams;
+pub use tokens::Tokens;
 pub use transfers::Transfers;
 
 use crate::{Command, ConnectionId, Requester, Validation, View};
@@ -31,6 +33,9 @@ pub struct Session {
     connection: ConnectionId,
     reads: Reads,
     streams: Streams,
+    tokens: Tokens,
+    /// The token of the next request.
+    next_token: Option<Bytes>,
     /// The submissions that the sequencer has yet to answer.
     submissions: BTreeSet<RequestId>,
     responses: VecDeque<LedgerResponse>,
@@ -45,6 +50,8 @@ impl Session {
             connection,
             reads: Reads::default(),
             streams: Streams::new(connection, nonce),
+            tokens: Tokens::default(),
+            next_token: None,
             submissions: BTreeSet::new(),
             responses: VecDeque::new(),
             commands: VecDeque::new(),
@@ -73,7 +80,12 @@ impl Session {
         request: LedgerRequest,
         byte_count: usize,
     ) {
+        let token = self.next_token.take();
         let (id, result) = match request {
+            LedgerRequest::Authenticate(token) => {
+                return self.next_token =
+                    Some(token).filter(|token| token.len() <= MAX_TOKEN_BYTES);
+            }
             LedgerRequest::Status { id } => {
                 self.responses.push_back(LedgerResponse::Status { id, status: view.get_status() });
                 return;
@@ -121,14 +133,19 @@ impl Session {
                 return self.responses.push_back(LedgerResponse::GrantParts { id, parts });
             }
             LedgerRequest::Query { id, consistency, query } => {
-                let add = |()| self.reads.add_read(now, view, id, consistency, query, byte_count);
+                let add = |()| {
+                    self.reads.add_read(now, view, id, consistency, (query, token), byte_count)
+                };
                 (id, view.check_recovered().and_then(add))
             }
             LedgerRequest::Watch { id, filter, after_height } => {
                 let after_height = after_height.unwrap_or(view.get_height());
                 let result = (view.check_recovered())
-                    .and_then(|()| self.reads.check_watch(now, view, id, after_height))
-                    .and_then(|()| self.streams.add_watch(id, filter, after_height));
+                    .and_then(|()| self.tokens.verify_token(token.as_ref(), &view.state))
+                    .and_then(|token| {
+                        self.reads.check_watch(now, view, id, after_height)?;
+                        self.streams.add_watch(id, (filter, token), after_height)
+                    });
                 (id, result)
             }
             LedgerRequest::FollowLease { id, lease, after_height, proof } => {
@@ -183,7 +200,7 @@ impl Session {
     }
 
     fn poll_reads(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
-        Some(match self.reads.poll_result(now, view)? {
+        Some(match self.reads.poll_result(now, view, &mut self.tokens)? {
             ReadResult::Query(id, Ok(answer)) => {
                 LedgerResponse::Answer { id, height: view.get_height(), answer }
             }

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use leasehold_consensus::LogIndex;
 use leasehold_protocol::limits::{MAX_REQUEST_FRAME_BYTES, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{Answer, Consistency, Counter, Error, Height, Query, Time};
 
-use super::refuse_overload;
+use super::{Tokens, refuse_overload};
 use crate::View;
 
 /// Longer than an election, after which a client should try another node.
@@ -28,6 +29,7 @@ struct Read {
     id: RequestId,
     /// `None` only checks that the chain has reached `min_height`, after which a watch starts.
     query: Option<Query>,
+    token: Option<Bytes>,
     min_height: Height,
     byte_count: usize,
     deadline: Time,
@@ -60,14 +62,15 @@ impl Reads {
         view: &View,
         id: RequestId,
         consistency: Consistency,
-        query: Query,
+        (query, token): (Query, Option<Bytes>),
         byte_count: usize,
     ) -> Result<(), Error> {
         let (min_height, is_local) = match consistency {
             Consistency::Linearizable => (Height::ZERO, false),
             Consistency::MinHeight(height) => (height, !is_ahead(view, height, &query)),
         };
-        let read = self.admit_read(now, id, Some(query), min_height, byte_count)?;
+        let byte_count = byte_count + token.as_ref().map_or(0, Bytes::len);
+        let read = Read { token, ..self.admit_read(now, id, Some(query), min_height, byte_count)? };
         match is_local {
             true => self.add_poll(view, read),
             false => self.unconfirmed.push_back((self.open_batch, read)),
@@ -104,7 +107,7 @@ impl Reads {
             return Err(refuse_overload("bytes of queries", MAX_PENDING_BYTES));
         }
         self.pending_bytes += byte_count;
-        Ok(Read { id, query, min_height, byte_count, deadline: now + READ_TIMEOUT })
+        Ok(Read { id, query, token: None, min_height, byte_count, deadline: now + READ_TIMEOUT })
     }
 
     fn add_poll(&mut self, view: &View, read: Read) {
@@ -136,7 +139,12 @@ impl Reads {
     }
 
     /// Returns the answer to a query, or the failure of a query or of a watch.
-    pub fn poll_result(&mut self, now: Time, view: &View) -> Option<ReadResult> {
+    pub fn poll_result(
+        &mut self,
+        now: Time,
+        view: &View,
+        tokens: &mut Tokens,
+    ) -> Option<ReadResult> {
         loop {
             let (read, readiness) =
                 self.pop_linearizable(now, view).or_else(|| self.pop_poll(now, view))?;
@@ -154,7 +162,12 @@ impl Reads {
                 .and_then(|()| view.state.check_position(Counter::Height, read.min_height.0));
             match (read.query, readiness) {
                 (Some(query), readiness) => {
-                    let result = readiness.and_then(|()| view.state.answer_query(&query));
+                    let result = readiness.and_then(|()| {
+                        let state = &view.state;
+                        let token = read.token.as_ref().filter(|_| state.has_private_records());
+                        let token = tokens.verify_token(token, state)?;
+                        state.answer_viewer(&query, state.find_viewer(token.as_deref()))
+                    });
                     return Some(ReadResult::Query(read.id, result));
                 }
                 (None, Err(error)) if block_count > 0 => {

@@ -1,12 +1,14 @@
 //! The watches and the lease feed of one connection. Each is a cursor into the retained blocks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
 use leasehold_protocol::{
-    Error, Height, LeaseEvent, LeaseId, SIGNATURE_BYTES, SignaturePurpose, WatchFilter, check_limit,
+    Error, Height, LeaseEvent, LeaseId, SIGNATURE_BYTES, SignaturePurpose, Token, WatchFilter,
+    check_limit,
 };
 
 use super::refuse_overload;
@@ -14,6 +16,9 @@ use super::transfers::Transfers;
 use crate::{Command, ConnectionId, View};
 
 const MAX_WATCHES: usize = 1024;
+
+/// The token's rights are those of the latest state, so a withdrawal also ends them for old blocks.
+type Watch = (WatchFilter, Option<Arc<Token>>);
 
 struct Feed {
     id: RequestId,
@@ -28,7 +33,7 @@ pub(super) struct Streams {
     connection: ConnectionId,
     nonce: [u8; 16],
     /// By the next height to deliver, so the watch that is furthest behind goes first.
-    watches: BTreeMap<(Height, RequestId), WatchFilter>,
+    watches: BTreeMap<(Height, RequestId), Watch>,
     feed: Option<Feed>,
 }
 
@@ -54,16 +59,16 @@ impl Streams {
     pub fn add_watch(
         &mut self,
         id: RequestId,
-        filter: WatchFilter,
+        watch: Watch,
         after_height: Height,
     ) -> Result<(), Error> {
-        if let WatchFilter::Prefix(prefix) = &filter {
+        if let WatchFilter::Prefix(prefix) = &watch.0 {
             check_limit("the prefix's size in bytes", prefix.len(), MAX_KEY_BYTES)?;
         }
         if self.watches.len() >= MAX_WATCHES {
             return Err(refuse_overload("watches", MAX_WATCHES));
         }
-        self.watches.insert((after_height.saturating_add(1), id), filter);
+        self.watches.insert((after_height.saturating_add(1), id), watch);
         Ok(())
     }
 
@@ -156,11 +161,13 @@ impl Streams {
         let entry = self.watches.first_entry()?;
         let (height, id) = *entry.key();
         let record = view.find_block(height).transpose()?;
-        let filter = entry.remove();
+        let watch = entry.remove();
         Some(match record {
             Ok(record) => {
-                let block = record.effects.to_watch_block(&filter);
-                self.watches.insert((height + 1, id), filter);
+                let block = record
+                    .effects
+                    .to_watch_block(&watch.0, view.state.find_viewer(watch.1.as_deref()));
+                self.watches.insert((height + 1, id), watch);
                 LedgerResponse::WatchBlock { id, block }
             }
             Err(error) => LedgerResponse::Refused { id, error },

@@ -46,6 +46,7 @@ pub fn create_delegate(name: &str) -> Body {
         reassigns: false,
         prefixes: Default::default(),
         temporary: Default::default(),
+        private_prefixes: Default::default(),
         program: None,
         affinity: None,
     })

@@ -98,6 +98,7 @@ impl<'a> Change<'a> {
         state: &State,
         views: &[RecordView<'_>],
     ) -> Result<Evaluation, Error> {
+        state.check_private_operations(self.signer, (self.keys, views), self.operations)?;
         state.check_credit_targets(self.operations)?;
         let mut values = collect_values(views);
         let has_version = |index: RecordIndex, expected| {

@@ -196,6 +196,11 @@ impl PendingBlock {
         };
         self.state.append_outcome(row, outcome);
         self.state.remove_prefixes(&row.lineage.table);
+        if !row.lineage.private_prefixes.is_empty() {
+            self.state.maps.private.count_prefixes(&row.lineage.private_prefixes, -1);
+            // Watches have omitted these records so far.
+            self.log.delegation_changes.push(DelegationChange::new(row, ChangedRecords::Locks));
+        }
         self.start_settlement(row, outcome);
     }
 }

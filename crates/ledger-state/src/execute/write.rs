@@ -102,10 +102,8 @@ impl PendingBlock {
         let Delegate { name, keys, prefixes, temporary, .. } = request;
         let principal = self.state.get_principal(owner);
         let targets = temporary.remainders.iter().map(|remainder| remainder.target.as_str());
-        check_permission(
-            principal,
-            keys.iter().chain(prefixes.iter()).chain(targets).find(|key| !principal.may_write(key)),
-        )?;
+        let claims = keys.iter().chain(prefixes.iter()).chain(request.private_prefixes.iter());
+        check_permission(principal, claims.chain(targets).find(|key| !principal.may_write(key)))?;
         if let Some(entry) = self.state.find_name(owner, name) {
             return self.state.repeat_delegate(owner, request, &entry);
         }
@@ -146,13 +144,20 @@ impl PendingBlock {
         let (assignment, executor) = self.assign_lease(lease, None);
         self.state.store_locks(&table, assignment.origin);
         self.state.insert_prefixes(&table, assignment.origin);
+        self.state.maps.private.count_prefixes(&request.private_prefixes, 1);
         let has_writes =
             !change.written.is_empty() || !self.state.uses_rules_of(BlockVersion::Three);
         let lineage_digest = self.state.compute_request_digest(owner, request);
         let entry = NameEntry { origin: assignment.origin, lineage_digest, has_writes };
         self.state.insert_name(owner, name, &entry);
         let row = Delegation {
-            lineage: Arc::new(Lineage::new(owner, name.clone(), table.clone(), temporary.clone())),
+            lineage: Arc::new(Lineage::new(
+                owner,
+                name.clone(),
+                table.clone(),
+                temporary.clone(),
+                request.private_prefixes.clone(),
+            )),
             assignment,
             executor,
             terms: Terms {

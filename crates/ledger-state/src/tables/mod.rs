@@ -19,12 +19,13 @@ pub mod tasks;
 
 use crate::store::{ByteMap, MapSet, define_map_set};
 use crate::usage::ChargedMap;
-use crate::{generation, payments, prefixes, records, usage};
+use crate::{generation, payments, prefixes, privacy, records, usage};
 
 define_map_set! {
     struct Maps {
         pub records: records::RecordMap,
         pub prefixes: prefixes::Prefixes,
+        pub private: privacy::PrivatePrefixes,
         pub payments: payments::Payments,
         pub indexes: indexes::DelegationIndexes,
         pub archive: archive::Archive,

@@ -118,7 +118,9 @@ fn final_credits_land_with_the_hand_back_or_when_their_target_is_free() {
     commit_balance(&mut ledger, game, 0, Some(Ending::new_finish(b"", &credits)));
     let read_all = |ledger: &_| ["ann", "absent", "bank", "pool"].map(|k| read_balance(ledger, k));
     assert_eq!(read_all(&ledger), [(90, 6), (0, 2), (101, 0), (1, 0)]);
-    let watched = ledger.get_effects().to_watch_block(&WatchFilter::Prefix("a".to_owned()));
+    let watched = ledger
+        .get_effects()
+        .to_watch_block(&WatchFilter::Prefix("a".to_owned()), Viewer::Anonymous);
     assert_eq!(watched.keys, ["absent", "ann"]);
     let listing = Query::ListRecords { prefix: "a".to_owned(), after: None, limit: 9 };
     assert_matches!(

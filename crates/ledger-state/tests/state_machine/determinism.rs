@@ -64,7 +64,10 @@ fn assert_same_results(parent: &State, leader: &BlockEffects, follower: &BlockEf
         assert_eq!(leader.to_feed_block(lease.info.id), follower.to_feed_block(lease.info.id));
     }
     let filter = WatchFilter::Prefix(String::new());
-    assert_eq!(leader.to_watch_block(&filter), follower.to_watch_block(&filter));
+    assert_eq!(
+        leader.to_watch_block(&filter, Viewer::Anonymous),
+        follower.to_watch_block(&filter, Viewer::Anonymous)
+    );
     assert_eq!(leader.get_state().get_hash(), follower.get_state().get_hash());
 }
 

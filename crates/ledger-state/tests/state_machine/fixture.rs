@@ -1,6 +1,7 @@
 //! A ledger with one administrator, two owners and one executor principal.
 
 use bytes::Bytes;
+pub use leasehold_ledger_state::Viewer;
 use leasehold_ledger_state::{BlockEffects, State};
 pub use leasehold_protocol::limits::*;
 pub use leasehold_protocol::*;
@@ -72,6 +73,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         reassigns: false,
         prefixes: Default::default(),
         temporary: Default::default(),
+        private_prefixes: Default::default(),
         program: None,
         affinity: None,
     }

@@ -268,7 +268,10 @@ fn prefix_locks_present_and_absent_keys_until_the_hand_back() {
     let checkpoint = game.create_checkpoint(&ledger, None);
     ledger.commit_checkpoint(assignment.lease, checkpoint).unwrap();
     for filter in [WatchFilter::Prefix("m/".into()), WatchFilter::Delegation(assignment.number)] {
-        assert_eq!(ledger.get_effects().to_watch_block(&filter).keys, ["m/1/new", "m/1/old"]);
+        assert_eq!(
+            ledger.get_effects().to_watch_block(&filter, Viewer::Anonymous).keys,
+            ["m/1/new", "m/1/old"]
+        );
     }
     let query = Query::ListRecords { prefix: "m/1/".into(), after: None, limit: 9 };
     let Answer::Listing { keys, .. } = ledger.answer_query(query) else { panic!() };

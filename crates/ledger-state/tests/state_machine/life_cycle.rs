@@ -210,6 +210,7 @@ fn resume_after_an_expiry_starts_from_the_last_checkpoint() {
         delegation: Some((successor.number, Sequence(1))),
         held_credit: 0,
         hold_reason: None,
+        is_private: false,
     };
     assert_eq!(ledger.read_records(&["a"]).metadata, [expected]);
     ledger.commit_value(successor, "later", None);

@@ -49,6 +49,7 @@ impl Model {
             delegation: self.find_lock(key),
             held_credit: 0,
             hold_reason: None,
+            is_private: false,
         });
         let values = records.clone().map(|record| record.map(|(value, _)| value)).collect();
         Records { values, metadata: metadata.collect() }

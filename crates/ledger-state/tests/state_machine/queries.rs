@@ -3,7 +3,7 @@
 use crate::fixture::*;
 
 fn watch_keys(ledger: &Ledger, filter: &WatchFilter) -> (Vec<String>, Vec<DelegationNumber>) {
-    let block = ledger.get_effects().to_watch_block(filter);
+    let block = ledger.get_effects().to_watch_block(filter, Viewer::Anonymous);
     assert_eq!(block.records, ledger.read_records(&block.keys));
     (block.keys, block.delegations.iter().map(|info| info.assignment.number).collect())
 }

@@ -268,8 +268,9 @@ impl History {
         let query = Query::ListRecords { prefix: String::new(), after: None, limit: 99 };
         assert_eq!(ledger.answer_query(query), Answer::Listing { keys, records, has_more: false });
         for prefix in ["", "1", "1/é", "2/é25"] {
-            let block =
-                ledger.get_effects().to_watch_block(&WatchFilter::Prefix(prefix.to_owned()));
+            let block = ledger
+                .get_effects()
+                .to_watch_block(&WatchFilter::Prefix(prefix.to_owned()), Viewer::Anonymous);
             assert!(
                 block.keys.iter().eq(model.changed_keys.iter().filter(|k| k.starts_with(prefix)))
             );

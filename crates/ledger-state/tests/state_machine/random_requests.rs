@@ -212,9 +212,11 @@ impl RequestGenerator {
         let remainder = prefixes.first().filter(|_| self.random.random());
         let remainder =
             remainder.map(|it| Remainder { prefix: it.clone(), target: self.choose_key() });
+        let private_prefix = self.random.random_bool(0.1).then(|| self.choose_directory());
         Delegate {
             temporary: TemporaryRecords { prefixes, remainders: Vec::from_iter(remainder) },
             keys: self.choose_keys(),
+            private_prefixes: KeyList::new(private_prefix).unwrap(),
             prefixes: KeyList::new(prefix).unwrap(),
             unlocked_keys: KeyList::new(fee_key).unwrap(),
             operations: self.create_operations(),

@@ -18,7 +18,8 @@ fn create_funded_ledger() -> Ledger {
 /// Checks the total and the last block's work, and returns the sum of the held credits.
 #[track_caller]
 fn audit_block(ledger: &Ledger) -> u64 {
-    let changes = ledger.get_effects().to_watch_block(&WatchFilter::Prefix(String::new()));
+    let changes =
+        ledger.get_effects().to_watch_block(&WatchFilter::Prefix(String::new()), Viewer::Anonymous);
     assert!(changes.keys.len() <= MAX_CHANGED_RECORDS, "{} records changed", changes.keys.len());
     let (mut after, mut total, mut held) = (None, 0, 0);
     loop {

@@ -56,7 +56,9 @@ fn outcome_deletes_the_records_and_a_revert_does_not() {
     game.commit(&mut ledger, ending);
     assert_eq!(list_records(&ledger, "m/"), ["m/result"]);
     assert_eq!(["ann", "treasury"].map(|key| read_balance(&ledger, key)), [(96, 0), (9, 0)]);
-    let watched = ledger.get_effects().to_watch_block(&WatchFilter::Prefix("m/u".to_owned()));
+    let watched = ledger
+        .get_effects()
+        .to_watch_block(&WatchFilter::Prefix("m/u".to_owned()), Viewer::Anonymous);
     assert_eq!(watched.keys, ["m/unit", "m/unit/2"]);
     assert!(watched.records.values.iter().all(|value| value.is_none()));
 

@@ -4,10 +4,14 @@ use axum::extract::State;
 use leasehold_api::{
     self as api, GroupsResponse, LeasesResponse, PrincipalsResponse, RecentActivity,
 };
-use leasehold_protocol::{self as protocol, Answer, Error, Height, PublicKey};
+use leasehold_ledger_core::TransactionRecord;
+use leasehold_protocol::{
+    self as protocol, Answer, Error, Height, PublicKey, SignedTransaction, TransactionKind,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::caller::Caller;
 use super::error::{ApiResult, Path, Query};
 use super::server::{ReadParameters, Shared, read_answer};
 
@@ -25,21 +29,32 @@ pub(super) struct PrincipalParameters {
 /// Gets a recent block, with what each transaction was charged
 #[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain", params(("height" = u64, Path)),
     responses((status = OK, description = "The block", body = api::Block)))]
-pub(super) async fn get_block(State(server): Shared, Path(height): Path<Height>) -> ApiResult {
+pub(super) async fn get_block(server: Caller, Path(height): Path<Height>) -> ApiResult {
     if height > server.get_recovered_height()? {
         // Another node may have reported this height already.
         server.run_query(None, protocol::Query::Parameters).await?;
     }
     let record = server.node.get_block(height);
     let record = record.ok_or_else(|| Error::NotFound(format!("a recent block {height}")))?;
-    let transactions = record.transactions.iter().map(|transaction| api::BlockTransaction {
-        id: transaction.id.to_string(),
+    let (token, view) = (server.verify_token()?, server.node.get_view());
+    let (viewer, state) = (view.state.find_viewer(token.as_deref()), record.effects.get_state());
+    let is_private = |transaction: &TransactionRecord| {
+        // One that does not decode is of an earlier version, which had no private records.
+        (state.has_private_records() || transaction.kind == TransactionKind::Delegate)
+            && SignedTransaction::decode(transaction.encoding.clone())
+                .is_ok_and(|signed| state.hides_transaction(&signed.transaction.body, viewer))
+    };
+    let transactions = record.transactions.iter().map(|it| (it, is_private(it)));
+    let transactions = transactions.map(|(transaction, private)| api::BlockTransaction {
+        // The ID is a hash, which would confirm a guess.
+        id: (!private).then(|| transaction.id.to_string()),
         kind: transaction.kind.get_name().to_owned(),
         bytes: transaction.footprint.bytes,
         items: transaction.footprint.items,
         delegations: transaction.footprint.delegations,
         write_count: transaction.write_count,
-        raw: api::Base64(transaction.encoding.clone()),
+        raw: (!private).then(|| api::Base64(transaction.encoding.clone())),
+        private,
     });
     server.respond_with(&api::Block {
         height: height.0,

@@ -6,6 +6,7 @@ use leasehold_protocol::{self as protocol, Answer, DelegationNumber, Error, Heig
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::caller::Caller;
 use super::error::{ApiResult, Path, Query};
 use super::server::{ReadParameters, Server, Shared, check_page_length, read_answer};
 
@@ -55,7 +56,7 @@ pub(super) struct OutcomeParameters {
     params(("number" = u64, Path), ReadParameters),
     responses((status = OK, description = "The delegation", body = DelegationResponse)))]
 pub(super) async fn get_delegation(
-    State(server): Shared,
+    server: Caller,
     Path(number): Path<DelegationNumber>,
     Query(ReadParameters { min_height }): Query<ReadParameters>,
 ) -> ApiResult {
@@ -68,7 +69,7 @@ pub(super) async fn get_delegation(
 #[utoipa::path(get, path = "/v1/named-delegation", tag = "delegations", params(NameParameters),
     responses((status = OK, description = "The delegation", body = DelegationResponse)))]
 pub(super) async fn find_delegation(
-    State(server): Shared,
+    server: Caller,
     Query(NameParameters { owner, name, min_height }): Query<NameParameters>,
 ) -> ApiResult {
     let subject = format!("a delegation of principal {owner} with the name {name:?}");
@@ -78,7 +79,7 @@ pub(super) async fn find_delegation(
 
 /// `query` selects one delegation, which `subject` describes in an error.
 pub(super) async fn read_delegation(
-    server: &Server,
+    server: &Caller,
     min_height: Option<u64>,
     query: protocol::Query,
     subject: String,
@@ -92,7 +93,7 @@ pub(super) async fn read_delegation(
 #[utoipa::path(get, path = "/v1/delegations", tag = "delegations", params(OwnerParameters),
     responses((status = OK, description = "One page, by number", body = DelegationPage)))]
 pub(super) async fn list_delegations(
-    State(server): Shared,
+    server: Caller,
     Query(OwnerParameters { owner, after, limit, min_height }): Query<OwnerParameters>,
 ) -> ApiResult {
     let (owner, after) = (PrincipalId(owner), after.map(DelegationNumber));
@@ -105,12 +106,12 @@ pub(super) async fn list_delegations(
 /// Gets the last committed values of a delegation
 ///
 /// After a revert these are the values that were kept, whatever was written to the keys since.
-/// They are retained for 10 minutes.
+/// They are retained for 10 minutes. Private records that the caller may not read are omitted.
 #[utoipa::path(get, path = "/v1/delegations/{number}/checkpoint", tag = "delegations",
     params(("number" = u64, Path), ReadParameters),
     responses((status = OK, description = "The checkpoint", body = CheckpointResponse)))]
 pub(super) async fn get_checkpoint(
-    State(server): Shared,
+    server: Caller,
     Path(number): Path<DelegationNumber>,
     Query(ReadParameters { min_height }): Query<ReadParameters>,
 ) -> ApiResult {

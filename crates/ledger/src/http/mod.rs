@@ -1,6 +1,7 @@
 //! The HTTP API, its OpenAPI specification, the WebSocket endpoint and the dashboard.
 
 mod activity;
+mod caller;
 mod chain;
 mod chain_guard;
 mod connection;
@@ -22,7 +23,9 @@ use std::io;
 use std::sync::Arc;
 
 use axum::extract::OriginalUri;
-use axum::http::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{
+    AUTHORIZATION, CONTENT_TYPE, HeaderName, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS,
+};
 use axum::http::{Method, StatusCode};
 use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
 use axum::response::{IntoResponse, Response};
@@ -106,11 +109,11 @@ fn create_router(server: Arc<Server>) -> Router {
         .route("/v1/socket", get(socket::open_socket))
         .split_for_parts();
     let specification = Bytes::from(specification::encode_specification(specification));
-    // Reads are public and writes are signed, so no origin has any authority to protect.
+    // Writes are signed, and a browser adds no token by itself, so no origin has any authority to protect.
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([CONTENT_TYPE, LAST_EVENT_ID])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE, LAST_EVENT_ID])
         .expose_headers([RETRY_AFTER]);
     api.merge(dashboard::create_router())
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))

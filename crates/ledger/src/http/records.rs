@@ -1,6 +1,5 @@
 //! Reads and listings of records.
 
-use axum::extract::State;
 use leasehold_api::{RecordPage, RecordsResponse, convert_records};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{self as protocol, Answer, Error, Height, KeyList};
@@ -8,8 +7,9 @@ use serde::Deserialize;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
+use super::caller::Caller;
 use super::error::{ApiResult, JsonBody, Query};
-use super::server::{ReadParameters, Server, Shared, check_page_length, read_answer};
+use super::server::{ReadParameters, check_page_length, read_answer};
 
 /// A read of this many keys has at most 4 MiB of values.
 const MAX_SMALL_READ_KEYS: usize = 64;
@@ -94,7 +94,7 @@ pub(super) struct ListingParameters {
         (status = URI_TOO_LONG, description = "The URL exceeds 64 KiB: use `/v1/records/read`"),
         (status = 431, description = "The URL and the headers exceed 80 KiB")))]
 pub(super) async fn get_records(
-    State(server): Shared,
+    server: Caller,
     Query(pairs): Query<Vec<(String, String)>>,
 ) -> ApiResult {
     let parameters = KeyParameters::parse_pairs(pairs)?;
@@ -106,14 +106,14 @@ pub(super) async fn get_records(
     params(ReadParameters),
     responses((status = OK, description = "One record per key", body = RecordsResponse)))]
 pub(super) async fn read_records(
-    State(server): Shared,
+    server: Caller,
     Query(ReadParameters { min_height }): Query<ReadParameters>,
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> ApiResult {
     serve_records(&server, request.keys, min_height).await
 }
 
-async fn serve_records(server: &Server, keys: Vec<Key>, min_height: Option<u64>) -> ApiResult {
+async fn serve_records(server: &Caller, keys: Vec<Key>, min_height: Option<u64>) -> ApiResult {
     let keys: Vec<_> = keys.into_iter().map(|key| key.0).collect();
     if keys.is_empty() {
         return Err(Error::Invalid("a read needs at least one `key`".to_owned()).into());
@@ -134,11 +134,15 @@ async fn serve_records(server: &Server, keys: Vec<Key>, min_height: Option<u64>)
     }
     // The node's state is at least as new as this answer from now on.
     server.run_query(min_height.map(Height), protocol::Query::Parameters).await?;
+    let token = server.verify_token()?;
     let read_state = || {
         let state = server.node.get_state();
         let state =
             state.ok_or_else(|| Error::Unavailable("this node is recovering".to_owned()))?;
-        respond(state.get_height().0, state.answer_query(&query)?)
+        respond(
+            state.get_height().0,
+            state.answer_viewer(&query, state.find_viewer(token.as_deref()))?,
+        )
     };
     server.run_large_read(read_state).await
 }
@@ -147,7 +151,7 @@ async fn serve_records(server: &Server, keys: Vec<Key>, min_height: Option<u64>)
 #[utoipa::path(get, path = "/v1/records/list", tag = "records", params(ListingParameters),
     responses((status = OK, description = "One page", body = RecordPage)))]
 pub(super) async fn list_records(
-    State(server): Shared,
+    server: Caller,
     Query(ListingParameters { prefix, after, limit, min_height }): Query<ListingParameters>,
 ) -> ApiResult {
     let (prefix, limit) = (prefix.unwrap_or_default(), check_page_length(limit)?);

@@ -100,9 +100,18 @@ impl Server {
         min_height: Option<Height>,
         query: Query,
     ) -> ApiResult<(Height, Answer)> {
+        self.run_query_with_token(min_height, query, None).await
+    }
+
+    pub async fn run_query_with_token(
+        &self,
+        min_height: Option<Height>,
+        query: Query,
+        token: Option<Bytes>,
+    ) -> ApiResult<(Height, Answer)> {
         min_height.map(|height| self.check_reachable(height)).transpose()?;
         let consistency = min_height.map_or(Consistency::Linearizable, Consistency::MinHeight);
-        Ok(self.node.query(consistency, query).await?)
+        Ok(self.node.query(consistency, query, token).await?)
     }
 
     /// Refuses at once a height that would only time out.

@@ -7,7 +7,8 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 
 use super::chain_guard;
 
-const DESCRIPTION: &str = "Reads are public. A write is a signed transaction. Bytes are in base64.\n\n\
+const DESCRIPTION: &str = "Reads are public, except those of private records, which need the header \
+    `Authorization: Bearer TOKEN`. A write is a signed transaction. Bytes are in base64.\n\n\
     `/v1/socket` is a WebSocket, which OpenAPI cannot describe. It carries the binary protocol of \
     the SDKs.";
 

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::LAST_EVENT_ID;
+use super::caller::Caller;
 use super::delegations::{read_delegation, read_outcomes};
 use super::error::{ApiError, ApiResult, Path, Query};
 use super::server::{Server, Shared};
@@ -85,7 +86,7 @@ struct ServerSentEvent {
     params(PrefixParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
     responses((status = OK, description = "Events", content_type = "text/event-stream", body = ServerSentEvent)))]
 pub(super) async fn watch_records(
-    State(server): Shared,
+    server: Caller,
     headers: HeaderMap,
     Query(PrefixParameters { prefix, after }): Query<PrefixParameters>,
 ) -> ApiResult {
@@ -102,7 +103,7 @@ pub(super) async fn watch_records(
     params(("number" = u64, Path), HeightParameters, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Overrides `after`.")),
     responses((status = OK, description = "Events", content_type = "text/event-stream", body = ServerSentEvent)))]
 pub(super) async fn watch_delegation(
-    State(server): Shared,
+    server: Caller,
     headers: HeaderMap,
     Path(number): Path<DelegationNumber>,
     Query(HeightParameters { after }): Query<HeightParameters>,
@@ -113,7 +114,8 @@ pub(super) async fn watch_delegation(
     serve_watch(server, WatchFilter::Delegation(number), after).await
 }
 
-async fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64>) -> ApiResult {
+async fn serve_watch(caller: Caller, filter: WatchFilter, after: Option<u64>) -> ApiResult {
+    let (token, server) = (caller.verify_token()?, caller.server);
     let own_height = server.get_recovered_height()?.0;
     let after = after.unwrap_or(own_height);
     if after > own_height {
@@ -122,15 +124,21 @@ async fn serve_watch(server: Arc<Server>, filter: WatchFilter, after: Option<u64
     }
     server.node.get_view().state.check_position(Counter::Height, after)?;
     let first_height = Height(after).saturating_add(1);
-    let events = stream::try_unfold((server.clone(), filter, first_height), async |state| {
-        let (server, filter, height) = state;
+    let events = stream::try_unfold((server.clone(), filter, token, first_height), async |state| {
+        let (server, filter, token, height) = state;
         let block = server.node.wait_for_block(height).await?;
-        let event = server.watch_events.get_or_encode(height, &filter, || {
-            let (mut event, changes) = (Vec::new(), block.effects.to_watch_block(&filter));
+        let encode_event = || {
+            let (mut event, view) = (Vec::new(), server.node.get_view());
+            let changes =
+                block.effects.to_watch_block(&filter, view.state.find_viewer(token.as_deref()));
             append_event(&mut event, "block", Some(height.0), &WatchEvent::from(&changes));
             server.charge_event(event)
-        })?;
-        Ok(Some((event, (server, filter, height + 1))))
+        };
+        let event = match token {
+            Some(_) => encode_event()?,
+            None => server.watch_events.get_or_encode(height, &filter, encode_event)?,
+        };
+        Ok(Some((event, (server, filter, token, height + 1))))
     });
     respond_with_events(server, after, events).await
 }

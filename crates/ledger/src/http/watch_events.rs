@@ -1,4 +1,4 @@
-//! The encoded events of the newest blocks, shared by all watches with the same filter.
+//! The encoded events of the newest blocks, shared by all anonymous watches with the same filter.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, OnceLock};

@@ -89,6 +89,11 @@ pub struct KeySet {
 }
 
 impl KeySet {
+    pub fn contains(&self, key: &str) -> bool {
+        self.keys.iter().any(|listed| listed == key)
+            || self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+
     pub fn from_prefix(prefix: impl Into<String>) -> Self {
         Self { keys: Vec::new(), prefixes: vec![prefix.into()] }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, KeySet, Rule, Scope};
-use crate::{Error, KeyList, OperationKind, check_key};
+use crate::{Error, KeyList, KeyTable, OperationKind, check_key};
 
 /// What the holder of a writer's token may do. The default allows nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,9 +15,11 @@ pub struct TokenOptions {
     /// `Add` means any offset and both directions. `Transfer` needs a rule.
     pub operations: Option<Vec<OperationKind>>,
     pub rules: Vec<Rule>,
-    /// The records that the executor shows to the holder. `None` means all. The ledger's
-    /// committed values stay public.
+    /// The records that the executor shows to the holder. `None` means all, the private ones
+    /// included. It must have every record that is not private, unless `is_filter_only`.
     pub readable: Option<KeySet>,
+    /// `readable` may hide public records, which the holder can still read on the ledger.
+    pub is_filter_only: bool,
     pub may_finish: bool,
     /// Allows calls of the delegation's program, whatever the program then writes.
     pub may_call: bool,
@@ -36,6 +38,7 @@ impl Default for TokenOptions {
             operations: None,
             rules: Vec::new(),
             readable: None,
+            is_filter_only: false,
             may_finish: false,
             may_call: false,
             max_bytes: 16 * 1024,
@@ -89,6 +92,30 @@ impl TokenOptions {
         scope.check_limits()?;
         scope.resolve_keys(&KeyList::default()).check_integer_fields()?;
         Ok(scope)
+    }
+
+    /// Refuses a `readable` that only seems to keep a record of `table` from the holder. An owned
+    /// prefix counts as one record while neither list reaches into it.
+    pub fn check_hidden_keys(
+        &self,
+        table: &KeyTable,
+        private_prefixes: &KeyList,
+    ) -> Result<(), Error> {
+        let Some(readable) = self.readable.as_ref().filter(|_| !self.is_filter_only) else {
+            return Ok(());
+        };
+        let is_divided = |prefix: &str| {
+            let listed = readable.keys.iter().chain(&readable.prefixes).map(String::as_str);
+            listed.chain(private_prefixes.iter()).any(|inner| inner.starts_with(prefix))
+        };
+        let whole_prefixes = table.iterate_prefixes().filter(|prefix| !is_divided(prefix));
+        let mut keys = table.get_keys().iter().chain(whole_prefixes);
+        keys.find(|key| !readable.contains(key) && !private_prefixes.has_prefix_of(key)).map_or(Ok(()), |key| {
+            Err(Error::Invalid(format!(
+                "`readable` hides {key:?}, which anyone can read on the ledger: add it to `readable`, \
+                 delegate it under a private prefix, or make the token filter-only"
+            )))
+        })
     }
 
     fn expand_operations(&self) -> Result<Vec<Rule>, Error> {

@@ -114,6 +114,9 @@ pub struct Delegate {
     /// Each locks the records under it, and all absent keys under it.
     pub prefixes: KeyList,
     pub temporary: crate::TemporaryRecords,
+    /// Until the outcome, ledger nodes withhold the delegation's records under these. They lock
+    /// nothing.
+    pub private_prefixes: KeyList,
     /// The other keys that `operations` name, such as the wallets that pay a fee.
     pub unlocked_keys: KeyList,
     /// Index `keys` followed by `unlocked_keys`, and run before the lock.

@@ -194,6 +194,7 @@ impl From<Delegate> for super::Delegate {
             keys: old.keys,
             prefixes: old.prefixes,
             temporary: crate::TemporaryRecords::default(),
+            private_prefixes: KeyList::default(),
             unlocked_keys: old.unlocked_keys,
             operations: old.operations,
             refunds: old.refunds,

@@ -84,6 +84,8 @@ pub enum LedgerRequest {
         id: RequestId,
         transaction: Bytes,
     },
+    /// The next request, if it is a `Query` or a `Watch`, reads as the holder of this token.
+    Authenticate(Bytes),
 }
 
 /// What an administrator asks of one node, outside the chain.

@@ -19,7 +19,7 @@ pub use failovers::ExecutorFault;
 pub use fees::{FEE_AMOUNT, Fee};
 use leasehold_client_core::Rollback;
 use leasehold_ledger_core::{BlockRecord, View};
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{
     Answer, DelegationInfo, DelegationNumber, Height, Query, Time, WatchBlock, WatchFilter,
@@ -155,7 +155,8 @@ impl Checker {
     }
 
     pub fn check_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
-        let expected = self.get_block(block.height).effects.to_watch_block(filter);
+        let expected =
+            self.get_block(block.height).effects.to_watch_block(filter, Viewer::Unrestricted);
         assert_eq!(*block, expected, "P3: a watch differs from the committed block");
     }
 }

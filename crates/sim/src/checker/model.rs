@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use leasehold_ledger_core::BlockRecord;
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::{Answer, Body, Effect, KeyList, Query, Records, WatchFilter};
 
 use super::fees::Fees;
@@ -177,7 +177,9 @@ impl Model {
         (block, transactions): (&BlockRecord, &[(Body, Effect)]),
         counters: &mut Counters,
     ) {
-        let changes = block.effects.to_watch_block(&WatchFilter::Prefix("marks/".to_owned()));
+        let changes = block
+            .effects
+            .to_watch_block(&WatchFilter::Prefix("marks/".to_owned()), Viewer::Unrestricted);
         let mut included = Vec::new();
         for (key, value) in changes.keys.iter().zip(changes.records.values.iter()) {
             self.diff_marks(key, value.unwrap_or_default(), &mut included);
@@ -186,7 +188,9 @@ impl Model {
         let states = [previous_state, block.effects.get_state()];
         self.keys.check_block(states, transactions);
         included.into_iter().for_each(|id| self.include_transfer(id));
-        let pools = block.effects.to_watch_block(&WatchFilter::Prefix("pool/".to_owned()));
+        let pools = block
+            .effects
+            .to_watch_block(&WatchFilter::Prefix("pool/".to_owned()), Viewer::Unrestricted);
         for (payer, amount) in self.fees.check_block(states, &pools.keys, &self.keys, counters) {
             self.balances[payer] += amount;
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use leasehold_ledger_core::BlockRecord;
+use leasehold_ledger_state::Viewer;
 use leasehold_protocol::{
     AbandonCause, Continuation, DelegationInfo, EndReason, Height, Outcome, WatchFilter,
 };
@@ -16,7 +17,9 @@ pub struct TimerHistory(BTreeMap<String, (TimerRecord, Height)>);
 
 impl TimerHistory {
     pub(super) fn check_block(&mut self, block: &BlockRecord) {
-        let changes = block.effects.to_watch_block(&WatchFilter::Prefix(TIMER_KEY_PREFIX.into()));
+        let changes = block
+            .effects
+            .to_watch_block(&WatchFilter::Prefix(TIMER_KEY_PREFIX.into()), Viewer::Unrestricted);
         for (key, value) in changes.keys.into_iter().zip(changes.records.values.iter()) {
             let Some(record) = value.map(TimerRecord::decode) else { continue };
             assert!(

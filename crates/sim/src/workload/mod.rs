@@ -83,6 +83,7 @@ fn create_delegate(name: String, keys: KeyList) -> Delegate {
         keys,
         prefixes: Default::default(),
         temporary: Default::default(),
+        private_prefixes: Default::default(),
         unlocked_keys: Default::default(),
         operations: Default::default(),
         refunds: Default::default(),
@@ -219,15 +220,20 @@ impl Workload {
             let node = context.rng.random_range(context.cluster.ledger_nodes.clone()) as u16;
             read.node = leasehold_client_core::NodeChoice::Only(node);
         }
-        let id =
-            self.core.start_query(now, query.clone(), read, Self::draw_request_options(context));
+        let id = self.core.start_query(
+            now,
+            query.clone(),
+            None,
+            read,
+            Self::draw_request_options(context),
+        );
         self.requests.insert(id, Request::Read { query, min_height });
     }
 
     fn start_watch(&mut self, context: &mut Context, now: Time) {
         let height = context.checker.get_height().saturating_sub(context.rng.random_range(0..45));
         let filter = WatchFilter::Prefix(format!("balance/{}", context.rng.random_range(0..4)));
-        let id = self.core.start_watch(now, filter.clone(), height);
+        let id = self.core.start_watch(now, filter.clone(), None, height);
         self.requests.insert(id, Request::Watch { filter, height });
         self.is_watching = true;
     }

@@ -42,7 +42,7 @@ impl Workload {
         let Some(node) = nodes.choose(&mut context.rng) else { return };
         let read = ReadOptions { node: NodeChoice::Only(node as u16), ..ReadOptions::default() };
         let options = Self::draw_request_options(context);
-        let id = self.core.start_query(now, Query::Parameters, read, options);
+        let id = self.core.start_query(now, Query::Parameters, None, read, options);
         self.requests.insert(id, Request::Probe { node, min_height: context.checker.get_height() });
     }
 }

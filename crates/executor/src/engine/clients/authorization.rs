@@ -31,7 +31,7 @@ impl VerifiedToken {
 
     fn get_holder(&self) -> Option<Holder> {
         match self.token.access {
-            Access::Owner { .. } => None,
+            Access::Owner { .. } | Access::Reader => None,
             Access::Writer { origin, slot, .. } => Some(Holder::Writer { origin, slot }),
             Access::Observer { .. } => {
                 let suffix = self.encoding.last_chunk().expect("a token ends with its signature");
@@ -74,6 +74,7 @@ impl Authorization {
     ) -> Result<Self, Error> {
         let Token { access, valid_until_height, .. } = &verified.token;
         let problem = match (access, claim) {
+            (Access::Reader, _) => "the token is only for reading the ledger".to_owned(),
             (Access::Owner { lease }, _) if *lease != assignment.lease => {
                 format!("the owner's token is for lease {lease}, not {}", assignment.lease)
             }

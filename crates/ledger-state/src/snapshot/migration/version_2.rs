@@ -254,7 +254,7 @@ impl From<LineageFields> for Lineage {
     fn from(fields: LineageFields) -> Self {
         let digest = compute_digest(&fields);
         let (owner, name, table, additions) = fields;
-        let current = (owner, name, table, additions, Default::default());
+        let current = (owner, name, table, additions, Default::default(), KeyList::default());
         Self { digest, current: Arc::new(current.into()) }
     }
 }
@@ -355,6 +355,7 @@ impl From<DelegationInfo> for protocol::DelegationInfo {
             keys: old.keys,
             prefixes: old.prefixes,
             temporary: None,
+            private_prefixes: KeyList::default(),
             group: old.group.map(Into::into),
             standby: old.standby,
             is_reserved: old.is_reserved,

@@ -139,7 +139,7 @@ function createRecordTable(records, emptyText) {
     record.key,
     createKeyLink(record.key),
     record.delegation === null ? "free" : createDelegationLink(record.delegation),
-    createValue(record.value),
+    record.private ? "private" : createValue(record.value),
     record.held_credit ? BigInt(record.held_credit).toLocaleString("en-US") : "–",
     record.version ?? "–",
   ];

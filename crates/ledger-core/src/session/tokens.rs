@@ -1,0 +1,49 @@
+//! The tokens with which one connection reads private records.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_ledger_state::State;
+use leasehold_protocol::{Access, Error, Token};
+
+/// The encodings in a connection's cache, which is cleared beyond this size.
+const MAX_CACHED_BYTES: usize = 64 * 1024;
+
+/// Verifies each signature once.
+#[derive(Default)]
+pub struct Tokens {
+    /// `None` for an invalid encoding.
+    verified: HashMap<Box<[u8]>, Option<Arc<Token>>>,
+    cached_bytes: usize,
+}
+
+impl Tokens {
+    /// Returns `None` for an invalid token, which reads as no token does. Fails for a principal's
+    /// token that has expired, because its SDK signs another from the error's height.
+    pub fn verify_token(
+        &mut self,
+        encoding: Option<&Bytes>,
+        state: &State,
+    ) -> Result<Option<Arc<Token>>, Error> {
+        let Some(encoding) = encoding else { return Ok(None) };
+        let token = self.verified.get(&encoding[..]).cloned().unwrap_or_else(|| {
+            self.cached_bytes += encoding.len();
+            if self.cached_bytes > MAX_CACHED_BYTES {
+                (self.verified, self.cached_bytes) = (HashMap::new(), encoding.len());
+            }
+            let token = Token::verify(encoding, state.get_chain_id()).ok().map(Arc::new);
+            self.verified.insert(encoding[..].into(), token.clone());
+            token
+        });
+        let height = state.get_height();
+        match token.as_deref() {
+            Some(&Token { access: Access::Reader, valid_until_height, .. })
+                if valid_until_height < height =>
+            {
+                Err(Error::Expired { valid_until_height, height })
+            }
+            _ => Ok(token),
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Who may read the private records of a delegation, until its name has an outcome.
+//!
+//! A key is private while the delegation that holds it has a private prefix of it. Several
+//! delegations may therefore share a prefix, and none hides another's records. An absent key that
+//! nobody holds is also withheld under such a prefix, or it would show which keys are held.
+
+use leasehold_protocol::{
+    Access, Body, CommittedState, Continuation, DelegationInfo, DelegationNumber, End, Error,
+    KeyList, KeySet, Permission, Principal, PrincipalId, RecordIndex, Records, Token,
+    decode_operations,
+};
+
+use crate::State;
+use crate::delegation::Delegation;
+use crate::prefixes::encode_prefix;
+use crate::records::{RecordView, collect_records};
+use crate::store::{ByteMap, define_map_set};
+
+define_map_set! {
+    struct PrivatePrefixes {
+        /// `encode_prefix` to the number of names without an outcome that have declared it.
+        private_prefixes: ByteMap,
+    }
+}
+
+/// For whom a state is read.
+#[derive(Clone, Copy)]
+pub enum Viewer<'a> {
+    Anonymous,
+    /// An administrator, or the node itself.
+    Unrestricted,
+    Principal(PrincipalId, &'a Principal),
+    /// The holder of a player's or an observer's token. `None` reads all records of the name.
+    Holder {
+        origin: DelegationNumber,
+        readable: Option<&'a KeySet>,
+    },
+}
+
+impl PrivatePrefixes {
+    /// `step` is 1 for a new name, and -1 for its outcome.
+    pub fn count_prefixes(&mut self, prefixes: &KeyList, step: i64) {
+        for key in prefixes.iter().map(encode_prefix) {
+            match self.private_prefixes.get_decoded(&key).unwrap_or(0) + step {
+                0 => self.private_prefixes.remove(&key),
+                count => self.private_prefixes.insert_encoded(&key, &count),
+            }
+        }
+    }
+
+    /// A prefix sorts after all keys under it. One that does not begin `key` shows how long the
+    /// next candidate can be, so each search shortens it.
+    fn covers_key(&self, key: &str) -> bool {
+        let mut start = key.as_bytes().to_vec();
+        while let Some((entry, _)) = self.private_prefixes.iterate_from(&start).next() {
+            let length = std::iter::zip(entry, key.as_bytes()).take_while(|(a, b)| a == b).count();
+            if length == entry.len() - 1 || length == 0 {
+                return length > 0;
+            }
+            start = encode_prefix(&key.as_bytes()[..length]);
+        }
+        false
+    }
+}
+
+impl State {
+    /// If false, every viewer gets the same answers.
+    pub fn has_private_records(&self) -> bool {
+        self.maps.private.private_prefixes.len() > 0
+    }
+
+    /// The caller has verified the signature of `token`. One that gives no right, because its
+    /// signer was withdrawn, its slot closed or its time is over, is anonymous.
+    pub fn find_viewer<'a>(&'a self, token: Option<&'a Token>) -> Viewer<'a> {
+        let Some((token, id)) = token.and_then(|it| Some((it, self.find_principal(&it.signer)?)))
+        else {
+            return Viewer::Anonymous;
+        };
+        let (origin, slots) = match token.access {
+            Access::Reader => return self.get_principal_viewer(id),
+            Access::Owner { .. } => return Viewer::Anonymous,
+            Access::Writer { origin, slot, .. } => (origin, 1_u64.unbounded_shl(slot.into())),
+            Access::Observer { origin } => (origin, 0),
+        };
+        let is_valid = self.find_delegation(self.find_latest_number(origin)).is_some_and(|row| {
+            row.lineage.owner == id
+                && row.terms.closed_slots & slots == 0
+                && self.get_height() <= token.valid_until_height
+        });
+        let readable = token.access.get_scope().and_then(|scope| scope.readable.as_ref());
+        if is_valid { Viewer::Holder { origin, readable } } else { Viewer::Anonymous }
+    }
+
+    pub(crate) fn get_principal_viewer(&self, id: PrincipalId) -> Viewer<'_> {
+        let principal = self.get_principal(id);
+        match principal.permissions.contains(&Permission::Administer) {
+            true => Viewer::Unrestricted,
+            false => Viewer::Principal(id, principal),
+        }
+    }
+
+    /// Returns whether some key of the name of `row` is withheld from `viewer`, for whatever reason.
+    fn is_restricted(&self, row: &Delegation, viewer: Viewer<'_>) -> bool {
+        if row.lineage.private_prefixes.is_empty() {
+            return false;
+        }
+        let origin = row.assignment.origin;
+        let latest = match row.is_active() {
+            true => Some(row),
+            false => self.find_delegation(self.find_latest_number(origin)),
+        };
+        let Some(latest) = latest else { return false };
+        match viewer {
+            _ if matches!(
+                latest.end,
+                Some(End { continuation: Continuation::Terminal(_), .. })
+            ) =>
+            {
+                false
+            }
+            Viewer::Anonymous => true,
+            Viewer::Unrestricted => false,
+            Viewer::Principal(id, _) => {
+                let lease = self.find_lease(latest.assignment.lease).filter(|_| latest.is_active());
+                id != row.lineage.owner && lease.is_none_or(|lease| lease.principal != id)
+            }
+            Viewer::Holder { origin: own, readable } => own != origin || readable.is_some(),
+        }
+    }
+
+    fn hides_held_key(&self, row: &Delegation, key: &str, viewer: Viewer<'_>) -> bool {
+        row.lineage.private_prefixes.has_prefix_of(key)
+            && self.is_restricted(row, viewer)
+            && !matches!(viewer, Viewer::Holder { origin, readable: Some(readable) }
+                if origin == row.assignment.origin && readable.contains(key))
+    }
+
+    /// `view` is that of `key`.
+    pub(crate) fn hides_record(
+        &self,
+        key: &str,
+        view: &RecordView<'_>,
+        viewer: Viewer<'_>,
+    ) -> bool {
+        match view.holder {
+            Some(row) if row.is_active() || row.is_resumable() => {
+                self.hides_held_key(row, key, viewer)
+            }
+            _ if view.value.is_some() || view.get_held_amount() > 0 => false,
+            _ => {
+                let may_know = match viewer {
+                    Viewer::Anonymous => false,
+                    Viewer::Unrestricted => true,
+                    Viewer::Principal(_, principal) => principal.may_write(key),
+                    Viewer::Holder { readable, .. } => readable.is_none_or(|set| set.contains(key)),
+                };
+                !may_know && self.maps.private.covers_key(key)
+            }
+        }
+    }
+
+    /// Returns the records of `keys`. A withheld one keeps only its lock.
+    pub(crate) fn read_records(&self, keys: &KeyList, viewer: Viewer<'_>) -> Records {
+        let mut views = self.read_views(keys.iter());
+        let mut hidden_indexes = Vec::new();
+        if self.has_private_records() {
+            for (index, (key, view)) in keys.iter().zip(&mut views).enumerate() {
+                if self.hides_record(key, view, viewer) {
+                    *view = RecordView { holder: view.holder, ..RecordView::default() };
+                    hidden_indexes.push(index);
+                }
+            }
+        }
+        let mut records = collect_records(self, &views);
+        hidden_indexes.into_iter().for_each(|index| records.metadata[index].is_private = true);
+        records
+    }
+
+    /// Removes the withheld records from a checkpoint of `row`.
+    pub(crate) fn filter_checkpoint(
+        &self,
+        row: &Delegation,
+        mut checkpoint: CommittedState,
+        viewer: Viewer<'_>,
+    ) -> CommittedState {
+        if self.is_restricted(row, viewer) {
+            let keys = (0..).zip(checkpoint.keys.get_keys().iter());
+            let hidden = keys.filter(|(_, key)| self.hides_held_key(row, key, viewer));
+            let hidden: Vec<RecordIndex> = hidden.map(|(index, _)| index).collect();
+            let (keys, sources) =
+                checkpoint.keys.change_keys(&hidden, &[]).expect("a subset of keys is valid");
+            let values = sources.iter().map(|&index| checkpoint.records.get_value(index));
+            checkpoint.records = leasehold_protocol::RecordSet::copy_values(values).into();
+            checkpoint.keys = keys;
+        }
+        checkpoint
+    }
+
+    /// Removes the withheld keys, and the text of the program, which may quote a record.
+    pub(crate) fn filter_info(&self, info: &mut DelegationInfo, viewer: Viewer<'_>) {
+        if info.private_prefixes.is_empty() {
+            return;
+        }
+        // An archived delegation's successor may still be playing.
+        let latest = self.find_delegation(self.find_latest_number(info.assignment.origin));
+        let Some(row) = latest.filter(|row| self.is_restricted(row, viewer)) else { return };
+        if let Some(keys) = &mut info.keys {
+            let visible = keys.iter().filter(|key| !self.hides_held_key(row, key, viewer));
+            *keys = KeyList::new(visible).expect("a subset of keys is valid");
+        }
+        if let Some(text) = &mut info.program_error {
+            "the text is private until the outcome".clone_into(text);
+        }
+    }
+
+    /// Returns whether the encoding of a transaction could show `viewer` a private record. This is
+    /// the state after the transaction's block.
+    pub fn hides_transaction(&self, body: &Body, viewer: Viewer<'_>) -> bool {
+        let hides_delegation = |number| {
+            let latest = self.find_latest_number(self.find_origin(number));
+            self.find_delegation(latest).is_some_and(|row| self.is_restricted(row, viewer))
+        };
+        let hides_any_key = |keys: &KeyList| {
+            let views = self.read_views(keys.iter());
+            keys.iter().zip(&views).any(|(key, view)| self.hides_record(key, view, viewer))
+        };
+        match body {
+            _ if matches!(viewer, Viewer::Unrestricted) => false,
+            // Also one that failed, since its owner will repeat it.
+            Body::Delegate(request) if !request.private_prefixes.is_empty() => true,
+            _ if !self.has_private_records() => false,
+            Body::Write { keys, .. } => hides_any_key(keys),
+            Body::Delegate(request) => hides_any_key(&request.unlocked_keys),
+            Body::AddKeys(request) => {
+                hides_delegation(request.delegation) || hides_any_key(&request.unlocked_keys)
+            }
+            Body::Commit(commit) => {
+                commit.checkpoints.iter().any(|it| hides_delegation(it.delegation))
+            }
+            // Its samples may come from any delegation that its executor has had.
+            Body::PublishModel { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// Refuses operations whose success or error would tell `signer` something about a record that
+    /// it may not read. A guard needs no permission, and does not wait for the end of a lock.
+    pub(crate) fn check_private_operations(
+        &self,
+        signer: PrincipalId,
+        (keys, views): (&KeyList, &[RecordView<'_>]),
+        operations: &[u8],
+    ) -> Result<(), Error> {
+        use leasehold_protocol::Operation::{Delete, Put, Transfer};
+        if !self.has_private_records() {
+            return Ok(());
+        }
+        let viewer = self.get_principal_viewer(signer);
+        let is_hidden = |&index: &RecordIndex| {
+            let view = views.get(usize::from(index));
+            view.is_some_and(|view| self.hides_record(keys.get_key(index), view, viewer))
+        };
+        let read_indexes =
+            decode_operations(operations).flatten().flat_map(|operation| match operation {
+                Put { .. } | Delete { .. } => [None; 2],
+                Transfer { record, target, .. } => [Some(record), Some(target)],
+                other => [Some(other.get_header().1), None],
+            });
+        read_indexes.flatten().find(is_hidden).map_or(Ok(()), |index| {
+            let (name, key) = (&self.get_principal(signer).name, keys.get_key(index));
+            Err(Error::Unauthorized(format!(
+                "principal {name:?} may not read the private key {key:?}"
+            )))
+        })
+    }
+}
