@@ -129,7 +129,7 @@ fn switches_the_groups_of_a_draining_primary_over_tls() {
         |options| (options.executor_count, options.use_tls) = (3, true),
         async |system| {
             let matches = start_matches(system).await?;
-            let [primary, standby] = wait_for_protection(system, &matches, &[]).await?;
+            let [primary, _] = wait_for_protection(system, &matches, &[]).await?;
             let numbers: Vec<_> = matches.all.iter().map(|game| game.handle.get_number()).collect();
             system.drain_node(primary)?;
             wait_for_protection(system, &matches, &[primary]).await?;
@@ -137,9 +137,7 @@ fn switches_the_groups_of_a_draining_primary_over_tls() {
             for number in numbers {
                 assert_eq!(system.client.get_delegation(number).await?.end, None);
             }
-            let switch_count =
-                system.create_http(standby).get_metric("leasehold_executor_switches_total")?;
-            assert!(switch_count >= 1.0);
+            assert!(system.read_log_tail(primary, 20).contains("the group has switched"));
             matches.stop_without_reverts().await
         },
     );

@@ -179,6 +179,18 @@ fn hands_a_group_to_its_standby_when_no_writer_reaches_the_primary() {
 }
 
 #[test]
+fn hands_no_group_to_a_standby_that_receives_nothing_from_the_ledger() {
+    let (mut cluster, assignment, writer, _) = start_unsaved_match(2);
+    let group = cluster.get_group(assignment);
+    cluster.executors[STANDBY].drops_responses = true;
+    for elapsed in (0..200).map(|step| STEP * step) {
+        cluster.run_writer(&writer, group.id, elapsed, &[STANDBY]);
+        cluster.advance_time(STEP);
+    }
+    assert_survives(&mut cluster, assignment);
+}
+
+#[test]
 fn ignores_reports_of_silence_while_one_of_many_writers_answers() {
     let (mut cluster, assignment, ..) = start_unsaved_match(2);
     let open_slot = |slot| {

@@ -170,7 +170,7 @@ impl Groups {
         for group in self.groups.values_mut() {
             group.check_streams(context, (ping, isolation), &mut self.candidates);
         }
-        self.switches.remove_finished(context);
+        self.switches.check_streams(context, ping);
         self.connections.close_unused(|id| {
             let streams = self.groups.values().flat_map(Group::iterate_streams);
             streams.chain(self.switches.iterate_streams()).any(|stream| stream.id == id)

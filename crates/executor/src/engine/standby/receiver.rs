@@ -48,6 +48,8 @@ pub(super) struct Receiver {
     /// From then on, a candidate is attached without waiting for its compilations.
     ready_at: Time,
     pub monitor: PeerMonitor,
+    /// Set while the primary asks this executor to take over.
+    handover_ping_id: Option<RequestId>,
     /// The bytes that the connection had received, and the replica's position, a period ago.
     previous_progress: (u64, u64),
     client_report_time: Time,
@@ -78,6 +80,7 @@ impl Receiver {
             marker_wait_periods: None,
             ready_at: now + COMPILATION_TIMEOUT,
             monitor: PeerMonitor::default(),
+            handover_ping_id: None,
             previous_progress: (0, 0),
             client_report_time: Time::ZERO,
             client_report: None,
@@ -158,7 +161,6 @@ impl Receiver {
         }
         self.monitor.count_period();
         self.marker_wait_periods = self.marker_wait_periods.map(|count| count + 1);
-        self.check_handover(context);
         // The feed tells a candidate nothing unless it is attached.
         if !self.is_attached
             && self.monitor.get_silent_periods().is_multiple_of(SETUP_TIMEOUT_PERIODS)
@@ -173,20 +175,19 @@ impl Receiver {
         ping: &mut LedgerPing,
         isolation: Isolation,
     ) {
-        let has_client_contact = context.now - self.client_report_time < CLIENT_REPORT_LIFETIME;
         // After the marker, the ledger has decided already.
-        if self.is_attached
-            && !self.replica.has_marker
-            && self.monitor.poll_timeout(context, ping, isolation, has_client_contact)
-        {
+        if !self.is_attached || self.replica.has_marker {
+            return;
+        }
+        let has_client_contact = context.now - self.client_report_time < CLIENT_REPORT_LIFETIME;
+        if self.monitor.poll_timeout(context, ping, isolation, has_client_contact) {
             self.stop_acknowledging("the primary is silent, or its stream has closed");
         }
-    }
-
-    /// An executor that is not renewing its own lease either would gain nothing by taking over.
-    pub fn check_handover(&mut self, context: &StandbyContext<'_>) {
+        // An executor that is not renewing its own lease either would gain nothing by taking over.
         let heights = self.replica.heartbeat.handover_height..context.handover_height;
-        if self.is_attached && !self.replica.has_marker && heights.contains(&context.height) {
+        if !heights.contains(&context.height) {
+            self.handover_ping_id = None;
+        } else if ping.poll_answer(context, &mut self.handover_ping_id) {
             self.stop_acknowledging("the primary has lost the ledger or its writers");
         }
     }

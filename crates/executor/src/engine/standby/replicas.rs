@@ -223,7 +223,6 @@ impl Replicas {
     /// Follows the events of a block.
     pub fn complete_block(&mut self, context: &mut StandbyContext<'_>) {
         self.receivers.retain(|_, receiver| {
-            receiver.check_handover(context);
             let is_superseded =
                 !receiver.is_attached && receiver.superseded_height <= context.height;
             if is_superseded {

@@ -91,7 +91,7 @@ pub(super) struct Stream {
     pub is_closed: bool,
     /// Counts from the receiver's first request to be detached.
     pub leaving_periods: Option<u32>,
-    /// For that request, because a primary that has lost the ledger must keep its standby.
+    /// For that request or for a switch, which an executor that has lost the ledger must not submit.
     pub min_ping_id: Option<RequestId>,
 }
 
@@ -174,7 +174,8 @@ impl Stream {
         gate.insert_stream(self.id);
         gate.require_stream(self.id);
         gate.find_stream(self.id).expect("it was just inserted").copied_count = MemberIndex::MAX;
-        (self.phase, self.monitor) = (Phase::Synchronized, PeerMonitor::default());
+        (self.phase, self.monitor, self.min_ping_id) =
+            (Phase::Synchronized, PeerMonitor::default(), None);
         if self.is_closed {
             self.close_stream(Some(gate));
         }

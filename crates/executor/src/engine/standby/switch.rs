@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 
 use super::group::Group;
 use super::groups::Groups;
+use super::monitor::LedgerPing;
 use super::stream::{Phase, Stream};
 use super::{SETUP_TIMEOUT_PERIODS, Standby, StandbyContext};
 use crate::engine::clients::gate::{GateIndex, Membership};
@@ -42,11 +43,20 @@ pub(super) struct SwitchPlan {
     request_count: u32,
 }
 
+/// A standby's part of a switch, until its feed shows that.
+struct PreparedSwitch {
+    /// The stream in return.
+    stream: Stream,
+    /// The epoch that the switch would end.
+    epoch: GroupEpoch,
+    /// The stream was accepted, and the ledger has answered a ping since.
+    is_ready: bool,
+}
+
 /// The switches in which this executor has no `Group` at present.
 #[derive(Default)]
 pub(super) struct Switches {
-    /// As the standby: the stream in return, and the epoch that the switch would end.
-    prepared: BTreeMap<GroupId, (Stream, GroupEpoch)>,
+    prepared: BTreeMap<GroupId, PreparedSwitch>,
     /// As the old primary: the stream whose marker the last outputs wait for.
     retired: Vec<(Stream, GroupId, GateIndex)>,
     /// While a switched group is being started: the members that the old primary has kept.
@@ -61,28 +71,32 @@ impl Switches {
     }
 
     pub fn iterate_streams(&self) -> impl Iterator<Item = &Stream> {
-        self.prepared.values().map(|it| &it.0).chain(self.retired.iter().map(|it| &it.0))
+        self.prepared.values().map(|it| &it.stream).chain(self.retired.iter().map(|it| &it.0))
     }
 
     pub fn iterate_streams_mut(
         &mut self,
     ) -> impl Iterator<Item = (&mut Stream, GroupId, Option<GateIndex>)> {
-        let prepared = self.prepared.iter_mut().map(|(&id, (stream, _))| (stream, id, None));
+        let prepared = self.prepared.iter_mut().map(|(&id, it)| (&mut it.stream, id, None));
         prepared.chain(self.retired.iter_mut().map(|(stream, id, gate)| (stream, *id, Some(*gate))))
     }
 
     pub fn iterate_changes(&self) -> impl Iterator<Item = GroupChange> {
-        let accepted =
-            self.prepared.iter().filter(|(_, (stream, _))| stream.phase == Phase::Accepted);
-        accepted.map(|(&group, &(_, epoch))| GroupChange {
+        let ready = self.prepared.iter().filter(|(_, it)| it.is_ready);
+        ready.map(|(&group, it)| GroupChange {
             group,
-            epoch,
+            epoch: it.epoch,
             action: GroupAction::Switch,
         })
     }
 
-    /// Removes each retired gate whose outputs have left, or whose marker will not be acknowledged.
-    pub fn remove_finished(&mut self, context: &mut StandbyContext<'_>) {
+    /// Follows every input and task.
+    pub fn check_streams(&mut self, context: &mut StandbyContext<'_>, ping: &mut LedgerPing) {
+        for PreparedSwitch { stream, is_ready, .. } in self.prepared.values_mut() {
+            *is_ready = stream.phase == Phase::Accepted
+                && ping.poll_answer(context, &mut stream.min_ping_id);
+        }
+        // A retired gate ends when its outputs have left, or its marker will not be acknowledged.
         self.retired.retain(|(stream, _, index)| {
             let is_waiting = context.channels.gates[(*index).into()].find_barrier().is_some()
                 && !stream.has_candidate_failed();
@@ -118,7 +132,7 @@ impl Standby {
             switches.drain_height.get_or_insert(context.height);
         }
         switches.retired.iter_mut().for_each(|(stream, ..)| stream.monitor.count_period());
-        switches.prepared.retain(|&id, (stream, epoch)| {
+        switches.prepared.retain(|&id, PreparedSwitch { stream, epoch, .. }| {
             stream.monitor.count_period();
             let is_late = stream.phase < Phase::Accepted
                 && stream.monitor.get_silent_periods() >= SETUP_TIMEOUT_PERIODS;
@@ -126,8 +140,11 @@ impl Standby {
         });
         while let Some((primary, open)) = self.replicas.poll_switch_request(context) {
             let epoch = GroupEpoch(open.number.0 - 1);
-            (switches.prepared.entry(open.group))
-                .or_insert_with(|| (connections.connect_stream(primary, open), epoch));
+            (switches.prepared.entry(open.group)).or_insert_with(|| PreparedSwitch {
+                stream: connections.connect_stream(primary, open),
+                epoch,
+                is_ready: false,
+            });
         }
         for group in groups.values_mut().filter(|group| group.is_settled()) {
             if let Some(target) =
@@ -232,7 +249,7 @@ impl Groups {
         (old_primary, has_marker): (LeaseInfo, bool),
         members: FxHashMap<DelegationNumber, MemberIndex>,
     ) {
-        let prepared = self.switches.prepared.remove(&info.id).map(|(stream, _)| stream);
+        let prepared = self.switches.prepared.remove(&info.id).map(|it| it.stream);
         let mut stream = (prepared.filter(|stream| has_marker && stream.phase == Phase::Accepted))
             .unwrap_or_else(|| self.connections.create_closed_stream(old_primary));
         let group = self.groups.get_mut(&info.id).expect("the caller inserted the group");
