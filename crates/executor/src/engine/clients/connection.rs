@@ -13,11 +13,9 @@ use leasehold_protocol::{GroupId, Time};
 
 use super::authorization::{Authorization, VerifiedToken};
 use super::channel_output::{BlockedChannels, Window};
-use super::gate::GateIndex;
-use crate::engine::state::delegations::DelegationIndex;
-
-/// Reused after `Engine::close_connection`.
-pub type ConnectionId = usize;
+pub(in crate::engine) use crate::engine::state::ids::ChannelAddress;
+pub use crate::engine::state::ids::ConnectionId;
+use crate::engine::state::ids::{DelegationIndex, GateIndex};
 
 /// Above this much unsent output, a connection's requests wait.
 const PAUSE_OUTPUT_BYTES: usize = 256 * 1024;
@@ -30,12 +28,6 @@ const MAX_BLOCKED_BYTES: usize = 8 * 1024 * 1024;
 const MAX_OUTPUT_BYTES: usize = 2 * MAX_BLOCKED_BYTES;
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::engine) struct ChannelAddress {
-    pub connection: ConnectionId,
-    pub channel: ChannelId,
-}
 
 pub(in crate::engine) struct Channel {
     pub delegation: DelegationIndex,

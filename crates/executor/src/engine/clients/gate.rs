@@ -12,19 +12,11 @@ use smallvec::SmallVec;
 use super::connection::{ChannelAddress, MessageKind};
 use super::message_queue::MessageQueue;
 use super::stream_buffer::{StreamBuffer, StreamId};
+pub(in crate::engine) use crate::engine::state::ids::{GateIndex, Membership};
 
-/// A group's position in [`Gates`]. Reused after the group has left this executor.
-pub(in crate::engine) type GateIndex = u16;
 pub(in crate::engine) type Gates = Slab<Gate>;
 /// Numbers the entries and outputs between two writes to a group's streams.
 pub(super) type Batch = u64;
-
-/// Where a delegation's log goes.
-#[derive(Clone, Copy)]
-pub(in crate::engine) struct Membership {
-    pub gate: GateIndex,
-    pub member: MemberIndex,
-}
 
 /// A batch that a commit waits for.
 #[derive(Clone, Copy)]

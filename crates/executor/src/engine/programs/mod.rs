@@ -138,7 +138,7 @@ impl Programs {
     }
 
     /// Runs the match's program, which leaves its transaction in `self.output`.
-    fn run_call(
+    pub fn run_call(
         &mut self,
         (index, delegation): (DelegationIndex, &Delegation),
         cause: Cause<'_>,
@@ -189,7 +189,7 @@ impl Programs {
     }
 
     /// Returns the transaction of the last call.
-    fn get_submission(&self, number: u64) -> Submission<'_> {
+    pub fn get_submission(&self, number: u64) -> Submission<'_> {
         Submission {
             number,
             operations: &self.output.operations,

@@ -13,9 +13,9 @@ use super::modules::ModuleState;
 use super::{ProgramFaults, Programs};
 use crate::engine::Counters;
 use crate::engine::clients::channels::Channels;
-use crate::engine::requests::lookahead::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
+use crate::engine::state::prefetch::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
 use crate::engine::state::schedule::Urgency;
 
 /// The work of one call to `run_ticks`, for which clients wait.

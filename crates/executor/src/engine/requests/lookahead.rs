@@ -7,7 +7,6 @@
 //! update, so that they overlap with the work on that one.
 
 use leasehold_machine::{DelegationMachine, Transition};
-use leasehold_protocol::RecordSet;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
 use smallvec::SmallVec;
@@ -15,13 +14,12 @@ use smallvec::SmallVec;
 use crate::engine::clients::connection::Connection;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
+use crate::engine::state::prefetch::{
+    MAX_CALL_PREFETCH_BYTES, PREFETCH_RATIO, prefetch_buffer, prefetch_record_pages,
+    prefetch_records,
+};
 
-/// A short patch takes about 16 bytes of a request and touches one cache line, so a buffer of up to
-/// this many bytes per request byte has about half of its lines touched.
-pub(in crate::engine) const PREFETCH_RATIO: usize = 8;
 const MAX_PREFETCH_SLOTS: usize = 8;
-/// The hardware's prefetcher keeps up with the copy of a larger buffer for a program.
-pub(in crate::engine) const MAX_CALL_PREFETCH_BYTES: usize = 8 * 1024;
 /// About as many misses as a core can have outstanding.
 pub(in crate::engine) const BATCH_LENGTH: usize = 16;
 
@@ -150,31 +148,6 @@ pub(in crate::engine) fn prefetch_written_buffers(
 pub(in crate::engine) fn prefetch_written_pages(machine: &DelegationMachine) {
     prefetch_address(machine.get_version_buffer().as_ptr().cast());
     prefetch_record_pages(machine.get_records());
-}
-
-/// Starts translating the addresses of a small set. A TLB miss costs more than a cache miss in a
-/// virtual machine, and those of many sets overlap if they start together.
-#[inline(always)]
-pub(in crate::engine) fn prefetch_record_pages(records: &RecordSet) {
-    let (spans, data) = records.get_buffers();
-    prefetch_address(spans.as_ptr().cast());
-    prefetch_address(data.as_ptr());
-    prefetch_address(data.as_ptr_range().end.wrapping_sub(1));
-}
-
-/// Starts loading the set's spans and values, each unless it exceeds `max_bytes`.
-#[inline(always)]
-pub(in crate::engine) fn prefetch_records(records: &RecordSet, max_bytes: usize) {
-    let (spans, data) = records.get_buffers();
-    prefetch_buffer(spans, max_bytes);
-    prefetch_buffer(data, max_bytes);
-}
-
-#[inline(always)]
-fn prefetch_buffer<T>(buffer: &[T], max_bytes: usize) {
-    if size_of_val(buffer) <= max_bytes {
-        prefetch_memory(buffer);
-    }
 }
 
 #[inline(always)]

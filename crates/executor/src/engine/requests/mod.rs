@@ -1,5 +1,6 @@
 //! The path of a client's requests.
 
+mod calls;
 pub(super) mod lookahead;
 pub(super) mod opening;
 pub(super) mod turn;

@@ -13,8 +13,8 @@ use leasehold_protocol::{
 };
 use smallvec::SmallVec;
 
+use super::prefetch::{PREFETCH_RATIO, prefetch_record_pages, prefetch_records};
 use crate::engine::checkpoints::modeler::Modeler;
-use crate::engine::requests::lookahead::{PREFETCH_RATIO, prefetch_record_pages, prefetch_records};
 
 /// The hardware's prefetcher keeps up with a scan of a larger buffer.
 const MAX_PREFETCH_BYTES: usize = 16 * 1024;

@@ -9,10 +9,9 @@ use smallvec::SmallVec;
 
 use super::capacity::Usage;
 use super::committed::CommittedState;
+use super::ids::{ChannelAddress, GateIndex, Membership};
+use super::prefetch::prefetch_record_pages;
 use super::timer::{LedgerClock, Timer};
-use crate::engine::clients::connection::ChannelAddress;
-use crate::engine::clients::gate::{GateIndex, Membership};
-use crate::engine::requests::lookahead::prefetch_record_pages;
 
 /// The cost of a snapshot without records, in bytes of other work.
 const SNAPSHOT_BYTES: usize = 512;

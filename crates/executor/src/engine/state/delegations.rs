@@ -16,15 +16,13 @@ use slab::Slab;
 use super::capacity::{Capacity, Usage};
 use super::committed::{CommittedState, PendingState};
 use super::delegation::{Delegation, MemberState};
+pub(in crate::engine) use super::ids::DelegationIndex;
 use super::schedule::{Schedule, Urgency};
 use super::timer::{LedgerClock, Timer};
 use crate::engine::checkpoints::packer::count_milliwrites;
 
 /// A delegation may have been idle since its last checkpoint, so more is not assumed.
 const MAX_INHERITED_AGE_BLOCKS: u64 = 10;
-
-/// A delegation's position in the engine's tables. Reused after the delegation ends.
-pub(in crate::engine) type DelegationIndex = usize;
 
 /// One stay of a delegation in the table. Whatever can outlast that stay refers to it by this.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,5 +4,7 @@ pub(super) mod capacity;
 pub(super) mod committed;
 pub(super) mod delegation;
 pub(super) mod delegations;
+pub(super) mod ids;
+pub(super) mod prefetch;
 pub(super) mod schedule;
 pub(super) mod timer;

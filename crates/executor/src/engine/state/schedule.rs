@@ -9,7 +9,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Demand, DemandBucket, PerSize, SizeClass, Terms, Time};
 
-use super::delegations::DelegationIndex;
+use super::ids::DelegationIndex;
 
 /// A delegation gets one explicit checkpoint per period, after a burst.
 const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);
