@@ -3,6 +3,7 @@
 mod delta;
 mod encoding;
 mod key_changes;
+pub(crate) mod list;
 mod selection;
 mod table;
 
@@ -120,11 +121,6 @@ impl Checkpoint {
     /// Counts its delegation and the target of each credit.
     pub fn count_items(&self) -> usize {
         1 + crate::iterate_credits(self.get_credits()).count()
-    }
-
-    /// Returns the length of this checkpoint inside a commit.
-    pub fn get_encoded_length(&self) -> usize {
-        postcard::serialized_size(self).expect("protocol types have known lengths")
     }
 
     /// Applies a delta without a model to `base`, and verifies the checksum of the result.

@@ -162,7 +162,8 @@ pub struct Commit {
     /// The longest time from applied to committed that the executor has measured since its last
     /// report, or 0. It is only for monitoring, and changes no state.
     pub commit_lag_ms: u32,
-    /// For distinct delegations.
+    /// For distinct delegations. Ascending order has the shortest encoding.
+    #[serde(with = "crate::checkpoint::list")]
     pub checkpoints: Vec<Checkpoint>,
 }
 

@@ -370,7 +370,8 @@ impl Checkpointer {
             true => Duration::ZERO,
             false => context.voters.uplink.estimate_upload_time(plan.packer.get_byte_count()),
         };
-        let Packer { checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
+        let Packer { mut checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
+        checkpoints.sort_by_cached_key(|checkpoint| checkpoint.delegation);
         barriers.retain(|barrier| !barrier.is_passed(context.gates));
         let &mut CommitContext { lease, height: reference_height, is_draining, config, .. } =
             context;

@@ -15,7 +15,7 @@ pub const DEFAULT_TRAINING_BYTES: u64 = 1024 * 1024;
 /// A larger delegation would hold up the event loop for more than about a millisecond.
 const MAX_MODELED_BYTES: usize = 64 * 1024;
 /// What a checkpoint usually has besides its delta.
-const HEADER_BYTES: usize = 14;
+const HEADER_BYTES: usize = 10;
 /// The pause before sampling quadruples while trainings find no better model. With the sampling, it
 /// outlasts both a `PublishModel` and the commits that name the model which that replaces.
 const MIN_PAUSE_BLOCKS: u64 = 8;

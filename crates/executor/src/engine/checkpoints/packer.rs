@@ -1,13 +1,15 @@
 //! Accounts for the size of a commit while checkpoints are added to it.
 
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS};
+use leasehold_protocol::varint::get_varint_length;
 use leasehold_protocol::{Budget, Checkpoint, Footprint};
 
 use super::commits::SentCheckpoint;
 use crate::engine::clients::gate::Barrier;
 
-/// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach.
-pub(in crate::engine) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 144;
+/// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach. It
+/// includes all but one byte of the first delegation's number.
+pub(in crate::engine) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 153;
 /// From this size on, a commit is sealed as soon as its last write is nearly full.
 const TARGET_WRITES: u32 = 24;
 const MAX_UNUSED_MILLIWRITES: u32 = 30;
@@ -36,18 +38,21 @@ pub(in crate::engine) fn count_minimum_writes(budget: &Budget, milliwrites: u32)
 /// What one checkpoint adds to a commit.
 #[derive(Clone, Copy)]
 pub(in crate::engine) struct CheckpointSize {
+    number: u64,
+    /// Without the bytes that name the delegation, which depend on the commit's other ones.
     bytes: u32,
     item_count: u32,
 }
 
 impl CheckpointSize {
     pub fn new(checkpoint: &Checkpoint) -> Self {
-        let bytes = checkpoint.get_encoded_length() as u32;
-        Self { bytes, item_count: checkpoint.count_items() as u32 }
+        let (number, bytes) = (checkpoint.delegation.0, checkpoint.count_listed_bytes() as u32);
+        Self { number, bytes, item_count: checkpoint.count_items() as u32 }
     }
 
+    /// Assumes one byte for the delegation. `MAX_COMMIT_OVERHEAD_BYTES` covers a longer first one.
     pub fn count_milliwrites(self, budget: &Budget) -> u32 {
-        count_milliwrites(budget, self.bytes, 1).max(count_item_milliwrites(self.item_count))
+        count_milliwrites(budget, self.bytes + 1, 1).max(count_item_milliwrites(self.item_count))
     }
 }
 
@@ -59,7 +64,8 @@ fn count_item_milliwrites(item_count: u32) -> u32 {
 #[derive(Default)]
 pub(in crate::engine) struct Packer {
     pub checkpoints: Vec<Checkpoint>,
-    /// Parallel to `checkpoints`.
+    /// Those of `checkpoints`, in the ascending order that the commit will have.
+    numbers: Vec<u64>,
     pub states: Vec<SentCheckpoint>,
     /// At most one per group.
     pub barriers: Vec<Barrier>,
@@ -90,14 +96,29 @@ impl Packer {
     ) {
         self.checkpoints.push(checkpoint);
         self.states.push(state);
-        self.checkpoint_bytes += size.bytes;
+        self.checkpoint_bytes = self.count_bytes_with(size);
+        self.numbers.insert(self.numbers.partition_point(|&it| it < size.number), size.number);
         self.item_count += size.item_count;
+    }
+
+    /// A number's varint is its difference from the previous one, so it also shortens the next.
+    fn count_bytes_with(&self, size: CheckpointSize) -> u32 {
+        let (lower, higher) =
+            self.numbers.split_at(self.numbers.partition_point(|&it| it < size.number));
+        let count_bytes = |previous: Option<&u64>, number: u64| {
+            previous.map_or(1, |previous| get_varint_length(number - previous) as u32)
+        };
+        let count_next_bytes =
+            |previous| higher.first().map_or(0, |&next| count_bytes(previous, next));
+        let added_bytes =
+            count_bytes(lower.last(), size.number) + count_next_bytes(Some(&size.number));
+        self.checkpoint_bytes + size.bytes + added_bytes - count_next_bytes(lower.last())
     }
 
     /// Returns the commit's cost with one more checkpoint of `size`.
     pub fn count_writes_with(&self, budget: &Budget, size: CheckpointSize) -> u32 {
         let count = self.checkpoints.len() as u32 + 1;
-        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes + size.bytes;
+        let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.count_bytes_with(size);
         budget.count_writes(Footprint {
             bytes,
             items: self.item_count + size.item_count,

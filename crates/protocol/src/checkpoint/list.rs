@@ -1,0 +1,166 @@
+//! The serialized form of a commit's checkpoints: one byte string, in which each is
+//!
+//! - `GENERAL_FORM` and the serialized [`Checkpoint`], or
+//! - for a sole writer's periodic checkpoint, its transaction count and model in one number, and
+//!   then its delegation, base sequence, checksum and delta.
+//!
+//! A delegation is written as the difference from the previous one, so ascending order is shortest.
+//! The usual header then has 9 bytes instead of 13: see `journal/block-pipeline.md`.
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serializer, de};
+
+use super::{Checkpoint, ModelSlot, SlotUpdate};
+use crate::varint::{DecodeError, Reader, get_varint_length, write_bytes, write_varint};
+use crate::wire::append_value;
+use crate::{DelegationNumber, Sequence};
+
+const GENERAL_FORM: u64 = 0;
+const MODELS: [Option<ModelSlot>; 3] = [None, Some(ModelSlot::First), Some(ModelSlot::Second)];
+
+impl Checkpoint {
+    fn compute_form(&self) -> u64 {
+        let sole_writer = SlotUpdate { slot: 0, count: self.get_sequence().0, new_epochs: None };
+        match (self, u32::try_from(self.transaction_count)) {
+            (
+                Self {
+                    last_tick: 0, program_status: None, ending: None, key_changes: None, ..
+                },
+                Ok(count),
+            ) if self.slots == [sole_writer] => {
+                1 + u64::from(count) * MODELS.len() as u64
+                    + self.model.map_or(0, |it| 1 + it as u64)
+            }
+            _ => GENERAL_FORM,
+        }
+    }
+
+    /// Returns this checkpoint's length in a commit, less the varint that names its delegation.
+    pub fn count_listed_bytes(&self) -> usize {
+        match self.compute_form() {
+            GENERAL_FORM => {
+                let length =
+                    postcard::serialized_size(self).expect("its fields have known lengths");
+                1 + length - get_varint_length(self.delegation.0)
+            }
+            form => {
+                let varints = [form, self.base_sequence.0, self.delta.len() as u64];
+                varints.map(get_varint_length).iter().sum::<usize>()
+                    + self.checksum.len()
+                    + self.delta.len()
+            }
+        }
+    }
+}
+
+pub(crate) fn serialize<S: Serializer>(
+    checkpoints: &[Checkpoint],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let mut output = Vec::with_capacity(checkpoints.iter().map(|it| it.delta.len() + 16).sum());
+    let mut previous_number = 0;
+    for checkpoint in checkpoints {
+        let number = checkpoint.delegation.0;
+        let difference = number.wrapping_sub(std::mem::replace(&mut previous_number, number));
+        let form = checkpoint.compute_form();
+        write_varint(&mut output, form);
+        if form == GENERAL_FORM {
+            let delegation = DelegationNumber(difference);
+            append_value(&mut output, &Checkpoint { delegation, ..checkpoint.clone() });
+        } else {
+            write_varint(&mut output, difference);
+            write_varint(&mut output, checkpoint.base_sequence.0);
+            output.extend_from_slice(&checkpoint.checksum);
+            write_bytes(&mut output, &checkpoint.delta);
+        }
+    }
+    serializer.serialize_bytes(&output)
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Checkpoint>, D::Error> {
+    let encoding = Bytes::deserialize(deserializer)?;
+    let (mut reader, mut checkpoints, mut number) = (Reader(&encoding), Vec::new(), 0u64);
+    while !reader.0.is_empty() {
+        let checkpoint = read_checkpoint(&mut reader, &encoding)
+            .map_err(|_| de::Error::custom("a checkpoint is malformed"))?;
+        number = number.wrapping_add(checkpoint.delegation.0);
+        checkpoints.push(Checkpoint { delegation: DelegationNumber(number), ..checkpoint });
+    }
+    Ok(checkpoints)
+}
+
+/// The result's `delegation` is the difference. `reader` is over a part of `encoding`.
+fn read_checkpoint(reader: &mut Reader<'_>, encoding: &Bytes) -> Result<Checkpoint, DecodeError> {
+    let Some(form) = reader.read_varint::<u64>()?.checked_sub(GENERAL_FORM + 1) else {
+        let (checkpoint, rest) = postcard::take_from_bytes(reader.0).map_err(|_| DecodeError)?;
+        reader.0 = rest;
+        return Ok(checkpoint);
+    };
+    let transaction_count = form / MODELS.len() as u64;
+    let delegation = DelegationNumber(reader.read_varint()?);
+    let base_sequence = Sequence(reader.read_varint()?);
+    let count = base_sequence.saturating_add(transaction_count).0;
+    Ok(Checkpoint {
+        delegation,
+        base_sequence,
+        transaction_count,
+        last_tick: 0,
+        program_status: None,
+        slots: vec![SlotUpdate { slot: 0, count, new_epochs: None }],
+        checksum: reader.read_slice(4)?.try_into().expect("the slice has that length"),
+        ending: None,
+        key_changes: None,
+        model: MODELS[(form % MODELS.len() as u64) as usize],
+        delta: encoding.slice_ref(reader.read_bytes()?),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Serialize;
+
+    use super::*;
+    use crate::Ending;
+    use crate::wire::{decode_value, encode_value};
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct List(#[serde(with = "super")] Vec<Checkpoint>);
+
+    #[test]
+    fn round_trips_each_form_at_its_length() {
+        let cases = [
+            (0, 2004, None, [8, 8]),
+            (0, 6, None, [12, 13]),
+            (3, 2004, None, [13, 14]),
+            (0, 2004, Some(Ending::Moved), [17, 18]),
+        ];
+        for (slot, count, ending, lengths) in cases {
+            for model in MODELS {
+                let create = |number| Checkpoint {
+                    delegation: DelegationNumber(number),
+                    base_sequence: Sequence(2000),
+                    transaction_count: 4,
+                    last_tick: 0,
+                    program_status: None,
+                    slots: vec![SlotUpdate { slot, count, new_epochs: None }],
+                    checksum: [1; 4],
+                    ending: ending.clone(),
+                    key_changes: None,
+                    model,
+                    delta: Bytes::new(),
+                };
+                let length = lengths[usize::from(model.is_some())];
+                assert_eq!(create(100_000).count_listed_bytes(), length);
+                // The differences take 3, 1 and 10 bytes.
+                let list = List([100_000, 100_100, 7].map(create).into());
+                let encoding = encode_value(&list);
+                assert_eq!(encoding.len(), 1 + 3 * length + 14);
+                assert_eq!(decode_value(&encoding), Ok(list));
+                let truncated = Bytes::copy_from_slice(&encoding[1..encoding.len() - 1]);
+                assert!(decode_value::<List>(&encode_value(&truncated)).is_err());
+            }
+        }
+    }
+}
