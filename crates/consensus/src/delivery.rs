@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use leasehold_protocol::NodeIndex;
 use leasehold_protocol::limits::VOTER_COUNT;
 
 use crate::local::LocalNode;
@@ -56,15 +54,10 @@ impl Delivery {
         local.raft.raft_log.committed.saturating_sub(handled_index)
     }
 
-    /// Drops the data while the application is behind, which bounds the queue to it.
-    pub(crate) fn deliver_forwarded(
-        &mut self,
-        local: &mut LocalNode,
-        from: NodeIndex,
-        data: Bytes,
-    ) {
+    /// Drops the event while the application is behind, which bounds the queue to it.
+    pub(crate) fn deliver_message(&mut self, local: &mut LocalNode, event: Event) {
         if self.unhandled_bytes < WINDOW_BYTES {
-            local.deliver(Event::Forwarded { from, data });
+            local.deliver(event);
         }
     }
 

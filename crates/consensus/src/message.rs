@@ -21,8 +21,12 @@ pub struct Message {
 const MAX_CONTROL_BYTES: usize = 8 * 1024;
 
 impl Message {
+    /// Whether it carries a part of the log, which may be dropped for a peer that is behind.
     pub fn is_append(&self) -> bool {
-        matches!(&self.body, Body::Raft(message) if message.kind == RaftKind::Append)
+        matches!(
+            &self.body,
+            Body::Raft(RaftMessage { kind: RaftKind::Append, .. }) | Body::Preview(_)
+        )
     }
 
     /// Appends, empty ones too, share one connection so that they stay in order. A small forwarded
@@ -80,6 +84,8 @@ pub enum Body {
     Forwarded(Bytes),
     /// From the leader.
     Agreed(AgreedDigest),
+    /// From the leader's application, about the entry that it will propose next.
+    Preview(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

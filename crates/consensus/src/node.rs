@@ -19,8 +19,8 @@ use crate::reads::Reads;
 use crate::recovery::{Answer, Recovery};
 use crate::writes::Writes;
 use crate::{
-    Action, Body, Config, Entry, Execution, LogIndex, LogPosition, Message, RaftKind, RaftMessage,
-    ReadId, Role, SnapshotKind, SnapshotMetadata, Status, StoredState, Term, WriteId,
+    Action, Body, Config, Entry, Event, Execution, LogIndex, LogPosition, Message, RaftKind,
+    RaftMessage, ReadId, Role, SnapshotKind, SnapshotMetadata, Status, StoredState, Term, WriteId,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -179,7 +179,12 @@ impl Consensus {
                 agreement.handle_report(local, peers, from, execution, agreed);
             }
             Body::Agreed(agreed) => self.agreement.handle_agreed(&mut self.local, agreed),
-            Body::Forwarded(data) => self.delivery.deliver_forwarded(&mut self.local, from, data),
+            Body::Forwarded(data) => {
+                self.delivery.deliver_message(&mut self.local, Event::Forwarded { from, data })
+            }
+            Body::Preview(data) => {
+                self.delivery.deliver_message(&mut self.local, Event::Preview(data))
+            }
             _ => {}
         }
         self.emit_actions();
@@ -247,6 +252,17 @@ impl Consensus {
     /// Sends `data` to the application of `to`. It may be lost, duplicated or reordered.
     pub fn forward(&mut self, to: NodeIndex, data: Bytes) {
         self.local.send(to, Body::Forwarded(data));
+    }
+
+    /// Sends `data` to the application of each peer that has every entry, if this node leads. It may
+    /// be lost, and usually arrives in order with the entries.
+    pub fn send_preview(&mut self, data: &Bytes) {
+        let last_index = self.local.get_log().get_last_index();
+        for peer in self.peers.list_peers(&self.local) {
+            if peer.is_current && peer.matched_index == last_index {
+                self.local.send(peer.node, Body::Preview(data.clone()));
+            }
+        }
     }
 
     /// Answers the `Action::Load` that began at `first`.

@@ -183,6 +183,8 @@ pub enum Event {
     Recovered,
     /// The application should write a snapshot. It occurs once per restart point.
     SnapshotDue,
+    /// The data of a leader's `Consensus::send_preview`.
+    Preview(Bytes),
     /// The data of a peer's `Consensus::forward`.
     Forwarded { from: NodeIndex, data: Bytes },
 }

@@ -27,6 +27,15 @@ const CREDIT_MARGIN: Duration = Duration::from_millis(10);
 /// Bounds the memory that repeated submissions of one transaction take.
 const MAX_WAITERS: usize = 8;
 
+/// What one call of `Sequencer::handle_timeout` did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Open,
+    SendCredits,
+    ApplyCommits,
+    Seal,
+}
+
 enum Phase {
     /// All blocks have committed, and the next one opens at this time.
     Idle(Time),
@@ -54,6 +63,8 @@ pub(crate) struct Leader {
     phase: Phase,
     /// The earliest time for the next seal.
     seal_time: Time,
+    /// The open block may be able to take a queued commit.
+    has_new_commits: bool,
     /// Has every transaction that is queued, or executed in a block that has not committed.
     waiters: BTreeMap<TransactionId, Vec<Waiter>>,
 }
@@ -67,6 +78,7 @@ impl Leader {
             builder: Builder::new(*state.get_parameters()),
             phase: Phase::Idle(seal_time - OPEN_DURATION),
             seal_time,
+            has_new_commits: false,
             waiters: BTreeMap::new(),
         }
     }
@@ -79,6 +91,7 @@ impl Leader {
         match self.phase {
             Phase::Idle(open_time) => Some(open_time),
             Phase::Crediting(..) => Some(Time::ZERO),
+            Phase::Open(_) if self.has_new_commits => Some(Time::ZERO),
             Phase::Open(_) => Some(self.seal_time),
             Phase::Proposed { .. } => None,
         }
@@ -106,6 +119,7 @@ impl Leader {
             }
             Command::Commit { requester, lease, transaction, is_renewal } => {
                 let id = transaction.id;
+                self.has_new_commits = true;
                 if self.add_waiter(id, Waiter { requester, needs_receipt: false }, outputs)
                     && let Err(error) = self.builder.enqueue_commit(lease, transaction, is_renewal)
                 {
@@ -126,14 +140,13 @@ impl Leader {
         unix_ms: u64,
         state: &State,
         outputs: &mut VecDeque<Output>,
-    ) {
-        if self.get_deadline().is_none_or(|deadline| now < deadline) {
-            return;
-        }
-        self.phase = match mem::replace(&mut self.phase, Phase::Idle(now)) {
+    ) -> Option<Step> {
+        self.get_deadline().filter(|deadline| *deadline <= now)?;
+        let step;
+        (step, self.phase) = match mem::replace(&mut self.phase, Phase::Idle(now)) {
             Phase::Idle(_) => {
                 let (block, credits) = self.builder.open_block(now, state);
-                Phase::Crediting(block, credits)
+                (Step::Open, Phase::Crediting(block, credits))
             }
             Phase::Crediting(block, credits) => {
                 self.seal_time = self.seal_time.max(self.delay_step(now, MIN_CREDIT_DURATION));
@@ -149,17 +162,26 @@ impl Leader {
                         }
                     },
                 ));
-                Phase::Open(block)
+                (Step::SendCredits, Phase::Open(block))
+            }
+            Phase::Open(mut block) if now < self.seal_time => {
+                // A step that is still running at the seal time would stretch the block time.
+                self.has_new_commits = now + CREDIT_MARGIN < self.seal_time
+                    && self.builder.apply_early_commits(&mut block);
+                let preview = block.take_preview(state.get_hash());
+                outputs.extend(preview.map(|preview| Output::Preview(preview.encode())));
+                (Step::ApplyCommits, Phase::Open(block))
             }
             Phase::Open(block) => {
                 self.seal_time = now + BLOCK_TIME;
                 let (data, block, outcomes) =
                     self.builder.seal_block(now, unix_ms, state.get_hash(), block);
                 outputs.push_back(Output::Propose { term: self.term, data: data.clone() });
-                Phase::Proposed { data, block: Arc::new(block), outcomes }
+                (Step::Seal, Phase::Proposed { data, block: Arc::new(block), outcomes })
             }
-            proposed @ Phase::Proposed { .. } => proposed,
+            Phase::Proposed { .. } => unreachable!("a proposed block has no deadline"),
         };
+        Some(step)
     }
 
     /// Returns the executed block, if `entry` is this leader's proposal.

@@ -9,6 +9,7 @@ mod class;
 mod forwarding;
 mod leader;
 mod message;
+mod preview;
 mod relay;
 mod sequencer;
 mod session;
@@ -17,6 +18,7 @@ mod validation;
 mod view;
 
 pub use class::{Class, PerClass};
+pub use leader::Step;
 pub use message::{Command, ConnectionId, Output, Requester};
 pub use sequencer::Sequencer;
 pub use session::{ReadBatchId, Session, Tokens, Transfers};

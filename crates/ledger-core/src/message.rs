@@ -67,6 +67,8 @@ pub enum Output {
         to: NodeIndex,
         data: Bytes,
     },
+    /// Pass the data to `Consensus::send_preview`.
+    Preview(Bytes),
     Propose {
         term: Term,
         data: Bytes,

@@ -5,12 +5,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use leasehold_consensus::{AgreedDigest, Entry, Event, LogIndex, LogPosition, Term};
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{BlockPrefix, State};
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{Agreement, Block, Error, Height, NodeIndex, StateHash, Time};
 
 use crate::forwarding::{Forwarder, Received};
-use crate::leader::{Leader, refuse_request};
+use crate::leader::{Leader, Step, refuse_request};
+use crate::preview::extend_prefix;
 use crate::unpublished::{Divergence, Unpublished};
 use crate::{BlockRecord, Command, Output, PerClass, View};
 
@@ -28,6 +29,8 @@ pub struct Sequencer {
     view: Arc<View>,
     /// `None` while the state is released.
     unpublished: Option<Unpublished>,
+    /// What the leader's previews have of the next block.
+    prefix: Option<BlockPrefix>,
     /// The latest one, which may be of an entry that this node has yet to execute.
     agreed: Option<AgreedDigest>,
     is_disputed: bool,
@@ -53,6 +56,7 @@ impl Sequencer {
         Self {
             view: Arc::new(View::new(name, node, position, state)),
             unpublished: Some(Unpublished::default()),
+            prefix: None,
             agreed: None,
             is_disputed: false,
             diverged_height: None,
@@ -118,6 +122,9 @@ impl Sequencer {
             // Consensus steps down after a divergence, and delivers the entries again.
             (_, None) => {}
             (Event::Appended(entry), _) => self.execute_entry(&entry)?,
+            (Event::Preview(data), Some(unpublished)) => {
+                extend_prefix(&mut self.prefix, unpublished.get_last_state(&self.view), &data);
+            }
             (Event::Committed { index }, Some(unpublished)) => unpublished.commit_index = index,
             (Event::Truncated { first_index }, Some(unpublished)) => {
                 unpublished.truncate_entries(first_index);
@@ -185,13 +192,13 @@ impl Sequencer {
     }
 
     /// `unix_ms` is the wall clock at `now`. It is only recorded in the block.
-    pub fn handle_timeout(&mut self, now: Time, unix_ms: u64) {
-        let Some(leader) = &mut self.leader else { return };
+    pub fn handle_timeout(&mut self, now: Time, unix_ms: u64) -> Option<Step> {
+        let leader = self.leader.as_mut()?;
         let opens_block = leader.is_idle() && leader.get_deadline().is_some_and(|time| time <= now);
         let corruption = self.corruption.take_if(|_| opens_block);
         let corrupted = corruption.map(|(key, value)| self.view.state.to_corrupted(&key, &value));
         let state = corrupted.as_ref().unwrap_or(&self.view.state);
-        leader.handle_timeout(now, unix_ms, state, &mut self.outputs);
+        leader.handle_timeout(now, unix_ms, state, &mut self.outputs)
     }
 
     fn execute_entry(&mut self, entry: &Entry) -> Result<(), Error> {
@@ -211,7 +218,8 @@ impl Sequencer {
             let state = unpublished.get_last_state(&self.view);
             let corrupted =
                 self.corruption.take().map(|(key, value)| state.to_corrupted(&key, &value));
-            let (_, effects) = corrupted.as_ref().unwrap_or(state).apply_block(&block)?;
+            let (_, effects) =
+                corrupted.as_ref().unwrap_or(state).continue_block(self.prefix.take(), &block)?;
             Some(Arc::new(BlockRecord::new(block, effects)))
         };
         unpublished.push_entry(entry.position, block);
@@ -310,7 +318,7 @@ impl Sequencer {
     }
 
     fn follow_leader(&mut self, successor: Option<NodeIndex>) {
-        self.won_term = None;
+        (self.won_term, self.prefix) = (None, None);
         self.publish(|view| (view.leader, view.leading_term) = (successor, None));
         self.forwarder.handle_leader_change(&self.view, &mut self.outputs);
         if let Some(leader) = self.leader.take() {

@@ -29,7 +29,7 @@ mod tables;
 mod usage;
 
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
-pub use execute::PendingBlock;
+pub use execute::{BlockPrefix, PendingBlock};
 pub use genesis::check_import;
 pub use payload::{has_payload, validate_payload};
 pub use privacy::Viewer;

@@ -9,7 +9,8 @@ use prometheus_client::registry::Registry;
 type Label = [(&'static str, &'static str); 1];
 
 pub(crate) struct Metrics {
-    /// By `step`: `open` and `seal` on the leader, `execute` on the other nodes, and `commit` for
+    /// By `step`: `open` and `seal` on the leader, `execute` on the other nodes, `early` for each
+    /// part that is executed before the seal, and `commit` for
     /// the time from a block's proposal or execution until it is published.
     pub block_steps: Family<Label, Histogram, fn() -> Histogram>,
     pub queued_writes: Family<Label, Gauge>,

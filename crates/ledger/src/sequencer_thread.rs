@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use leasehold_consensus::{Event, LogPosition};
-use leasehold_ledger_core::{Class, Command, Output, Sequencer, View};
+use leasehold_ledger_core::{Class, Command, Output, Sequencer, Step, View};
 use leasehold_ledger_state::State;
 use leasehold_os::read_clock;
 use leasehold_protocol::{StateHash, Time};
@@ -144,6 +144,7 @@ impl SequencerThread {
                     tracing::info!(?event, %height, "the node's role changed");
                 }
                 let is_block = matches!(&event, Event::Appended(entry) if !entry.data.is_empty());
+                let is_preview = matches!(event, Event::Preview(_));
                 #[cfg(feature = "fault-injection")]
                 if is_block {
                     self.inject_requested_divergence();
@@ -153,7 +154,9 @@ impl SequencerThread {
                 if let Some(sender) = digest_sender {
                     _ = sender.send(self.sequencer.get_digest());
                 }
-                if is_block && self.sequencer.get_view().leading_term.is_none() {
+                if is_preview {
+                    self.record_step("early", now);
+                } else if is_block && self.sequencer.get_view().leading_term.is_none() {
                     self.execution_time = Some(self.record_step("execute", now));
                 }
             }
@@ -194,11 +197,11 @@ impl SequencerThread {
     fn handle_timeout(&mut self) {
         let now = read_clock();
         let unix_ms = self.convert_to_unix_ms(now);
-        self.sequencer.handle_timeout(now, unix_ms);
-        match self.sequencer.get_deadline() {
-            None => self.execution_time = Some(self.record_step("seal", now)),
-            Some(deadline) if deadline <= now => drop(self.record_step("open", now)),
-            Some(_) => {}
+        match self.sequencer.handle_timeout(now, unix_ms) {
+            Some(Step::Open) => drop(self.record_step("open", now)),
+            Some(Step::ApplyCommits) => drop(self.record_step("early", now)),
+            Some(Step::Seal) => self.execution_time = Some(self.record_step("seal", now)),
+            Some(Step::SendCredits) | None => {}
         }
     }
 
@@ -211,6 +214,7 @@ impl SequencerThread {
                     self.node.send_response(connection, response)
                 }
                 Output::Forward { to, data } => self.node.0.replication.forward(to, data),
+                Output::Preview(data) => self.node.0.replication.send_preview(data),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),
                 Output::WriteSnapshot { position, state } => self.spawn_snapshot(position, state),
                 Output::Diverged => self.node.0.replication.report_divergence(),

@@ -32,6 +32,7 @@ pub(crate) enum Input {
     Message(NodeIndex, Message),
     Propose(Term, Bytes),
     Forward(NodeIndex, Bytes),
+    Preview(Bytes),
     /// `InputSender::reads` is no longer empty.
     Reads,
     Persisted(WriteId),
@@ -158,6 +159,7 @@ impl RaftThread {
             }
             Input::Propose(term, data) => consensus.propose(now, term, data),
             Input::Forward(to, data) => consensus.forward(to, data),
+            Input::Preview(data) => consensus.send_preview(&data),
             Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),
             Input::Loaded(first, entries) => consensus.handle_loaded(now, first, entries),

@@ -165,6 +165,11 @@ impl Replication {
         self.inputs.send(Input::Forward(to, data));
     }
 
+    /// See `Consensus::send_preview`.
+    pub fn send_preview(&self, data: Bytes) {
+        self.inputs.send(Input::Preview(data));
+    }
+
     /// See `Consensus::handle_divergence`.
     pub fn report_divergence(&self) {
         self.inputs.send(Input::Diverged);

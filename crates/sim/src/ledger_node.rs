@@ -297,7 +297,7 @@ impl LedgerNode {
             Delivery::Event(event) => {
                 let is_entry = matches!(event, Event::Appended(_));
                 match &event {
-                    Event::Appended(_) | Event::Agreed(_) => {}
+                    Event::Appended(_) | Event::Agreed(_) | Event::Preview(_) => {}
                     Event::Committed { .. } | Event::Forwarded { .. } => {}
                     event => context.write_trace(self.process, format_args!("{event:?}")),
                 }
@@ -384,6 +384,10 @@ impl LedgerNode {
             Output::Forward { to, data } => {
                 context.increment_counter("ledger.forwarded");
                 self.consensus.forward(to, data);
+            }
+            Output::Preview(data) => {
+                context.increment_counter("ledger.preview");
+                self.consensus.send_preview(&data);
             }
             Output::Propose { term, data } => {
                 context.checker.record_seal(context.now, term, &data);

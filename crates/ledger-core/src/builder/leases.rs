@@ -6,10 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{Body, Expiry, Height, LeaseId};
 
-use super::{Builder, CommitKind, OpenBlock};
+use super::{Allowance, Builder, CommitKind, OpenBlock};
 
 /// The rest of each block keeps finishes and direct writes going during a mass reassignment.
 const REASSIGNMENT_PERCENT: u32 = 75;
+/// This part of a block is filled only at the seal, so that failovers and renewals find room.
+const SEAL_RESERVE_DIVISOR: u32 = 16;
+/// Bounds how long one step can delay the seal, and the followers' start on the same commits.
+const EARLY_BATCH_WRITES: u32 = 64;
 
 impl Builder {
     /// Matches are paused until a promotion or a detachment commits, so it waits for no credit.
@@ -100,21 +104,32 @@ impl Builder {
         }
     }
 
-    /// A renewal of one of `renewed_leases` has used one write of that lease's credit.
+    /// Executes some of the credited commits that have arrived. Returns whether there were any.
+    pub fn apply_early_commits(&mut self, block: &mut OpenBlock) -> bool {
+        let kept_writes = self.parameters.budget.get_block_writes().div_ceil(SEAL_RESERVE_DIVISOR);
+        let write_count = block.pending.get_remaining_writes().saturating_sub(kept_writes);
+        let allowance =
+            Allowance { write_count: write_count.min(EARLY_BATCH_WRITES), may_skip: true };
+        block.takes_early_commits
+            && self.apply_credited_commits(block, allowance, |kind| kind == CommitKind::Checkpoints)
+    }
+
+    /// Returns whether it found any.
     pub(super) fn apply_credited_commits(
         &mut self,
         block: &mut OpenBlock,
-        renewed_leases: &BTreeSet<LeaseId>,
-    ) {
-        let mut balances = BTreeMap::new();
-        let commits = self.commits.take_commits(block.allow_free_writes(), |commit| {
-            let balance = balances.entry(commit.lease).or_insert_with(|| {
-                let renewal_writes = u32::from(renewed_leases.contains(&commit.lease));
-                self.credits.get_reserved_credit(commit.lease).saturating_sub(renewal_writes)
-            });
-            balance.checked_sub(commit.write_count).map(|rest| *balance = rest).is_some()
+        allowance: Allowance,
+        is_selected: impl Fn(CommitKind) -> bool,
+    ) -> bool {
+        let commits = self.commits.take_commits(allowance, |commit| {
+            let spent = block.spent_credits.entry(commit.lease).or_default();
+            let is_taken = is_selected(commit.kind)
+                && *spent + commit.write_count <= self.credits.get_reserved_credit(commit.lease);
+            *spent += if is_taken { commit.write_count } else { 0 };
+            is_taken
         });
         block.apply_commits(&commits);
+        !commits.is_empty()
     }
 }
 

@@ -1,9 +1,9 @@
 //! Chooses what goes into each block.
 //!
-//! A block is built in two steps. `open_block` executes the queued transactions within their
+//! A block is built in steps. `open_block` executes the queued transactions within their
 //! classes' shares, and turns the rest of the budget into credits. Failures are thus known before
-//! the credits are sized, and waste nothing. `seal_block` adds expiries, failovers, renewals and the
-//! credited commits, and fills what is left with the transactions that arrived in between.
+//! the credits are sized, and waste nothing. The credited commits are executed as they arrive.
+//! `seal_block` adds expiries, failovers, renewals and the last commits, and fills what is left with the transactions that arrived in between.
 
 mod commit_queue;
 mod fair_queue;
@@ -25,11 +25,15 @@ use leasehold_protocol::{
 pub(crate) use write_credits::Allotment;
 use write_credits::WriteCredits;
 
+use crate::preview::Preview;
 use crate::{BlockRecord, Class, ConnectionId, PerClass};
 
 /// The time from opening a block until its seal. It covers the execution of the queued
 /// transactions, a round trip between sites, and the encoding of a whole block by one executor.
 pub(crate) const OPEN_DURATION: Duration = Duration::from_millis(160);
+/// Previews send a block's bytes a second time. That pays only if they are slow to execute: if
+/// its commits have at most this many per checkpoint that a model decodes.
+const MAX_PREVIEW_BYTES_PER_CHECKPOINT: usize = 512;
 /// Existing delegations end over minutes, so admission does not reopen sooner.
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The weight of the latest block in `Builder::average_writes`.
@@ -60,6 +64,13 @@ pub(crate) struct OpenBlock {
     grants_credits: bool,
     /// The leases that have used their one renewal without credit.
     renewed_leases: BTreeSet<LeaseId>,
+    /// The writes of each lease's credit that its commits in the block have used.
+    spent_credits: BTreeMap<LeaseId, u32>,
+    /// False if an expiry is due, whose reassignments precede the commits.
+    takes_early_commits: bool,
+    modeled_checkpoint_count: usize,
+    commit_bytes: usize,
+    previewed_count: usize,
     reassigned_writes: u32,
     queued_writes: PerClass<u32>,
 }
@@ -73,10 +84,29 @@ impl OpenBlock {
         Allowance { write_count: self.get_free_writes(), may_skip: true }
     }
 
+    /// Returns the transactions since the last preview, if the block is worth previews.
+    pub fn take_preview(&mut self, parent_hash: StateHash) -> Option<Preview> {
+        let first_index = self.previewed_count;
+        let transactions = self.pending.get_transactions()[first_index..].to_vec();
+        let max_bytes = self.modeled_checkpoint_count * MAX_PREVIEW_BYTES_PER_CHECKPOINT;
+        if transactions.is_empty() || self.commit_bytes >= max_bytes {
+            return None;
+        }
+        self.previewed_count += transactions.len();
+        Some(Preview { parent_hash, first_index: first_index as u32, transactions })
+    }
+
     /// Returns the writes used.
     fn apply_commits(&mut self, commits: &[QueuedCommit]) -> u32 {
         let remaining_writes = self.pending.get_remaining_writes();
         let transactions: Vec<_> = commits.iter().map(|commit| &commit.transaction).collect();
+        for signed in &transactions {
+            if let Body::Commit(commit) = &signed.transaction.body {
+                let modeled = commit.checkpoints.iter().filter(|it| it.model.is_some());
+                self.modeled_checkpoint_count += modeled.count();
+                self.commit_bytes += signed.encoding.len();
+            }
+        }
         let results = self.pending.apply_transactions(&transactions);
         self.outcomes.extend(transactions.iter().map(|transaction| transaction.id).zip(results));
         remaining_writes - self.pending.get_remaining_writes()
@@ -198,12 +228,18 @@ impl Builder {
 
     /// Starts the block after `state`. Also returns the executors' credits.
     pub fn open_block(&mut self, now: Time, state: &State) -> (OpenBlock, Vec<Allotment>) {
+        let expiry_count = state.list_due_expiries(self.get_grace_blocks()).len() as u32;
         let mut block = OpenBlock {
             pending: state.begin_block(),
             outcomes: Vec::new(),
-            reserved_writes: state.list_due_expiries(self.get_grace_blocks()).len() as u32,
+            reserved_writes: expiry_count,
             grants_credits: true,
             renewed_leases: BTreeSet::new(),
+            spent_credits: BTreeMap::new(),
+            takes_early_commits: expiry_count == 0,
+            modeled_checkpoint_count: 0,
+            commit_bytes: 0,
+            previewed_count: 0,
             reassigned_writes: 0,
             queued_writes: PerClass::default(),
         };
@@ -239,7 +275,11 @@ impl Builder {
         self.apply_reconfigurations(&mut block);
         let renewed_leases = self.apply_renewals(&mut block);
         self.apply_reassignments(&mut block);
-        self.apply_credited_commits(&mut block, &renewed_leases);
+        for lease in renewed_leases {
+            *block.spent_credits.entry(lease).or_default() += 1;
+        }
+        let allowance = block.allow_free_writes();
+        self.apply_credited_commits(&mut block, allowance, |_| true);
         self.serve_guaranteed_shares(now, &mut block);
         self.serve_surplus(now, &mut block);
         // A registration can have expired its predecessor.

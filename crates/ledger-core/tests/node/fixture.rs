@@ -59,6 +59,7 @@ pub struct Node {
     pub last_position: LogPosition,
     pub proposal: Option<Bytes>,
     pub forwarded: Vec<(NodeIndex, Bytes)>,
+    pub previews: Vec<Bytes>,
     pub snapshots: Vec<LogPosition>,
     pub restart_points: Vec<LogPosition>,
     pub has_diverged: bool,
@@ -91,6 +92,7 @@ impl Node {
             last_position: LogPosition::default(),
             proposal: None,
             forwarded: Vec::new(),
+            previews: Vec::new(),
             snapshots: Vec::new(),
             restart_points: Vec::new(),
             has_diverged: false,
@@ -273,6 +275,7 @@ impl Node {
                     self.sessions[connection as usize].handle_response(response);
                 }
                 Output::Forward { to, data } => self.forwarded.push((to, data)),
+                Output::Preview(data) => self.previews.push(data),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),
                 Output::Diverged => self.has_diverged = true,

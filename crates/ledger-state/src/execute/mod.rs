@@ -25,6 +25,7 @@ mod principal;
 mod programs;
 mod quota;
 mod reassignment;
+mod replay;
 mod settlement;
 mod temporary;
 mod unreachable;
@@ -39,8 +40,8 @@ use leasehold_protocol::{
 
 use self::checkpoint::PreparedCommit;
 use self::placement::LeaseRanking;
+pub use self::replay::BlockPrefix;
 use crate::effects::{EffectLog, IncludedTransaction};
-use crate::parallel::map_inputs;
 use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
 use crate::store::Digest;
 use crate::tables::receipts::StoredReceipt;
@@ -95,41 +96,6 @@ impl State {
         }
         pending
     }
-
-    /// Executes a block that a leader built. A transaction that fails or is a duplicate, which
-    /// means that this node or that leader has diverged, is charged and has no effect. Its receipt
-    /// is not stored, so its sender may submit it again. An error means that no leader built `block`.
-    pub fn apply_block(&self, block: &Block) -> Result<(State, BlockEffects), Error> {
-        let height = block.height;
-        if block.version < self.header.block_version {
-            return Err(Error::Invalid(format!(
-                "block {height} has version {}, but follows one of version {}",
-                block.version as u8, self.header.block_version as u8
-            )));
-        }
-        let mut pending = self.begin_versioned_block(block.version);
-        pending.checks_quotas = false;
-        if height != pending.get_height() {
-            let current = self.get_height();
-            return Err(Error::Invalid(format!("block {height} does not follow height {current}")));
-        }
-        let byte_count = block.transactions.iter().map(|encoding| encoding.len()).sum();
-        let decoded = map_inputs(&block.transactions, byte_count, |encoding| {
-            SignedTransaction::decode_logged(encoding.clone(), block.version)
-        });
-        let decoded = decoded.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let prepared = pending.prepare_commits(&decoded.iter().collect::<Vec<_>>());
-        for (signed, prepared) in decoded.iter().zip(prepared) {
-            let index = pending.get_next_index();
-            let result = pending.include_transaction(signed, prepared);
-            if pending.get_next_index() == index {
-                let result = result.and_then(|original| original.result);
-                pending.charge_transaction(signed, Receipt { height, index, result });
-            }
-        }
-        let (state, _, effects) = pending.finish(block.sealed_unix_ms);
-        Ok((state, effects))
-    }
 }
 
 impl PendingBlock {
@@ -171,6 +137,11 @@ impl PendingBlock {
     /// Returns the state with the transactions applied so far.
     pub fn get_state(&self) -> &State {
         &self.state
+    }
+
+    /// Returns the encodings of the transactions that are in the block so far.
+    pub fn get_transactions(&self) -> &[bytes::Bytes] {
+        &self.block.transactions
     }
 
     pub fn get_remaining_writes(&self) -> u32 {
