@@ -273,7 +273,14 @@ impl Checkpointer {
         }
         if plan.spent_write_count > 0 {
             // A missed block costs more than an early snapshot, so the estimate falls slowly.
-            let sample = (context.now - plan.started_at) / plan.spent_write_count;
+            let (duration, unused_writes) = (context.now - plan.started_at, plan.write_count);
+            tracing::debug!(
+                ?duration,
+                writes = plan.spent_write_count,
+                unused_writes,
+                "spent a credit"
+            );
+            let sample = duration / plan.spent_write_count;
             let estimate = self.time_per_write.get_or_insert(sample);
             *estimate = sample.max((*estimate * 7 + sample) / 8);
             // If commits are late, so is the report after the next block. The leader would then
@@ -351,7 +358,12 @@ impl Checkpointer {
             plan.oversized_count += 1;
             return work_bytes;
         }
-        context.delegations.start_checkpoint(index, urgency, checkpoint.ending.as_ref());
+        context.delegations.start_checkpoint(
+            index,
+            urgency,
+            checkpoint.ending.as_ref(),
+            context.now,
+        );
         let incarnation = context.delegations.get_incarnation(index);
         plan.packer.push_checkpoint(
             checkpoint,

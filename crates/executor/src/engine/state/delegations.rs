@@ -288,11 +288,12 @@ impl Delegations {
         index: DelegationIndex,
         urgency: Urgency,
         ending: Option<&Ending>,
+        now: Time,
     ) {
         let delegation = &mut self.table[index];
         ending.inspect(|&ending| delegation.machine.stop_applying(ending.clone()));
         delegation.changes.record_snapshot(delegation.get_value_bytes());
-        self.schedule.start_checkpoint(index, urgency);
+        self.schedule.start_checkpoint(index, urgency, now);
     }
 
     pub fn prefetch_committed(&self, indexes: impl Iterator<Item = DelegationIndex>) {

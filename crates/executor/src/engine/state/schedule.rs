@@ -18,6 +18,8 @@ const DEMAND_BUCKET_COUNT: usize = 64;
 const MIN_BUCKET_WIDTH_MS: u64 = 50;
 /// The time from a block to the next snapshots. Demand includes what falls due meanwhile.
 const DEMAND_HORIZON: Duration = Duration::from_millis(350);
+/// For this long after its snapshot, a delegation that has not changed is still expected to.
+const EXPECTED_CHANGE_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::engine) enum Urgency {
@@ -35,6 +37,8 @@ struct Entry {
     changed_at: Time,
     /// `changed_at` of the checkpoint in flight, or `Time::MAX`.
     sent_changed_at: Time,
+    /// Until then, demand includes the delegation even if it has not changed.
+    expected_until: Time,
     /// When the burst of explicit checkpoints is whole again.
     explicit_refill_at: Time,
     /// The time from `changed_at` until a periodic checkpoint is due.
@@ -52,6 +56,7 @@ impl Entry {
     const UNUSED: Self = Self {
         changed_at: Time::MAX,
         sent_changed_at: Time::MAX,
+        expected_until: Time::ZERO,
         explicit_refill_at: Time::ZERO,
         delay_ms: 0,
         milliwrites: 0,
@@ -188,8 +193,9 @@ impl Schedule {
         self.entries[index].get_due_urgency(now)
     }
 
-    pub fn start_checkpoint(&mut self, index: DelegationIndex, urgency: Urgency) {
+    pub fn start_checkpoint(&mut self, index: DelegationIndex, urgency: Urgency, now: Time) {
         let entry = &mut self.entries[index];
+        entry.expected_until = now + EXPECTED_CHANGE_DELAY;
         entry.sent_changed_at = std::mem::replace(&mut entry.changed_at, Time::MAX);
         (entry.is_in_flight, entry.is_explicit) = (true, false);
         if urgency == Urgency::Explicit {
@@ -280,6 +286,17 @@ impl Schedule {
                 }
             }
         }
+        // A block can commit sooner than the next tick follows its last snapshots. Those delegations
+        // would get no credit, and miss the next block.
+        for entry in
+            self.entries.iter().filter(|it| it.changed_at == Time::MAX && now < it.expected_until)
+        {
+            let class = SizeClass::classify(entry.milliwrites);
+            let urgency = Entry { changed_at: now, ..*entry }.get_due_urgency(snapshot_time);
+            if urgency == Some(Urgency::Periodic) && firsts[class].is_some() {
+                buckets[class][0].milliwrites += u64::from(entry.milliwrites);
+            }
+        }
         for class in SizeClass::ALL {
             let (backlog, buckets) = (&mut demand.backlogs[class], buckets[class].into_iter());
             backlog.periodic = buckets.rev().filter(|bucket| bucket.milliwrites > 0).collect();
@@ -304,5 +321,19 @@ mod tests {
         let costs: Vec<_> =
             demand.backlogs.small.periodic.iter().map(|bucket| bucket.milliwrites).collect();
         assert_eq!(costs, [200, 3900]);
+    }
+
+    #[test]
+    fn reports_a_delegation_whose_checkpoint_committed_before_its_next_tick() {
+        let at = |milliseconds| Time::ZERO + Duration::from_millis(milliseconds);
+        let entry = Entry { changed_at: at(0), milliwrites: 20, ..Entry::UNUSED };
+        let mut schedule = Schedule { entries: vec![entry; 2], ..Schedule::default() };
+        schedule.start_checkpoint(0, Urgency::Periodic, at(400));
+        schedule.finish_checkpoint(0, true);
+        let totals = [450, 850].map(|time| {
+            let buckets = schedule.compute_demand(at(time), |_| 1).backlogs.small.periodic;
+            buckets.iter().map(|bucket| bucket.milliwrites).sum::<u64>()
+        });
+        assert_eq!(totals, [40, 20]);
     }
 }
