@@ -30,6 +30,9 @@ leader still counts correctly, and a report survives an election. A follower tha
 
 That is one run of each, on 32 cores that other work shared, so it does not separate 12 ms from noise. The limit was 30 ms. The comparison costs more once two followers take longer to execute a block than the commit's hold of 160 ms.
 
+The first version kept a leader that reached three voters without three equal hashes. In 3 of 32,000 simulator runs its followers reached a further voter that would have decided,
+and the chain stalled. Now the leadership rotates each second of a dispute, unless all five have reported.
+
 ## The repair
 
 - A peer's restart point is often missing or older than the divergent node's own, and before the upgrade it may be forked itself. So the peer serializes a published state on request.

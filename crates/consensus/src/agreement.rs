@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{NodeIndex, Time};
 
 use crate::local::{LocalNode, QUORUM, is_voter};
@@ -16,12 +17,21 @@ use crate::{AgreedDigest, Body, Event, Execution, LogPosition};
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the load on its peers of a node that diverges again after each repair.
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(5);
+/// A leader hands over after a dispute of this length, because another may reach a third voter.
+const DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A former leader reports its dispute for this long, unless it learns of an agreement. So one node
+/// at least reports it while the leadership rotates.
+const DISPUTE_REPORT_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Agreement {
     /// `None` until the application has handled an entry since its state was loaded.
     execution: Option<Execution>,
     agreed: Option<AgreedDigest>,
+    /// When this leader's dispute began.
+    dispute_time: Option<Time>,
+    disputed_until: Time,
+    /// The last `Event::Disputed`.
     is_disputed: bool,
     is_diverged: bool,
     next_fetch_time: Time,
@@ -96,19 +106,30 @@ impl Agreement {
     pub(crate) fn handle_agreed(&mut self, local: &mut LocalNode, agreed: AgreedDigest) {
         if agreed.position > self.get_agreed_position() {
             self.agreed = Some(agreed);
+            (self.dispute_time, self.disputed_until) = (None, Time::ZERO);
             local.deliver(Event::Agreed(agreed));
         }
     }
 
     /// Repeats a report that has had no answer, and announces the start and the end of a dispute.
-    pub(crate) fn tick_agreement(&mut self, local: &mut LocalNode, peers: &Peers) {
+    pub(crate) fn tick_agreement(&mut self, local: &mut LocalNode, peers: &mut Peers) {
         if self.execution.is_some_and(|it| it.position > self.get_agreed_position()) {
             self.send_report(local);
         }
         let reports = self.list_reports(local, peers);
-        let is_disputed = reports.iter().any(|report| {
-            reports.iter().filter(|other| other.position == report.position).count() >= QUORUM
-        });
+        let count_at = |position| reports.iter().filter(|it| it.position == position).count();
+        let report_count =
+            reports.iter().map(|report| count_at(report.position)).max().unwrap_or(0);
+        if report_count < QUORUM {
+            self.dispute_time = None;
+        } else {
+            self.disputed_until = local.now + DISPUTE_REPORT_DURATION;
+            let duration = local.now - *self.dispute_time.get_or_insert(local.now);
+            if duration >= DISPUTE_TIMEOUT && report_count < VOTER_COUNT {
+                rotate_leadership(local, peers);
+            }
+        }
+        let is_disputed = local.now < self.disputed_until;
         if std::mem::replace(&mut self.is_disputed, is_disputed) != is_disputed {
             local.deliver(Event::Disputed(is_disputed));
         }
@@ -141,4 +162,12 @@ impl Agreement {
             self.next_fetch_time = local.now + MIN_REPAIR_INTERVAL;
         }
     }
+}
+
+/// Hands over to the next current voter by index, so that each one in reach gets its turn.
+fn rotate_leadership(local: &mut LocalNode, peers: &mut Peers) {
+    let node = usize::from(local.config.node);
+    let mut successors =
+        (1..VOTER_COUNT).map(|offset| ((node + offset) % VOTER_COUNT) as NodeIndex);
+    successors.any(|successor| peers.start_transfer(local, Some(successor)));
 }

@@ -114,7 +114,7 @@ impl Consensus {
             self.election.tick_raft(&mut self.local, runs_timers);
             self.recovery.tick_recovery(&mut self.local);
             self.peers.tick_leader(&mut self.local, self.writes.is_backlogged());
-            self.agreement.tick_agreement(&mut self.local, &self.peers);
+            self.agreement.tick_agreement(&mut self.local, &mut self.peers);
             if !self.is_fetching_snapshot
                 && let Some(from) = self.agreement.poll_repair_source(&self.local)
             {

@@ -168,7 +168,7 @@ pub enum Event {
     /// Its position increases, and may be that of an entry that has not been delivered. An
     /// application that has another digest there calls `Consensus::handle_divergence`.
     Agreed(AgreedDigest),
-    /// Whether this node leads, and three voters have executed an entry without three equal digests.
+    /// Whether this node, as a leader, has lately found three digests of an entry but no three equal.
     Disputed(bool),
     /// The delivered entries from `first_index` on, none of them committed, left this node's log.
     /// They may still commit through other nodes, and are then delivered again.

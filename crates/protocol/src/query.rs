@@ -182,7 +182,7 @@ pub enum Agreement {
     Unconfirmed,
     /// Three voters have computed another state. It serves nothing until it has loaded theirs.
     Diverged,
-    /// It leads, and no three voters have computed the same state. The chain waits.
+    /// As the leader, it has found no three voters with the same state. The chain waits.
     Disputed,
 }
 

@@ -39,13 +39,27 @@ fn leader_reports_a_dispute_until_three_digests_are_equal() {
     cluster.stop_node(absent);
     [first, second].into_iter().for_each(|node| cluster.get_node(node).digest = [1; 16]);
     let index = cluster.propose(leader, "entry");
-    cluster.run_for_seconds(1);
+    cluster.run_for_seconds(4);
     assert!(cluster.get_node(leader).is_disputed);
     assert_eq!(get_agreed(&mut cluster, third), (index - 1, 0));
     cluster.restart_node(absent);
     cluster.run_for_seconds(1);
     assert!(!cluster.get_node(leader).is_disputed);
-    assert_eq!(get_agreed(&mut cluster, first), (index + 1, 0));
+    assert!(matches!(get_agreed(&mut cluster, first), (agreed_index, 0) if agreed_index > index));
+}
+
+#[test]
+fn leader_that_reaches_no_three_equal_digests_hands_over_to_a_voter_that_does() {
+    let mut cluster = Cluster::start();
+    let [leader, near, bridge, far, absent] = cluster.sort_voters();
+    cluster.stop_node(absent);
+    cluster.get_node(leader).digest = [1; 16];
+    cluster.is_lost = Some(Box::new(move |&(from, to, _)| {
+        [from, to].contains(&far) && ![from, to].contains(&bridge)
+    }));
+    let index = cluster.propose(leader, "entry");
+    cluster.run_for_seconds(3);
+    assert!(matches!(get_agreed(&mut cluster, near), (agreed_index, 0) if agreed_index > index));
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl Gauges {
             ),
             (
                 "disputed",
-                "1 on the leader while no three voters have computed the same state",
+                "1 on recent leaders while no three voters have computed the same state",
                 Some((status.agreement == Agreement::Disputed).into()),
             ),
             ("log_bytes", "Size of the consensus log", Some(consensus.log_bytes as f64)),
