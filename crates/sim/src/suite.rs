@@ -70,6 +70,7 @@ const RARE_PATHS: &[&str] = &[
     "ledger.log_loaded",
     "ledger.log_truncated",
     "ledger.minimum_from_leader",
+    "ledger.preview",
     "ledger.refused_delegated",
     "ledger.refused_expired",
     "ledger.refused_gap",

@@ -82,6 +82,20 @@ fn compare_executions(seed: u64, executor_count: usize, coverage: &mut Coverage)
         let (_, follower) = loaded.apply_block(&Block::decode(&block.encode()).unwrap()).unwrap();
         assert_same_results(&parent, &leader, &follower);
 
+        // A prefix that is executed in parts changes nothing, and neither does a wrong one.
+        let mut prefix = parent.begin_prefix(block.version);
+        let mut previewed = block.transactions.clone();
+        previewed.truncate(generator.random.random_range(0..=previewed.len()));
+        if generator.random.random_bool(0.3) {
+            previewed.reverse();
+        }
+        previewed.chunks(3).for_each(|part| prefix.apply_transactions(part).unwrap());
+        assert_same_results(
+            &parent,
+            &leader,
+            &parent.continue_block(Some(prefix), &block).unwrap().1,
+        );
+
         let included = block.transactions.into_iter().map(SignedTransaction::decode);
         let included: Vec<_> = included.map(Result::unwrap).collect();
         let mut pending = parent.begin_block();
