@@ -44,6 +44,7 @@ const RARE_PATHS: &[&str] = &[
     "delegation.revoked_and_reverted",
     "delegation.revoked_as_unreachable",
     "delegation.successor",
+    "delegation.temporary_deleted",
     "delegation.timed_out",
     "executor.applied_tick",
     "executor.commit_expired",

@@ -7,6 +7,7 @@ use leasehold_protocol::{Answer, KeyList, Outcome, Query};
 
 use super::keys::KeyHistory;
 use super::model::read_records;
+use super::scratch::ScratchHistory;
 use crate::context::Counters;
 
 pub const FEE_AMOUNT: u64 = 2;
@@ -35,13 +36,13 @@ impl Fees {
         self.open.keys().next()
     }
 
-    /// Returns what the block between the two states must add to each payer's balance.
+    /// Returns what the block between the two states must add to each account's balance.
     /// `pool_keys` are the pools that it changed.
     pub(super) fn check_block(
         &mut self,
         [previous_state, state]: [&State; 2],
         pool_keys: &[String],
-        keys: &KeyHistory,
+        (keys, scratch): (&KeyHistory, &ScratchHistory),
         counters: &mut Counters,
     ) -> Vec<(usize, i64)> {
         let mut changes = Vec::new();
@@ -53,6 +54,7 @@ impl Fees {
         let answer =
             state.answer_query(&Query::Outcomes { owner: None, after_cursor, limit: 1024 });
         let Ok(Answer::Outcomes { entries, .. }) = answer else { panic!("{answer:?}") };
+        entries.iter().for_each(|entry| scratch.check_deletion(state, &entry.name, counters));
         self.open.retain(|pool_key, fee| {
             let outcome = entries.iter().find(|entry| entry.name == fee.match_name);
             let has_joined = !fee.is_join || keys.accepted_keys.contains(pool_key);
@@ -65,6 +67,12 @@ impl Fees {
             };
             *counters.entry(counter).or_default() += 1;
             let refund = FEE_AMOUNT * u64::from(is_refunded);
+            changes.push((fee.payer, refund as i64));
+            let temporary = scratch.0.get(&fee.match_name).filter(|_| !fee.is_join);
+            if let Some(account) = temporary.and_then(|it| it.remainder_account) {
+                changes.push((account, (FEE_AMOUNT - refund) as i64));
+                return false;
+            }
             let query = Query::Records(KeyList::new([pool_key]).expect("the key is valid"));
             assert!(
                 read_records(state, &query).values.get_value(0)
@@ -72,7 +80,6 @@ impl Fees {
                 "fees: at height {}, {pool_key} should have refunded {refund} ({counter})",
                 state.get_height()
             );
-            changes.push((fee.payer, refund as i64));
             false
         });
         changes

@@ -10,6 +10,7 @@ mod log;
 mod model;
 mod reservations;
 mod revokes;
+mod scratch;
 mod standbys;
 mod timers;
 
@@ -22,9 +23,10 @@ use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{
-    Answer, DelegationInfo, DelegationNumber, Height, Query, Time, WatchBlock, WatchFilter,
+    Answer, DelegationInfo, DelegationNumber, Height, Query, Time, Token, WatchBlock, WatchFilter,
 };
 pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
+pub use scratch::{Scratch, get_scratch_prefix};
 
 use crate::context::Counters;
 
@@ -131,23 +133,39 @@ impl Checker {
     /// `min_height` is the height when the read began, or the one that it asked for.
     pub fn check_answer(&self, query: &Query, min_height: Height, height: Height, answer: &Answer) {
         assert!(height >= min_height, "P3: a read that began at height {min_height} got {height}");
-        let expected = self.get_state_at(height).answer_query(query);
+        let state = self.get_state_at(height);
+        if let (Query::Records(keys), Answer::Records(records)) = (query, answer) {
+            self.model.scratch.check_privacy(state, keys, records);
+        }
+        let expected = state.answer_viewer(query, Viewer::Anonymous);
         assert_eq!(Ok(answer), expected.as_ref(), "P3: an answer is not that of height {height}");
     }
 
     /// The reverted delegation's checkpoint is final. That of a successor may change while the
-    /// answer is in flight, so the state must be its checkpoint at some height.
-    pub fn check_rollback_state(&self, Rollback { delegation, state }: &Rollback) {
+    /// answer is in flight, so the state must be its checkpoint at some height. A holder whose
+    /// `token` has become invalid gets it without the private records.
+    pub fn check_rollback_state(
+        &self,
+        Rollback { delegation, state }: &Rollback,
+        token: Option<&Token>,
+    ) {
         let is_checkpoint_at = |height: u64| {
-            let query = Query::Checkpoint(state.delegation);
-            matches!(
-                self.get_state_at(Height(height)).answer_query(&query),
-                Ok(Answer::Checkpoint(Some(it)))
-                    if (it.sequence, it.keys.get_keys(), &*it.records) == (state.sequence, &state.keys, &state.values)
-            )
+            let (ledger, query) =
+                (self.get_state_at(Height(height)), Query::Checkpoint(state.delegation));
+            let mut viewers = [Viewer::Unrestricted]
+                .into_iter()
+                .chain(token.map(|it| ledger.find_viewer(Some(it))));
+            viewers.any(|viewer| {
+                let Ok(Answer::Checkpoint(Some(it))) = ledger.answer_viewer(&query, viewer) else {
+                    return false;
+                };
+                (it.sequence, it.keys.get_keys(), &*it.records)
+                    == (state.sequence, &state.keys, &state.values)
+            })
         };
-        let height = self.get_height().0;
-        let min_height = if state.delegation == *delegation { height } else { 0 };
+        let end = self.find_delegation(*delegation).and_then(|info| info.end);
+        let (min_height, height) =
+            (end.expect("P1: an active delegation is rolled back").height.0, self.get_height().0);
         assert!(
             (min_height..=height).rev().any(is_checkpoint_at),
             "P1: a rollback of delegation {delegation} is not to the last committed checkpoint"

@@ -12,6 +12,7 @@ use leasehold_protocol::{Answer, Body, Effect, KeyList, Query, Records, WatchFil
 
 use super::fees::Fees;
 use super::keys::{Deposit, KeyHistory};
+use super::scratch::ScratchHistory;
 use crate::cluster::CLIENTS;
 use crate::context::Counters;
 use crate::genesis::{
@@ -61,6 +62,7 @@ pub struct Model {
     marks: BTreeMap<String, Marks>,
     keys: KeyHistory,
     pub fees: Fees,
+    pub scratch: ScratchHistory,
     /// Each includes the account's held credit.
     balances: [i64; ACCOUNT_COUNT],
     item_counts: [i64; ACCOUNT_COUNT],
@@ -124,6 +126,7 @@ impl Model {
             marks: BTreeMap::new(),
             keys: KeyHistory::default(),
             fees: Fees::default(),
+            scratch: ScratchHistory::default(),
             balances: [INITIAL_BALANCE as i64; ACCOUNT_COUNT],
             item_counts: std::array::from_fn(|account| has_initial_item(account).into()),
             query: Query::Records(KeyList::new(keys).expect("the keys are valid")),
@@ -191,7 +194,9 @@ impl Model {
         let pools = block
             .effects
             .to_watch_block(&WatchFilter::Prefix("pool/".to_owned()), Viewer::Unrestricted);
-        for (payer, amount) in self.fees.check_block(states, &pools.keys, &self.keys, counters) {
+        for (payer, amount) in
+            self.fees.check_block(states, &pools.keys, (&self.keys, &self.scratch), counters)
+        {
             self.balances[payer] += amount;
         }
         for Deposit { source, target, amount } in self.keys.returned_deposits.drain(..) {

@@ -20,6 +20,7 @@ use rand::seq::IteratorRandom;
 use super::keys::{draw_item_prefixes, draw_release, list_locked_accounts};
 use super::payments::{Admission, draw_admission, draw_credit};
 use super::programs::draw_call;
+use super::scratch::{declare_scratch, draw_scratch, draw_unit_change};
 use super::{Match, Request, Workload, create_delegate, draw_transfer};
 use crate::checker::{MARKS_BYTES, TransferId};
 use crate::cluster::draw_element;
@@ -38,6 +39,8 @@ struct PendingTransaction {
 
 pub struct Handle {
     target: Match,
+    /// `None` for the owner.
+    token: Option<Token>,
     is_owner: bool,
     is_writer: bool,
     resumes_automatically: bool,
@@ -86,7 +89,7 @@ impl Handle {
         );
         // A rollback on a successor that has advanced has the executor's state, not a checkpoint.
         if state.is_committed {
-            context.checker.check_rollback_state(rollback);
+            context.checker.check_rollback_state(rollback, self.token.as_ref());
         }
     }
 }
@@ -128,6 +131,10 @@ impl Workload {
         };
         let handle = Handle {
             target,
+            token: match &credential {
+                Credential::Token(encoding) => Token::decode_unverified(encoding).ok(),
+                _ => None,
+            },
             is_owner,
             is_writer: slot.is_some(),
             resumes_automatically: options.resumes_automatically,
@@ -150,6 +157,7 @@ impl Workload {
         let count = context.rng.random_range(2..=3);
         let accounts = (0..ACCOUNT_COUNT).choose_multiple(&mut context.rng, count);
         let name = format!("marks/match-{}", context.matches.len());
+        draw_scratch(context, self.process, &name);
         let prefixes = draw_item_prefixes(context, &accounts);
         let item_keys = accounts.iter().map(|it| get_item_key(*it)).filter(|_| prefixes.is_empty());
         let account_keys = accounts.iter().map(|it| get_balance_key(*it)).chain(item_keys);
@@ -180,6 +188,7 @@ impl Workload {
             program,
             ..create_delegate(name.clone(), keys.clone())
         };
+        let delegate = declare_scratch(context, delegate);
         let has_padding = context.rng.random_ratio(1, 6);
         let target = Match {
             owner: self.process,
@@ -293,6 +302,7 @@ impl Workload {
                 800..803 if is_owner && !self.handles[&id].target.has_program => {
                     self.provoke_decline(context, now, (id, number));
                 }
+                910..925 if is_owner => self.resume_with_other_program(context, now, number),
                 666 if is_owner => {
                     let body = Body::CloseSlots { delegation: number, slots: 0b100 };
                     self.submit_body(context, now, body, Request::Control);
@@ -332,7 +342,8 @@ impl Workload {
         {
             return self.submit_buffer(context, id, (Some(transfer), &buffer), false);
         }
-        let mut base = draw_release(context, accounts, Transaction::new());
+        let base = draw_unit_change(context, name, Transaction::new());
+        let mut base = draw_release(context, accounts, base);
         if (*has_padding || context.has_slow_executor()) && context.rng.random_ratio(1, 8) {
             let mut padding = vec![0; context.rng.random_range(0..MAX_PADDING_BYTES)];
             context.rng.fill(&mut padding[..]);

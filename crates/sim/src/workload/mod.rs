@@ -8,6 +8,7 @@ mod programs;
 mod quotas;
 mod recovery;
 mod refusals;
+mod scratch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -208,7 +209,10 @@ impl Workload {
 
     fn start_read(&mut self, context: &mut Context, now: Time) {
         let Some(target) = context.matches.choose(&mut context.rng) else { return };
-        let query = Query::Records(target.keys.clone());
+        let unit_key = scratch::get_unit_key(&target.name, 0);
+        let keys =
+            KeyList::new(target.keys.iter().chain([&*unit_key])).expect("the keys are valid");
+        let query = Query::Records(keys);
         let mut min_height = context.checker.get_height();
         let mut read = ReadOptions::default();
         if context.rng.random_ratio(1, 8) {

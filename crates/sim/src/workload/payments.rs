@@ -6,6 +6,7 @@ use leasehold_protocol::KeyList;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::scratch::get_scratch_pool_key;
 use crate::checker::{FEE_AMOUNT, Fee, Mark, Transfer, TransferId};
 use crate::context::Context;
 use crate::genesis::{ACCOUNT_COUNT, get_balance_key};
@@ -29,7 +30,11 @@ pub fn draw_admission(
     let mut refunds = Transaction::new();
     if context.rng.random() {
         let payer = context.rng.random_range(0..ACCOUNT_COUNT);
-        let (wallet, pool) = (get_balance_key(payer), format!("pool/{}", context.allocate_id()));
+        let pool = match context.checker.model.scratch.0.contains_key(match_name) && !is_join {
+            true => get_scratch_pool_key(match_name),
+            false => format!("pool/{}", context.allocate_id()),
+        };
+        let wallet = get_balance_key(payer);
         let fee = Fee { match_name: match_name.to_owned(), payer, is_join };
         context.checker.model.fees.add_fee(pool.clone(), fee);
         transaction = transaction.transfer(&wallet, &pool, FEE_AMOUNT);

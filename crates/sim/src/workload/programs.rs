@@ -1,7 +1,9 @@
 //! Matches with a program: its deployment, its timer and its calls.
 
 use leasehold_client_core::TransactionBuffer;
-use leasehold_protocol::{Answer, Body, ProgramHash, ProgramTerms, Query, Time};
+use leasehold_protocol::{
+    Answer, Body, DelegationNumber, ProgramChange, ProgramHash, ProgramTerms, Query, Time,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -44,6 +46,26 @@ impl Workload {
             true => return,
         };
         self.submit_body(context, now, body, Request::Control);
+    }
+
+    /// Continues a resumable match with another module, which may be being removed.
+    pub(super) fn resume_with_other_program(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        number: DelegationNumber,
+    ) {
+        let info = context.checker.find_delegation(number);
+        if info.is_some_and(|info| info.terms.program.is_some() && info.end.is_some()) {
+            let hash = self.list_programs(context).choose(&mut context.rng).copied();
+            let program_change = ProgramChange { hash, fuel_limit: None };
+            let body = Body::Resume {
+                delegations: vec![number],
+                placement: Default::default(),
+                program_change,
+            };
+            self.submit_body(context, now, body, Request::Control);
+        }
     }
 
     /// Returns the program of a new match, if it gets one, and the first value of its timer's record.
