@@ -13,7 +13,6 @@ const MATCH_COUNT: usize = 10_000;
 const ROUND_COUNT: usize = 20;
 const TICK: Cause =
     Cause::Tick { number: 1, elapsed_periods: 1, period: Duration::from_millis(100) };
-const INPUT: Cause = Cause::Input { slot: 1, input: &[1, 2, 3, 4, 5] };
 
 /// Prints the fastest round, since noise only adds time.
 fn measure_rounds(name: &str, matches: &mut [RecordSet], mut run_call: impl FnMut(&mut RecordSet)) {
@@ -50,8 +49,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     measure_rounds("native input", &mut matches, |records| {
         _ = rules::apply_input(records.get_buffers_mut().1.chunks_mut(64), 1, black_box(&[1; 5]));
     });
-    for (name, cause) in [("program tick", TICK), ("program input", INPUT)] {
+    for (name, is_tick) in [("program tick", true), ("program input", false)] {
         measure_rounds(name, &mut matches, |records| {
+            let input = &random.random::<u64>().to_le_bytes()[..rules::INPUT_BYTES];
+            let cause = if is_tick { TICK } else { Cause::Input { slot: 1, input } };
             let call = Call {
                 cause,
                 sequence: Sequence(1),

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use leasehold_module::{MAX_GUEST_PAGES, MEMORY_PAGES, PAGE_BYTES};
+use leasehold_module::{BLOCK_BYTES, MAX_GUEST_PAGES, MEMORY_PAGES, PAGE_BYTES};
+use leasehold_protocol::Span;
 use leasehold_protocol::limits::{MAX_CALL_BYTES, MAX_DELEGATION_BYTES, MAX_RECORDS};
 
 use crate::{Call, Cause};
@@ -20,13 +21,20 @@ const _: () = assert!(
     TABLE_START
         + (MAX_RECORDS + 1) * (SPAN_BYTES + ALIGNMENT)
         + MAX_CALL_BYTES
+        + BLOCK_BYTES
         + MAX_DELEGATION_BYTES
         < MEMORY_PAGES * PAGE_BYTES
 );
 
-/// Writes the frame into zeroed memory, and returns its range. Its bytes depend on the values
-/// alone, not on where the record set keeps them.
-pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Range<usize> {
+pub(crate) struct Frame {
+    pub range: Range<usize>,
+    /// The address of the values, if they are a copy of the start of the record set's buffer.
+    pub dense_start: Option<usize>,
+}
+
+/// Writes the frame into zeroed memory. Its bytes depend on the values alone, not on where the
+/// record set keeps them.
+pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Frame {
     let (slot, input, tick, elapsed_periods, period_ms) = match call.cause {
         Cause::Input { slot, input } => (slot.into(), input, 0, 0, 0),
         Cause::Tick { number, elapsed_periods, period } => {
@@ -47,8 +55,18 @@ pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Range<usize> {
     memory[input_start..][..input.len()].copy_from_slice(input);
 
     let (spans, data) = call.records.get_buffers();
+    // A write to a value then never marks a block of the table.
+    let values_start = (input_start + input.len()).next_multiple_of(BLOCK_BYTES);
+    if write_dense_table(&mut memory[get_table_range(record_count)], spans, values_start) {
+        let values = &data[..call.records.get_value_bytes()];
+        memory[values_start..][..values.len()].copy_from_slice(values);
+        return Frame {
+            range: FRAME_START..values_start + values.len(),
+            dense_start: Some(values_start),
+        };
+    }
     // Values that are adjacent on both sides are copied together. The run ends at `end`.
-    let (mut run, mut end) = (0..0, input_start + input.len());
+    let (mut run, mut end) = (0..0, values_start);
     for (index, range) in spans.iter().map(|span| span.to_range()).enumerate() {
         let mut entry = join_words(0, ABSENT);
         if range.end <= data.len() {
@@ -63,7 +81,22 @@ pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Range<usize> {
             .copy_from_slice(&entry.to_le_bytes());
     }
     memory[end - run.len()..end].copy_from_slice(&data[run]);
-    FRAME_START..end
+    Frame { range: FRAME_START..end, dense_start: None }
+}
+
+/// Writes the table for values that are present, in order and aligned without padding, as those of
+/// a game of fixed-size structs are. Returns whether they are. Its loop has no branch.
+#[inline]
+fn write_dense_table(table: &mut [u8], spans: &[Span], values_start: usize) -> bool {
+    let (mut end, mut mismatch) = (0, 0);
+    for (entry, span) in table.as_chunks_mut::<SPAN_BYTES>().0.iter_mut().zip(spans) {
+        let range = span.to_range();
+        // The length of an absent value is odd.
+        mismatch |= (range.start ^ end) | (range.end % ALIGNMENT);
+        *entry = join_words((values_start + range.start) as u32, range.len() as u32).to_le_bytes();
+        end = range.end;
+    }
+    mismatch == 0
 }
 
 pub(crate) fn get_table_range(record_count: usize) -> Range<usize> {
@@ -74,9 +107,9 @@ pub(crate) fn get_table_range(record_count: usize) -> Range<usize> {
 #[inline]
 pub(crate) fn iterate_table(
     memory: &[u8],
-    record_count: usize,
+    indexes: Range<usize>,
 ) -> impl Iterator<Item = (u32, u32)> {
-    let entries = memory[TABLE_START..].as_chunks::<SPAN_BYTES>().0[..record_count].iter();
+    let entries = memory[TABLE_START..].as_chunks::<SPAN_BYTES>().0[indexes].iter();
     entries
         .map(|&entry| u64::from_le_bytes(entry))
         .map(|entry| (entry as u32, (entry >> 32) as u32))

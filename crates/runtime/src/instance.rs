@@ -12,7 +12,7 @@ use wasmtime::{Memory, Module, Store, Trap, TypedFunc};
 
 use crate::frame::{FRAME_START, write_frame};
 use crate::imports::HostState;
-use crate::reset::{Baseline, take_frame_range, take_marked_ranges};
+use crate::reset::{Baseline, find_written_range, take_frame_range, take_marked_ranges};
 use crate::traps::{TrapContext, describe_trap};
 use crate::write_set::encode_transaction;
 use crate::{Call, Cause, CompileError, CompiledModule, MemoryProtection, Output};
@@ -102,7 +102,6 @@ impl Program {
         let has_failed_growth = take_failed_growth(self.marks.data_mut(&mut self.store));
 
         let mut effects = std::mem::take(&mut self.store.data_mut().effects);
-        let memories = (self.memory.data(&self.store), self.marks.data(&self.store));
         let status = match (status, effects.rejection.take()) {
             (Err(error), _) => {
                 // Compiled code does not write back its fuel counter when it traps.
@@ -114,11 +113,21 @@ impl Program {
                 ))
             }
             (Ok(()), Some(message)) => Err(Error::ProgramRejected(message)),
-            (Ok(()), None) => encode_transaction(memories, call, &effects, &mut output.operations),
+            (Ok(()), None) => {
+                let (memory, marks) = (self.memory.data(&self.store), self.marks.data(&self.store));
+                let written = find_written_range(marks, frame.range.clone());
+                encode_transaction(
+                    (memory, written),
+                    frame.dense_start,
+                    call,
+                    &effects,
+                    &mut output.operations,
+                )
+            }
         };
         (output.result, output.reply) = (effects.result, effects.reply);
         output.log_lines = effects.log_lines;
-        self.reset_memory(frame);
+        self.reset_memory(frame.range);
         status
     }
 

@@ -39,15 +39,18 @@ pub(crate) fn mark_range(marks: &mut [u8], Range { start, end }: Range<usize>) {
     marks[BLOCK_MARKS_OFFSET..][start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)].fill(1);
 }
 
-/// Returns whether the call may have written a byte of `range`, which is inside the frame.
+/// Returns the range from the first to the last byte of `frame` that the call may have written.
 #[inline]
-pub(crate) fn is_marked(marks: &[u8], Range { start, end }: Range<usize>) -> bool {
-    let (first, last) = ((start - MAX_OVERHANG_BYTES) / BLOCK_BYTES, end / BLOCK_BYTES);
-    let block_marks = &marks[BLOCK_MARKS_OFFSET..];
-    match last - first {
-        0 | 1 => block_marks[first] | block_marks[last] != 0,
-        _ => block_marks[first..=last].contains(&1),
-    }
+pub(crate) fn find_written_range(marks: &[u8], frame: Range<usize>) -> Range<usize> {
+    let first_block = (frame.start - MAX_OVERHANG_BYTES) / BLOCK_BYTES;
+    let block_marks = &marks[BLOCK_MARKS_OFFSET..][first_block..frame.end.div_ceil(BLOCK_BYTES)];
+    let is_marked = |&mark: &u8| mark != 0;
+    let bounds =
+        block_marks.iter().position(is_marked).zip(block_marks.iter().rposition(is_marked));
+    bounds.map_or(0..0, |(first, last)| {
+        (first_block + first) * BLOCK_BYTES
+            ..(first_block + last + 1) * BLOCK_BYTES + MAX_OVERHANG_BYTES
+    })
 }
 
 /// Clears the marks of the frame's blocks, and returns the range of memory that they would cover.

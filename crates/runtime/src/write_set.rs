@@ -6,36 +6,48 @@ use std::ops::Range;
 
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
 use leasehold_protocol::{
-    Error, KeyIdentity, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, check_limit,
+    Error, KeyIdentity, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, Span, check_limit,
 };
+use wide::u8x16;
 
 use crate::Call;
 use crate::frame::{ABSENT, get_table_range, iterate_table};
 use crate::imports::{Effects, get_guest_bytes};
-use crate::reset::is_marked;
 
 /// Values are compared in words, so most patches have one of a few lengths, which apply fastest.
 const WORD_BYTES: usize = 8;
 const LINE_BYTES: usize = 64;
 
+/// No byte of the frame outside `written` has changed.
 pub(crate) fn encode_transaction(
-    (memory, marks): (&[u8], &[u8]),
+    (memory, written): (&[u8], Range<usize>),
+    dense_start: Option<usize>,
     call: &Call<'_>,
     effects: &Effects,
     output: &mut Vec<u8>,
 ) -> Result<(), Error> {
     let mut names =
         Names { keys: call.keys, preamble: KeyPreamble::default(), ids: BTreeMap::new() };
-    let table = iterate_table(memory, call.records.len());
-    // Most inputs write few records, and the marks tell which.
-    let is_table_intact = !is_marked(marks, get_table_range(call.records.len()));
-    for (index, (old, (address, length))) in (0..).zip(call.records.iter().zip(table)) {
-        if is_table_intact
-            && (length == ABSENT
-                || !is_marked(marks, address as usize..(address + length) as usize))
-        {
-            continue;
+    let record_count = call.records.len();
+    let (spans, data) = call.records.get_buffers();
+    // With an intact table, the values are where they were, and their addresses ascend.
+    let is_table_intact = written.is_empty() || written.start >= get_table_range(record_count).end;
+    let changed = match dense_start {
+        _ if !is_table_intact => 0..record_count,
+        Some(start) if call.keys.get_identity_count() == record_count => {
+            let old = &data[..call.records.get_value_bytes()];
+            let [first, end] =
+                [written.start, written.end].map(|it| it.saturating_sub(start).min(old.len()));
+            encode_dense_patches(spans, (old, &memory[start..][..old.len()]), first..end, output);
+            0..0
         }
+        _ => find_written_indexes(memory, written, record_count),
+    };
+    let table = iterate_table(memory, changed.clone());
+    for ((index, span), (address, length)) in
+        (changed.start as RecordIndex..).zip(&spans[changed]).zip(table)
+    {
+        let old = data.get(span.to_range());
         let new =
             (length != ABSENT).then(|| get_guest_bytes(memory, address, length)).transpose()?;
         // Naming a key costs bytes, so only a record without an ID is compared twice.
@@ -47,7 +59,12 @@ pub(crate) fn encode_transaction(
             (None, None) => {}
             (Some(_), None) => Operation::Delete { record }.encode(output),
             (Some(old), Some(new)) if old.len() == new.len() => {
-                encode_patches(record, old, new, output)
+                find_changed_runs(
+                    old,
+                    new,
+                    #[inline(always)]
+                    |run| encode_patch(record, run.start, &new[run], output),
+                );
             }
             (_, Some(value)) => {
                 check_limit("the value's size in bytes", value.len(), MAX_RECORD_BYTES)?;
@@ -70,6 +87,20 @@ pub(crate) fn encode_transaction(
     names.preamble.encode(output);
     output.rotate_left(operation_bytes);
     Ok(())
+}
+
+/// Returns the indexes from the first to the last record that overlaps `written`.
+fn find_written_indexes(memory: &[u8], written: Range<usize>, record_count: usize) -> Range<usize> {
+    let is_written = |(address, length): (u32, u32)| {
+        length != ABSENT
+            && written.start < (address + length) as usize
+            && (address as usize) < written.end
+    };
+    let Some(start) = iterate_table(memory, 0..record_count).position(is_written) else {
+        return 0..0;
+    };
+    let later = iterate_table(memory, start..record_count);
+    start..start + later.take_while(|&(address, _)| (address as usize) < written.end).count()
 }
 
 /// Gives the records of one transaction their IDs.
@@ -99,56 +130,82 @@ impl<'a> Names<'a> {
     }
 }
 
-/// Appends one patch per run of words that differ. The values have the same length.
-#[inline(always)]
-fn encode_patches(record: RecordId, old: &[u8], new: &[u8], output: &mut Vec<u8>) {
-    // The run of the last mask, which the next may continue.
-    let mut run = 0..0;
-    let ((old_lines, old_tail), (new_lines, new_tail)) =
-        (old.as_chunks::<LINE_BYTES>(), new.as_chunks::<LINE_BYTES>());
-    for (index, (old_line, new_line)) in old_lines.iter().zip(new_lines).enumerate() {
-        let mask = compare_words(old_line, new_line);
-        encode_runs(record, new, (index * LINE_BYTES, mask), &mut run, output);
-    }
-    if !new_tail.is_empty() {
-        let mask = compare_words(old_tail, new_tail);
-        encode_runs(record, new, (new.len() - new_tail.len(), mask), &mut run, output);
-    }
-    encode_patch(record, new, run, output);
-}
-
-/// Returns a bit per word that differs, without branching on whole words.
-#[inline(always)]
-fn compare_words(old: &[u8], new: &[u8]) -> u32 {
-    let ((old_words, old_tail), (new_words, new_tail)) =
-        (old.as_chunks::<WORD_BYTES>(), new.as_chunks::<WORD_BYTES>());
-    let tail_bit = u32::from(old_tail.iter().ne(new_tail));
-    let pairs = old_words.iter().zip(new_words).rev();
-    pairs.fold(tail_bit, |mask, (old, new)| mask << 1 | u32::from(old != new))
-}
-
-/// Encodes the runs of `mask`, whose first word is at `offset`, and leaves the last one in `run`.
-#[inline(always)]
-fn encode_runs(
-    record: RecordId,
-    value: &[u8],
-    (offset, mut mask): (usize, u32),
-    run: &mut Range<usize>,
+/// Compares `range` of all values at once, which is faster than a comparison per record. Each
+/// record's ID is its index, and its span is aligned to words.
+#[inline(never)]
+fn encode_dense_patches(
+    spans: &[Span],
+    (old, new): (&[u8], &[u8]),
+    range: Range<usize>,
     output: &mut Vec<u8>,
 ) {
-    while mask != 0 {
-        let start = offset + WORD_BYTES * mask.trailing_zeros() as usize;
-        if start != run.end {
-            encode_patch(record, value, std::mem::replace(run, start..start), output);
+    let mut index = spans.partition_point(|span| span.to_range().end <= range.start);
+    find_changed_runs(
+        &old[range.clone()],
+        &new[range.clone()],
+        #[inline(always)]
+        |run| {
+            let (mut start, end) = (range.start + run.start, range.start + run.end);
+            while start < end {
+                while spans[index].to_range().end <= start {
+                    index += 1;
+                }
+                let value = spans[index].to_range();
+                let bytes = &new[start..end.min(value.end)];
+                encode_patch(index as RecordId, start - value.start, bytes, output);
+                start += bytes.len();
+            }
+        },
+    );
+}
+
+/// Reports each run of words that differ, and perhaps an empty one. The slices have the same length.
+#[inline(always)]
+fn find_changed_runs(old: &[u8], new: &[u8], mut report_run: impl FnMut(Range<usize>)) {
+    let ((old_lines, old_tail), (new_lines, new_tail)) =
+        (old.as_chunks::<LINE_BYTES>(), new.as_chunks::<LINE_BYTES>());
+    let (mut lines, mut offset, mut run) = (old_lines.iter().zip(new_lines), 0, 0..0);
+    while offset < new.len() {
+        let mut mask = match lines.next() {
+            Some((old_line, new_line)) => compare_line(old_line, new_line),
+            None => compare_tail(old_tail, new_tail),
+        };
+        while mask != 0 {
+            let position = mask.trailing_zeros() as usize / WORD_BYTES * WORD_BYTES;
+            if offset + position != run.end {
+                report_run(run);
+                run = offset + position..0;
+            }
+            run.end = offset + position + WORD_BYTES;
+            mask &= !(0xff << position);
         }
-        run.end = value.len().min(start + WORD_BYTES);
-        mask &= mask - 1;
+        offset += LINE_BYTES;
     }
+    report_run(run.start..run.end.min(new.len()));
+}
+
+/// Returns a bit per byte that differs.
+#[inline(always)]
+fn compare_line(old: &[u8; LINE_BYTES], new: &[u8; LINE_BYTES]) -> u64 {
+    let pairs = old.as_chunks().0.iter().zip(new.as_chunks().0).rev();
+    !pairs.fold(0, |mask, (&old, &new)| {
+        mask << 16 | u64::from(u8x16::from_array(old).simd_eq(u8x16::from_array(new)).to_bitmask())
+    })
+}
+
+/// For less than a line. Returns a bit in each word that differs.
+#[inline(always)]
+fn compare_tail(old: &[u8], new: &[u8]) -> u64 {
+    let ((old_words, old_tail), (new_words, new_tail)) =
+        (old.as_chunks::<WORD_BYTES>(), new.as_chunks::<WORD_BYTES>());
+    let tail_bit = u64::from(old_tail.iter().ne(new_tail));
+    let pairs = old_words.iter().zip(new_words).rev();
+    pairs.fold(tail_bit, |mask, (old, new)| mask << WORD_BYTES | u64::from(old != new))
 }
 
 #[inline(always)]
-fn encode_patch(record: RecordId, value: &[u8], range: Range<usize>, output: &mut Vec<u8>) {
-    let (offset, bytes) = (range.start as u32, &value[range]);
+fn encode_patch(record: RecordId, offset: usize, bytes: &[u8], output: &mut Vec<u8>) {
+    let offset = offset as u32;
     match bytes.len() {
         0 => {}
         // With a constant length, the copy needs no call.

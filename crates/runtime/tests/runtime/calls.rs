@@ -173,3 +173,26 @@ fn a_call_reads_its_remaining_fuel_and_stops_in_time() {
     let remaining_fuel = u64::from(DEFAULT_FUEL) - game.output.fuel;
     assert!((4500..=5000).contains(&remaining_fuel), "{remaining_fuel}");
 }
+
+/// Aligned values are compared all at once, so a run of changed words can cross several of them.
+#[test]
+fn splits_a_change_among_adjacent_values() {
+    let fill = "(local.set $index (i32.load offset=40 (local.get $frame)))
+        (memory.fill (i32.add (local.get $value) (i32.load (local.get $index))) (i32.const 1)
+          (i32.load offset=4 (local.get $index)))";
+    let (mut random, mut program) = (StdRng::seed_from_u64(3), compile_text("", fill));
+    for _ in 0..3000 {
+        let lengths = Vec::from_iter(
+            (0..random.random_range(1..200)).map(|_| 8 * random.random_range(0..20)),
+        );
+        let mut expected = vec![0; lengths.iter().sum()];
+        let start = random.random_range(0..=expected.len());
+        let length =
+            random.random_range(0..=expected.len() - start).min(random.random_range(0..600));
+        expected[start..][..length].fill(1);
+        let mut game = Match::new(lengths.iter().map(|&length| Some(vec![0; length])));
+        let input = [start, length].map(|it| (it as u32).to_le_bytes());
+        game.send_input(&mut program, input.as_flattened()).unwrap();
+        assert_eq!(Vec::from_iter(game.records.iter().flatten()).concat(), expected);
+    }
+}
