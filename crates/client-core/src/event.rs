@@ -100,6 +100,8 @@ pub struct Update {
     pub sequence: Sequence,
     /// The slot that submitted the transaction, or `None` if no writer did.
     pub writer: Option<SlotIndex>,
+    /// The number of the tick, if a program's timer made the transaction.
+    pub tick: Option<u64>,
     /// Present if the owner added keys. `sequence` is then that of the preceding transaction.
     pub addition: Option<AdditionId>,
     /// The keys that `operations` name by ID.

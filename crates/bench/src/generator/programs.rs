@@ -9,6 +9,7 @@ use leasehold_skirmish::MODULE;
 
 use super::Generator;
 use super::matches::MatchId;
+use crate::report::Metric;
 use crate::run::Run;
 
 #[derive(Default)]
@@ -17,11 +18,20 @@ pub struct TimerProgress {
     sequence: Option<u64>,
     /// The ticks that players have received, beyond those that were counted.
     received_count: usize,
+    /// When tick 0 was due, as estimated from the tick that arrived soonest. It may be negative.
+    origin: Option<i64>,
 }
 
 impl TimerProgress {
     pub fn restart_at(&mut self, sequence: u64) {
-        self.sequence = Some(sequence);
+        (self.sequence, self.origin) = (Some(sequence), None);
+    }
+
+    fn estimate_due_time(&mut self, tick: u64, ticks_per_s: f64, received_at: Nanos) -> Nanos {
+        let offset = (tick as f64 * 1e9 / ticks_per_s) as i64;
+        let origin = self.origin.unwrap_or(i64::MAX).min(received_at as i64 - offset);
+        self.origin = Some(origin);
+        (origin + offset) as Nanos
     }
 }
 
@@ -57,10 +67,10 @@ impl Generator<'_> {
         let previous = session.timer.sequence.replace(last_sequence).unwrap_or(last_sequence);
         let (tick_count, record_count) =
             (last_sequence.saturating_sub(previous + u64::from(count)), session.records.len());
-        self.count_timer_ticks(tick_count, record_count);
+        self.count_timer_ticks(tick_count, record_count, self.now);
     }
 
-    /// A tick counts once every player has received it.
+    /// A tick counts once every player has received it, for the time at which it was due.
     pub(super) fn handle_update(&mut self, id: MatchId, writer_index: usize, update: &Update) {
         let Some(game) = self.matches.get_mut(&id) else { return };
         let Some(session) = &mut game.session else { return };
@@ -68,16 +78,22 @@ impl Generator<'_> {
         if update.sequence != std::mem::replace(observed, update.sequence.0) + 1 {
             self.output.statistics.add_failure("a subscriber's updates skipped a sequence");
         }
-        let received_count = session.timer.received_count + usize::from(update.writer.is_none());
+        let Some(tick) = update.tick else { return };
+        let ticks_per_s = self.run.plan.scenario.match_groups[game.group as usize].ticks_per_s;
+        let due_at = session.timer.estimate_due_time(tick, ticks_per_s, self.now);
+        let received_count = session.timer.received_count + 1;
         session.timer.received_count = received_count % PLAYER_COUNT;
         let (is_live, record_count) = (game.ended_at.is_none(), session.records.len());
         if received_count == PLAYER_COUNT && is_live {
-            self.count_timer_ticks(1, record_count);
+            self.count_timer_ticks(1, record_count, due_at);
+            if let Some(bucket) = self.output.get_measured_bucket(&self.run.plan.timeline, due_at) {
+                bucket.samples.record(Metric::TickDelivery, self.now - due_at);
+            }
         }
     }
 
-    fn count_timer_ticks(&mut self, tick_count: u64, record_count: usize) {
-        if let Some(bucket) = self.output.get_measured_bucket(&self.run.plan.timeline, self.now) {
+    fn count_timer_ticks(&mut self, tick_count: u64, record_count: usize, time: Nanos) {
+        if let Some(bucket) = self.output.get_measured_bucket(&self.run.plan.timeline, time) {
             bucket.acknowledged_ticks += tick_count;
             bucket.acknowledged_updates += tick_count * record_count as u64;
         }

@@ -25,6 +25,8 @@ pub enum Metric {
     Leave,
     /// The longest pause of each match during an interruption.
     Pause,
+    /// From when a program's tick was due until a player received it.
+    TickDelivery,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{
     self as protocol, AdditionId, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId,
-    KeyList, KeyTable, Origin, Sequence, SigningKey, SlotIndex, Time, check_limit,
+    KeyList, KeyTable, Origin, Sequence, SigningKey, Time, check_limit,
 };
 use outcomes::{Outcomes, Recovery};
 use reads::Reads;
@@ -355,8 +355,7 @@ impl Handle {
                 self.outcomes.report_committed(&mut context.environment, watermark);
             }
             ExecutorResponse::Update { sequence, origin, writes, .. } => {
-                let writer = if let Origin::Slot { slot, .. } = origin { Some(slot) } else { None };
-                self.handle_update(context, sequence, (writer, None), writes);
+                self.handle_update(context, sequence, (Some(origin), None), writes);
             }
             ExecutorResponse::Addition { sequence, id, writes, .. } => {
                 self.handle_update(context, sequence, (None, Some(id)), writes);
@@ -516,7 +515,7 @@ impl Handle {
         &mut self,
         context: &mut Context,
         sequence: Sequence,
-        (writer, addition): (Option<SlotIndex>, Option<AdditionId>),
+        (origin, addition): (Option<Origin>, Option<AdditionId>),
         writes: &[u8],
     ) {
         let (Some(channel), Startup::Complete(keys)) =
@@ -527,9 +526,15 @@ impl Handle {
         channel.consume_update(context, get_update_cost(writes));
         self.outcomes.observe_sequence(sequence);
         let operations = Bytes::copy_from_slice(writes);
+        let (writer, tick) = match origin {
+            Some(Origin::Slot { slot, .. }) => (Some(slot), None),
+            Some(Origin::Timer { tick }) => (None, Some(tick)),
+            _ => (None, None),
+        };
         let update = Update {
             sequence,
             writer,
+            tick,
             addition,
             original_keys: keys.get_original_keys().clone(),
             operations,
