@@ -217,8 +217,11 @@ impl ExecutorNode {
             }
         }
         self.flush_streams(context);
-        while let Some(client) =
-            self.engine.poll_response_connection().or_else(|| self.engine.poll_notice_connection())
+        while let Some(client) = self
+            .engine
+            .poll_response_connection()
+            .or_else(|| self.engine.poll_tick_connection())
+            .or_else(|| self.engine.poll_notice_connection())
         {
             self.flush_client(context, now, client);
         }

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 
+use futures_util::future::try_join_all;
 use leasehold_client::{Event, Transaction};
 use leasehold_cluster::NodeId;
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
@@ -153,6 +154,46 @@ fn watches_that_are_not_read_cost_no_other_client_a_response() {
             http.get_json("/v1/records/list?prefix=a/")?;
             let response = http.send_get(&format!("/v1/records/watch?after={after}"))?;
             assert_eq!(response.status(), 200);
+        }
+        Ok(())
+    });
+}
+
+/// After a pause, one round has every connection, so the executor's two threads share the writes.
+#[test]
+fn answers_each_of_many_connections_in_order_after_a_pause() {
+    run_system(keep_defaults, async |system| {
+        let open_channel = async |name: String| {
+            let builder = system.client.delegate(&name).keys([&name]);
+            let info = builder.placement(require_executor(EXECUTORS[0])).detached().await?;
+            anyhow::Ok(info.assignment)
+        };
+        let mut channels = Vec::new();
+        for assignment in
+            try_join_all((0..200).map(|index| open_channel(format!("m/{index}")))).await?
+        {
+            channels.push(RawChannel::open(system, EXECUTORS[0], assignment, Some(0)).await?);
+        }
+        for number in (1..40).step_by(2) {
+            system.pause_node(EXECUTORS[0])?;
+            try_join_all(channels.iter_mut().map(|channel| channel.send_put(number, b"a"))).await?;
+            system.resume_node(EXECUTORS[0])?;
+            // These arrive while the first answers are being written, as does a disconnect.
+            channels.pop();
+            try_join_all(channels.iter_mut().map(|channel| channel.send_put(number + 1, b"b")))
+                .await?;
+            for channel in &mut channels {
+                let mut next_number = number;
+                channel
+                    .receive_until(|response| {
+                        if let &ExecutorResponse::Applied { number, run_length, .. } = response {
+                            next_number += u64::from(run_length);
+                            assert_eq!(number + 1, next_number);
+                        }
+                        next_number == number + 2
+                    })
+                    .await?;
+            }
         }
         Ok(())
     });

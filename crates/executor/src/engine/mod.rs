@@ -88,7 +88,8 @@ pub enum LedgerAction {
 /// A driver passes input to the `handle_*` methods, and calls [`Engine::run_tasks`] whenever
 /// [`Engine::get_deadline`] has passed. After either, it carries out each
 /// [`Engine::poll_ledger_action`], and calls [`Engine::take_output`] for each connection that
-/// [`Engine::poll_response_connection`] and [`Engine::poll_notice_connection`] return.
+/// [`Engine::poll_response_connection`], [`Engine::poll_tick_connection`] and
+/// [`Engine::poll_notice_connection`] return.
 /// The `Hello` handshake and the framing belong to the driver. `now` never decreases.
 ///
 /// For standbys it also carries out each [`Engine::poll_stream_action`], and calls
@@ -288,7 +289,17 @@ impl Engine {
         self.channels.connections.poll_notices()
     }
 
-    /// If false, `poll_notice_connection` returns `None`.
+    /// Returns a connection with a program's ticks. A driver that takes these a few at a time keeps
+    /// the ticks on schedule even on a full core, where one write then carries several.
+    pub fn poll_tick_connection(&mut self) -> Option<ConnectionId> {
+        self.channels.connections.poll_ticks()
+    }
+
+    pub fn has_waiting_ticks(&self) -> bool {
+        self.channels.connections.has_waiting_ticks()
+    }
+
+    /// If false, `poll_notice_connection` and `poll_tick_connection` return `None`.
     pub fn has_notices(&self) -> bool {
         self.channels.connections.has_notices()
     }

@@ -1,7 +1,8 @@
 //! One client's socket: its handshake, its reads and writes, and its timeouts.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::Shutdown;
+use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_net::{
@@ -9,12 +10,15 @@ use leasehold_net::{
     compute_frame_extension,
 };
 use leasehold_os::read_clock;
+use leasehold_protocol::prefetch::prefetch_address;
 use leasehold_protocol::wire::{ExecutorResponse, Hello, append_value};
 use leasehold_protocol::{ChainId, Error, Time};
 use mio::net::TcpStream;
+use rustix::io::Errno;
 
 use super::codec::Codec;
 use super::congestion::CongestionMeter;
+use super::write_thread::{MAX_WRITE_BYTES, WriteThread};
 use crate::engine::{ConnectionId, Engine};
 
 /// How long a disconnected client may take to read its last messages.
@@ -32,6 +36,16 @@ enum Phase {
     Closing,
 }
 
+/// At most one thread writes to a socket at a time, which keeps its bytes in order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writer {
+    EventLoop,
+    /// With `is_awaited`, the loop has more to write afterwards.
+    WriteThread {
+        is_awaited: bool,
+    },
+}
+
 /// What a client's methods share with those of all others.
 pub(super) struct Context {
     pub engine: Engine,
@@ -44,7 +58,8 @@ pub(super) struct Context {
 }
 
 pub(super) struct Client {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
+    writer: Writer,
     codec: Codec,
     phase: Phase,
     /// Output that the socket did not accept, from `unsent_offset` on.
@@ -66,7 +81,8 @@ pub(super) struct Client {
 impl Client {
     pub fn new(socket: TcpStream, codec: Codec, permit: ConnectionPermit, now: Time) -> Self {
         Self {
-            socket,
+            socket: Arc::new(socket),
+            writer: Writer::EventLoop,
             codec,
             phase: Phase::Handshake,
             unsent: Vec::new(),
@@ -98,7 +114,11 @@ impl Client {
     }
 
     pub fn has_unsent_output(&self) -> bool {
-        !self.unsent.is_empty()
+        !self.unsent.is_empty() || self.writer != Writer::EventLoop
+    }
+
+    pub fn prefetch_socket(&self) {
+        prefetch_address(Arc::as_ptr(&self.socket).cast());
     }
 
     pub fn get_buffered_bytes(&self, engine: &Engine) -> usize {
@@ -108,7 +128,7 @@ impl Client {
 
     /// Reads once, and handles the payloads. An error means that the connection is over.
     pub fn read_input(&mut self, context: &mut Context) -> io::Result<()> {
-        let length = match self.socket.read(&mut context.read_buffer) {
+        let length = match read_bytes(&self.socket, &mut context.read_buffer) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(length) => length,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
@@ -187,8 +207,17 @@ impl Client {
         }
     }
 
-    /// Sends what the socket accepts. An error means that the connection is over.
-    pub fn write_output(&mut self, context: &mut Context) -> io::Result<()> {
+    /// Sends what the socket accepts, or passes it to `thread` with this client's index. An error
+    /// means that the connection is over.
+    pub fn write_output(
+        &mut self,
+        context: &mut Context,
+        thread: Option<(&mut WriteThread, usize)>,
+    ) -> io::Result<()> {
+        if let Writer::WriteThread { is_awaited } = &mut self.writer {
+            *is_awaited = true;
+            return Ok(());
+        }
         let Context { engine, write_buffer, now, .. } = context;
         if let Phase::Open(id) = self.phase
             && engine.is_disconnecting(id)
@@ -199,8 +228,7 @@ impl Client {
             (self.phase, self.deadline) = (Phase::Closing, *now + LINGER_TIMEOUT);
         }
         if !self.unsent.is_empty() {
-            self.unsent_offset +=
-                write_bytes(&mut self.socket, &self.unsent[self.unsent_offset..])?;
+            self.unsent_offset += write_bytes(&self.socket, &self.unsent[self.unsent_offset..])?;
             if self.unsent_offset < self.unsent.len() {
                 return Ok(());
             }
@@ -211,13 +239,31 @@ impl Client {
                 write_buffer.clear();
                 self.codec
                     .encode_payload(write_buffer, |output| engine.take_output(id, *now, output));
-                let length = write_bytes(&mut self.socket, write_buffer)?;
+                if let Some((thread, index)) = thread
+                    && (1..=MAX_WRITE_BYTES).contains(&write_buffer.len())
+                {
+                    thread.add_write(self.socket.clone(), index, write_buffer);
+                    self.writer = Writer::WriteThread { is_awaited: false };
+                    return Ok(());
+                }
+                let length = write_bytes(&self.socket, write_buffer)?;
                 self.unsent.extend_from_slice(&write_buffer[length..]);
                 Ok(())
             }
             Phase::Closing => self.socket.shutdown(Shutdown::Write),
             Phase::Handshake => Ok(()),
         }
+    }
+
+    /// Takes the result of a write on the other thread. Returns whether `write_output` must follow.
+    pub fn finish_write(&mut self, socket: &Arc<TcpStream>, remainder: &[u8]) -> bool {
+        if !Arc::ptr_eq(socket, &self.socket) {
+            return false;
+        }
+        // A pong, for example, may have been queued meanwhile.
+        self.unsent.splice(..0, remainder.iter().copied());
+        let writer = std::mem::replace(&mut self.writer, Writer::EventLoop);
+        writer == Writer::WriteThread { is_awaited: true } || self.has_unsent_output()
     }
 
     /// Returns whether the connection must be dropped.
@@ -238,14 +284,21 @@ impl Client {
     }
 }
 
-/// Returns the number of bytes written. If it is short, a writable event will follow.
-pub(super) fn write_bytes(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+// These two make the system calls directly. libc's are cancellation points, which costs 2%.
+
+fn read_bytes(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
+    Ok(rustix::net::recv(socket, buffer, rustix::net::RecvFlags::empty())?.0)
+}
+
+/// Returns the number of bytes written. If it is short, a writable event or an error will follow.
+pub(super) fn write_bytes(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
     let mut length = 0;
     while length < bytes.len() {
-        match socket.write(&bytes[length..]) {
+        // Rust's runtime ignores SIGPIPE.
+        match rustix::net::send(socket, &bytes[length..], rustix::net::SendFlags::empty()) {
             Ok(written) => length += written,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-            Err(error) => return Err(error),
+            Err(error) if length > 0 || error == Errno::WOULDBLOCK => break,
+            Err(error) => return Err(error.into()),
         }
     }
     Ok(length)

@@ -15,6 +15,7 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 use tokio::sync::mpsc;
 
 use super::Event;
@@ -26,6 +27,7 @@ use super::links::{LinkEvent, Links};
 use super::process::HugePagePolicy;
 use super::streams::Streams;
 use super::trainer::Trainer;
+use super::write_thread::{Write, WriteThread};
 use crate::engine::{Engine, LedgerAction};
 
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -42,6 +44,12 @@ const PREFETCHED_TURNS: usize = 8;
 const ACCEPTS_PER_ROUND: usize = 16;
 /// The connections with only notices that are written to at a time.
 const NOTICES_PER_STEP: usize = 8;
+/// The same for those with a program's ticks. More follow while the step has taken less than
+/// `TICK_WRITE_PERIOD`, so these writes do not lengthen a step that has a slice of checkpoints.
+const TICK_WRITES_PER_BATCH: usize = 8;
+const TICK_WRITE_PERIOD: Duration = Duration::from_micros(400);
+/// A round with this many turns would take a millisecond, so it shares its writes.
+const MIN_SHARED_TURNS: usize = 64;
 /// The engine's tasks run after each round that exhausted the clients' input, and otherwise after
 /// this time. So checkpoints get all the time that clients can spare, and a sixth of a full core.
 const TASK_PERIOD: Duration = Duration::from_micros(500);
@@ -70,6 +78,7 @@ pub(super) struct EventLoop {
     buffered_bytes: usize,
     links: Links,
     streams: Streams,
+    write_thread: Option<WriteThread>,
     events: mpsc::Receiver<Event>,
     signal_count: u32,
     huge_pages: HugePagePolicy,
@@ -83,7 +92,7 @@ impl EventLoop {
         engine: Engine,
         poll: Poll,
         tls: Option<Arc<ServerConfig>>,
-        (links, streams): (Links, Streams),
+        (links, streams, write_thread): (Links, Streams, Option<WriteThread>),
         events: mpsc::Receiver<Event>,
         huge_pages: HugePagePolicy,
     ) -> io::Result<Self> {
@@ -111,6 +120,7 @@ impl EventLoop {
             buffered_bytes: 0,
             links,
             streams,
+            write_thread,
             events,
             signal_count: 0,
             huge_pages,
@@ -173,21 +183,27 @@ impl EventLoop {
                 },
             }
         }
+        self.finish_shared_writes();
         // These are the outputs that standbys have just released.
         self.write_responses();
         if self.is_listener_readable {
             self.accept_clients();
         }
+        // Waiting ticks leave the requests the whole core, so they need no other.
+        let shares_writes =
+            self.read_queue.len() >= MIN_SHARED_TURNS && !self.context.engine.has_waiting_ticks();
         for turn in 0..self.read_queue.len() {
             if self.context.now >= self.tasks_at {
                 self.run_tasks();
             }
             if turn % PREFETCHED_TURNS == 0 {
+                self.finish_shared_writes();
                 self.prefetch_turns();
             }
             let Some(index) = self.read_queue.pop_front() else { break };
-            self.run_turn(index);
+            self.run_turn(index, shares_writes);
         }
+        self.write_thread.iter_mut().for_each(WriteThread::submit_batch);
         self.streams.flush_streams(&mut self.context);
         if self.read_queue.is_empty() {
             self.run_tasks();
@@ -255,10 +271,11 @@ impl EventLoop {
         let indexes = self.read_queue.iter().take(PREFETCHED_TURNS);
         let clients = indexes.filter_map(|&index| self.clients.get(index));
         clients.clone().for_each(prefetch_memory);
+        clients.clone().for_each(Client::prefetch_socket);
         self.context.engine.prefetch_connections(clients.filter_map(Client::get_connection));
     }
 
-    fn run_turn(&mut self, index: ClientIndex) {
+    fn run_turn(&mut self, index: ClientIndex, shares_write: bool) {
         let Some(client) = self.clients.get_mut(index) else { return };
         if !std::mem::take(&mut client.is_queued) || !client.can_read(&self.context.engine) {
             return;
@@ -276,7 +293,7 @@ impl EventLoop {
             self.connection_clients.resize(self.connection_clients.len().max(id + 1), 0);
             self.connection_clients[id] = index;
         }
-        self.write_client(index);
+        self.write_or_share(index, shares_write);
         self.write_responses();
     }
 
@@ -286,9 +303,37 @@ impl EventLoop {
         }
     }
 
+    /// Returns whether there may be more.
+    fn write_ticks(&mut self) -> bool {
+        let ids = std::iter::from_fn(|| self.context.engine.poll_tick_connection());
+        let indexes: SmallVec<[_; TICK_WRITES_PER_BATCH]> =
+            ids.take(TICK_WRITES_PER_BATCH).map(|id| self.connection_clients[id]).collect();
+        indexes.iter().for_each(|&index| prefetch_memory(&self.clients[index]));
+        indexes.iter().for_each(|&index| self.clients[index].prefetch_socket());
+        // A write removes no other client.
+        indexes.iter().for_each(|&index| self.write_client(index));
+        indexes.len() == TICK_WRITES_PER_BATCH
+    }
+
+    fn finish_shared_writes(&mut self) {
+        while let Some(batch) = self.write_thread.as_mut().and_then(WriteThread::poll_result) {
+            for Write { socket, client_index, range } in batch.writes {
+                let client = self.clients.get_mut(client_index);
+                if client.is_some_and(|client| client.finish_write(&socket, &batch.bytes[range])) {
+                    self.write_client(client_index);
+                }
+            }
+        }
+    }
+
     fn write_client(&mut self, index: ClientIndex) {
+        self.write_or_share(index, false);
+    }
+
+    fn write_or_share(&mut self, index: ClientIndex, may_share: bool) {
         let client = &mut self.clients[index];
-        if client.write_output(&mut self.context).is_err() {
+        let thread = self.write_thread.as_mut().filter(|thread| may_share && thread.has_capacity());
+        if client.write_output(&mut self.context, thread.map(|thread| (thread, index))).is_err() {
             return self.remove_client(index);
         }
         let bytes = client.get_buffered_bytes(&self.context.engine);
@@ -308,6 +353,7 @@ impl EventLoop {
 
     /// Does one step of everything other than reading from clients.
     fn run_tasks(&mut self) {
+        let start = self.context.now;
         while let Ok(event) = self.events.try_recv() {
             self.context.now = read_clock();
             self.handle_event(event);
@@ -329,6 +375,7 @@ impl EventLoop {
         }
         self.enforce_limits();
         self.write_responses();
+        while self.write_ticks() && read_clock() < start + TICK_WRITE_PERIOD {}
         for _ in 0..NOTICES_PER_STEP {
             let Some(id) = self.context.engine.poll_notice_connection() else { break };
             self.write_client(self.connection_clients[id]);

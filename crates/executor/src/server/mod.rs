@@ -17,6 +17,7 @@ mod process;
 mod status_sampler;
 mod streams;
 mod trainer;
+mod write_thread;
 
 use std::io;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use self::lease_file::LeaseFile;
 use self::links::{LinkEvent, Links};
 use self::mismatches::Mismatches;
 use self::streams::Streams;
+use self::write_thread::WriteThread;
 use crate::engine::{DEFAULT_TRAINING_BYTES, Engine, EngineConfig, EngineStatus, StreamId};
 
 const EVENT_QUEUE_LENGTH: usize = 64;
@@ -117,9 +119,21 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         sender.clone(),
     );
     let connector = Connector::new(client_tls);
+    // A pinned executor has only its core, on which a second thread would gain nothing.
+    let has_spare_core = std::thread::available_parallelism()?.get() > 1;
+    let write_thread =
+        has_spare_core.then(|| WriteThread::start_thread(sender.waker.clone())).transpose()?;
     let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
-    let result = EventLoop::new(&config, engine, poll, tls, (links, streams), events, huge_pages)?
-        .run_until_drained(&trainer, &compiler, lease_file.as_mut());
+    let result = EventLoop::new(
+        &config,
+        engine,
+        poll,
+        tls,
+        (links, streams, write_thread),
+        events,
+        huge_pages,
+    )?
+    .run_until_drained(&trainer, &compiler, lease_file.as_mut());
     runtime.shutdown_background();
     result
 }

@@ -187,7 +187,7 @@ impl Connection {
             if self.unsent.is_empty() {
                 return Ok(());
             }
-            let length = write_bytes(&mut self.socket, &self.unsent)?;
+            let length = write_bytes(&self.socket, &self.unsent)?;
             self.unsent.drain(..length);
             if !self.unsent.is_empty() {
                 return Ok(());

@@ -125,6 +125,25 @@ fn keeps_a_period_with_a_fraction_of_a_millisecond() {
 }
 
 #[test]
+fn runs_every_tick_while_its_writes_wait_among_many_connections() {
+    let mut cluster = Cluster::new(1);
+    let assignment = start_counter(&mut cluster, "m", Some(PERIOD));
+    let subscriber = subscribe(&mut cluster, 0, assignment).0;
+    let (first, _) = await_tick(&mut cluster, 0, &subscriber);
+    let fixture = &mut cluster.executors[0];
+    fixture.advance_time(PERIOD);
+    assert_eq!(fixture.engine.poll_response_connection(), Some(subscriber.connection));
+    assert_eq!(receive_ticks(fixture, &subscriber), [first + 1]);
+
+    (0..200).for_each(|_| _ = fixture.engine.open_connection(fixture.now));
+    fixture.advance_time(PERIOD * 2);
+    assert_eq!(fixture.engine.poll_response_connection(), None);
+    let queued = Vec::from_iter(std::iter::from_fn(|| fixture.engine.poll_tick_connection()));
+    assert_eq!(queued, [subscriber.connection]);
+    assert_eq!(receive_ticks(fixture, &subscriber), [first + 2, first + 3]);
+}
+
+#[test]
 fn runs_no_tick_beyond_the_self_fence() {
     let mut cluster = Cluster::new(1);
     let assignment = start_counter(&mut cluster, "m", Some(PERIOD));

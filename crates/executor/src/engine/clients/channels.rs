@@ -14,7 +14,9 @@ use leasehold_protocol::{
     PublicKey, Time, TransactionEntry,
 };
 
-use super::connection::{Channel, ChannelAddress, ConnectionId, MessageKind, Overflow};
+use super::connection::{
+    Channel, ChannelAddress, ConnectionId, MessageKind, Overflow, prefetch_subscribers,
+};
 use super::connections::{Connections, Priority};
 use super::gate::{Gate, GateIndex, Gates, Membership};
 use super::tokens::Tokens;
@@ -23,6 +25,7 @@ use crate::engine::state::delegations::{DelegationIndex, Delegations};
 
 /// A subscriber may get an input's update together with the next tick, if that is this near.
 const MAX_AWAITED_TICK_NS: u64 = 100_000_000;
+const MAX_PREFETCHED_SUBSCRIBERS: usize = 16;
 
 pub(in crate::engine) struct Channels {
     pub connections: Connections,
@@ -222,10 +225,18 @@ impl Channels {
         entry: &TransactionEntry<'_>,
     ) -> usize {
         let &TransactionEntry { sequence, origin, writes, .. } = entry;
-        // Otherwise each input would cost a write per player, as many as the ticks cost.
-        let tick_period_ns = delegation.terms.program.and_then(|program| program.tick_period_ns);
-        let awaits_tick = matches!(origin, Origin::Slot { .. })
-            && tick_period_ns.is_some_and(|period_ns| period_ns <= MAX_AWAITED_TICK_NS);
+        let get_period_ns = || delegation.terms.program?.tick_period_ns;
+        let priority = match origin {
+            Origin::Timer { .. } => Priority::Tick,
+            // Otherwise each input would cost a write per player, as many as the ticks cost.
+            _ if get_period_ns().is_some_and(|it| it <= MAX_AWAITED_TICK_NS) => {
+                Priority::BeforeTick
+            }
+            _ => Priority::Response,
+        };
+        let subscribers = delegation.subscribers.iter().take(MAX_PREFETCHED_SUBSCRIBERS);
+        let connections = subscribers.map(|address| &self.connections[address.connection]);
+        prefetch_subscribers(connections, writes.len());
         for &address in &delegation.subscribers {
             let (channel, writes) =
                 (address.channel, &*self.filter_writes(delegation, address, writes));
@@ -233,7 +244,7 @@ impl Channels {
                 self.connections.get_channel(address).gate,
                 address,
                 &ExecutorResponse::Update { channel, sequence, origin, writes },
-                MessageKind::Update { cost: get_update_cost(writes), awaits_tick },
+                MessageKind::Update { cost: get_update_cost(writes), priority },
             );
         }
         delegation.subscribers.len() * get_update_cost(writes) as usize

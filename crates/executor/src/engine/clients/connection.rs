@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leasehold_machine::SlotPosition;
 use leasehold_protocol::Error;
-use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
+use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::{
     ChannelId, CloseReason, ExecutorResponse, append_value, get_update_cost,
 };
@@ -13,6 +13,7 @@ use leasehold_protocol::{GroupId, Time};
 
 use super::authorization::{Authorization, VerifiedToken};
 use super::channel_output::{BlockedChannels, Window};
+use super::connections::Priority;
 pub(in crate::engine) use crate::engine::state::ids::ChannelAddress;
 pub use crate::engine::state::ids::ConnectionId;
 use crate::engine::state::ids::{DelegationIndex, GateIndex};
@@ -28,6 +29,7 @@ const MAX_BLOCKED_BYTES: usize = 8 * 1024 * 1024;
 const MAX_OUTPUT_BYTES: usize = 2 * MAX_BLOCKED_BYTES;
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
+const MAX_PREFETCH_BYTES: usize = 1024;
 
 pub(in crate::engine) struct Channel {
     pub delegation: DelegationIndex,
@@ -46,8 +48,7 @@ pub(in crate::engine) enum MessageKind {
     Snapshot,
     Update {
         cost: u32,
-        /// The delegation's next tick follows soon, so this may share its write.
-        awaits_tick: bool,
+        priority: Priority,
     },
     Watermark,
     Notice,
@@ -73,7 +74,7 @@ impl MessageKind {
     pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
         match message {
             ExecutorResponse::Update { writes, .. } | ExecutorResponse::Addition { writes, .. } => {
-                Self::Update { cost: get_update_cost(writes), awaits_tick: false }
+                Self::Update { cost: get_update_cost(writes), priority: Priority::Response }
             }
             ExecutorResponse::Snapshot { .. } => Self::Snapshot,
             ExecutorResponse::Committed { .. } => Self::Watermark,
@@ -134,6 +135,7 @@ pub(in crate::engine) struct OutputTiming {
     pub has_delayed_output: bool,
     pub is_in_response_queue: bool,
     pub is_in_notice_queue: bool,
+    pub is_in_tick_queue: bool,
     pub is_in_backlog_queue: bool,
 }
 
@@ -254,5 +256,26 @@ impl Connection {
             + self.backlog.len()
             + self.deferred_opens.capacity()
             + self.channels.capacity() * size_of::<Option<Channel>>()
+    }
+}
+
+/// Prefetches what an update of `byte_count` bytes touches. Each loop's loads are independent, so
+/// its misses overlap.
+#[inline]
+pub(super) fn prefetch_subscribers<'a>(
+    connections: impl Iterator<Item = &'a Connection> + Clone,
+    byte_count: usize,
+) {
+    connections.clone().for_each(prefetch_memory);
+    connections.clone().for_each(Connection::prefetch_buffers);
+    for connection @ Connection { output, .. } in connections {
+        connection
+            .get_only_channel()
+            .inspect(|channel| channel.authorization.prefetch_restriction());
+        let spare_bytes = output.capacity() - output.len();
+        prefetch_range(
+            output.as_ptr_range().end,
+            byte_count.min(spare_bytes).min(MAX_PREFETCH_BYTES),
+        );
     }
 }

@@ -27,7 +27,7 @@ const WATERMARK_DELAY: Duration = Duration::from_millis(120);
 const OPEN_RETRY_PERIOD: Duration = Duration::from_millis(50);
 
 /// How soon new output must be written.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::engine) enum Priority {
     /// A client waits for it.
     Response,
@@ -36,16 +36,17 @@ pub(in crate::engine) enum Priority {
     Watermark,
     /// With many connections, it accompanies the next tick, or else the next heartbeat.
     BeforeTick,
+    /// With many connections, it waits until the core has time, and the next tick may join it.
+    Tick,
 }
 
 impl From<MessageKind> for Priority {
     #[inline(always)]
     fn from(kind: MessageKind) -> Self {
         match kind {
-            MessageKind::Update { awaits_tick: true, .. } => Self::BeforeTick,
+            MessageKind::Update { priority, .. } => priority,
             MessageKind::Answer
             | MessageKind::Snapshot
-            | MessageKind::Update { .. }
             | MessageKind::Closed { is_departure: true } => Self::Response,
             MessageKind::Notice | MessageKind::Closed { .. } => Self::Notice,
             MessageKind::Watermark => Self::Watermark,
@@ -59,6 +60,7 @@ pub(in crate::engine) struct Connections {
     table: Slab<Connection>,
     response_queue: VecDeque<ConnectionId>,
     notice_queue: VecDeque<ConnectionId>,
+    tick_queue: VecDeque<ConnectionId>,
     backlog_queue: VecDeque<ConnectionId>,
     /// Connections with deferred opens.
     deferring_queue: VecDeque<ConnectionId>,
@@ -125,7 +127,10 @@ impl Connections {
         let is_eager = self.table.len() <= MAX_EAGER_CONNECTIONS;
         let timing = &mut self.table[id].timing;
         let (is_queued, queue) = match priority {
-            Priority::Response => (&mut timing.is_in_response_queue, &mut self.response_queue),
+            Priority::Tick if !is_eager => (&mut timing.is_in_tick_queue, &mut self.tick_queue),
+            Priority::Response | Priority::Tick => {
+                (&mut timing.is_in_response_queue, &mut self.response_queue)
+            }
             Priority::BeforeTick if !is_eager => return,
             Priority::Watermark if !is_eager => {
                 timing.has_delayed_output = true;
@@ -210,8 +215,16 @@ impl Connections {
         pop_flagged(&mut self.notice_queue, &mut self.table, |t| &mut t.is_in_notice_queue)
     }
 
+    pub fn poll_ticks(&mut self) -> Option<ConnectionId> {
+        pop_flagged(&mut self.tick_queue, &mut self.table, |t| &mut t.is_in_tick_queue)
+    }
+
     pub fn has_notices(&self) -> bool {
-        !self.notice_queue.is_empty()
+        !self.notice_queue.is_empty() || self.has_waiting_ticks()
+    }
+
+    pub fn has_waiting_ticks(&self) -> bool {
+        !self.tick_queue.is_empty()
     }
 
     pub fn has_runnable_backlog(&self) -> bool {
@@ -237,6 +250,7 @@ impl Connections {
         let timing = &mut connection.timing;
         (timing.output_time, timing.has_delayed_output) = (now, false);
         (timing.is_in_response_queue, timing.is_in_notice_queue) = (false, false);
+        timing.is_in_tick_queue = false;
         self.queue_backlog(id);
     }
 

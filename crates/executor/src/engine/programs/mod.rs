@@ -9,12 +9,14 @@ mod faults;
 mod host;
 mod modules;
 mod shares;
+mod timer_queue;
 mod timers;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use leasehold_machine::Submission;
+use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::{DelegationNumber, Error, Time};
 use leasehold_runtime::{Call, Cause, Output, derive_call_seed};
 
@@ -96,7 +98,7 @@ impl Programs {
             report_at: Time::ZERO,
         });
         // Also without a timer, this entry ends a match whose module does not compile.
-        self.shares.table[share].timers.push(std::cmp::Reverse((Time::ZERO, incarnation)));
+        self.shares.table[share].timers.push(Time::ZERO, incarnation);
     }
 
     pub fn remove_match(&mut self, index: DelegationIndex) {
@@ -104,7 +106,7 @@ impl Programs {
         let share = &mut self.shares.table[removed.share];
         share.match_count -= 1;
         if share.timers.len() > 2 * share.match_count {
-            share.timers.retain(|&std::cmp::Reverse((_, incarnation))| {
+            share.timers.retain(|incarnation| {
                 self.matches[incarnation.index]
                     .as_ref()
                     .is_some_and(|it| it.incarnation == incarnation)
@@ -115,6 +117,11 @@ impl Programs {
     pub fn complete_block(&mut self, now: Time) {
         self.modules.complete_block();
         self.faults.remove_expired(now);
+    }
+
+    #[inline]
+    pub fn prefetch_match(&self, index: DelegationIndex) {
+        self.matches.get(index).into_iter().for_each(prefetch_memory);
     }
 
     pub fn set_owner_count(&mut self, owner_count: usize) {

@@ -3,12 +3,11 @@
 //! An owner may use what the others leave of `PROGRAM_PERMILLE`, and always an equal part of it.
 //! Beyond its share, its ticks wait and its calls are refused as overload.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use leasehold_protocol::{DelegationNumber, Error, PrincipalId, Sequence, Time};
 
+use super::timer_queue::TimerQueue;
 use crate::engine::Counters;
 use crate::engine::state::delegations::Incarnation;
 
@@ -46,13 +45,11 @@ impl Bucket {
     }
 }
 
-/// An entry whose delegation has ended is dropped when it is due, or by `Programs::remove_match`.
-pub(super) type TimerEntry = Reverse<(Time, Incarnation)>;
-
 pub(super) struct Share {
     pub owner: PrincipalId,
     pub match_count: usize,
-    pub timers: BinaryHeap<TimerEntry>,
+    /// An entry whose delegation has ended is dropped when it is due, or by `Programs::remove_match`.
+    pub timers: TimerQueue<Incarnation>,
     pub bucket: Bucket,
     /// Until then, the owner's calls are expected to be slow.
     pub slow_until: Time,
@@ -74,7 +71,7 @@ impl Share {
     /// Returns when the owner's next tick may run.
     #[inline]
     pub fn get_deadline(&self) -> Time {
-        self.timers.peek().map_or(Time::MAX, |entry| entry.0.0.max(self.bucket.0 - TICK_BURST))
+        self.timers.get_deadline().map_or(Time::MAX, |due| due.max(self.bucket.0 - TICK_BURST))
     }
 
     /// Logs a line about the call at `sequence`, within the owner's rate limit.
@@ -112,7 +109,7 @@ impl Shares {
             self.table.push(Share {
                 owner,
                 match_count: 0,
-                timers: BinaryHeap::new(),
+                timers: TimerQueue::default(),
                 bucket: Bucket::default(),
                 slow_until: Time::ZERO,
                 permille: None,

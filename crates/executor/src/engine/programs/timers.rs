@@ -1,6 +1,5 @@
 //! Runs the ticks that are due.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use leasehold_machine::{Applied, DelegationMachine, Transition, Writer};
@@ -10,19 +9,26 @@ use leasehold_protocol::{Ending, Error, LogEntry, Time};
 use leasehold_runtime::Cause;
 
 use super::modules::ModuleState;
+use super::timer_queue::TimerQueue;
 use super::{ProgramFaults, Programs};
 use crate::engine::Counters;
 use crate::engine::clients::channels::Channels;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
-use crate::engine::state::prefetch::{MAX_CALL_PREFETCH_BYTES, prefetch_records};
+use crate::engine::state::prefetch::{
+    MAX_CALL_PREFETCH_BYTES, prefetch_records, prefetch_written_pages,
+};
 use crate::engine::state::schedule::Urgency;
 
-/// The work of one call to `run_ticks`, for which clients wait.
-const SLICE: Duration = Duration::from_micros(200);
-/// What a timer counts toward a slice besides its call, and what writing to each subscriber does.
+/// The work of one call to `run_ticks`, for which clients wait. It grows with the lateness of the
+/// ticks, so that a full core reads and answers more requests with each system call.
+const MIN_SLICE: Duration = Duration::from_micros(200);
+const MAX_SLICE: Duration = Duration::from_micros(1000);
+const LATENESS_PER_SLICE: u32 = 16;
+/// What a timer counts toward a slice besides its call, and what each subscriber does.
 const TIMER_COST: Duration = Duration::from_nanos(250);
-const SUBSCRIBER_COST: Duration = Duration::from_micros(4);
+const SUBSCRIBER_COST: Duration = Duration::from_nanos(250);
+const PREFETCHED_TIMERS: usize = TimerQueue::<Incarnation>::LOOKAHEAD;
 /// For a match whose program is being compiled, or whose standby is behind.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
@@ -43,37 +49,43 @@ impl Programs {
     pub fn run_ticks(&mut self, context: &mut TickContext<'_>) {
         self.shares.update_rates(context.now);
         let Some(share) = self.shares.find_due(context.now) else { return };
-        let mut work = Duration::ZERO;
-        while work < SLICE
+        let lateness = context.now - self.shares.table[share].get_deadline();
+        let slice = (lateness / LATENESS_PER_SLICE).clamp(MIN_SLICE, MAX_SLICE);
+        let (mut work, mut timer_count) = (Duration::ZERO, 0);
+        while work < slice
             && self.shares.table[share].get_deadline() <= context.now
-            && let Some(Reverse((_, incarnation))) = self.shares.table[share].timers.pop()
+            && let Some(incarnation) = self.shares.table[share].timers.pop()
         {
             work += TIMER_COST;
+            if timer_count % PREFETCHED_TIMERS == 0 {
+                self.prefetch_batch(share, context.delegations);
+            }
+            timer_count += 1;
             self.prefetch_next(share, context.delegations);
             if let Some(index) = context.delegations.find_incarnation(incarnation)
                 && let Some(due) = self.run_timer(context, index, &mut work)
             {
-                self.shares.table[share].timers.push(Reverse((due, incarnation)));
+                self.shares.table[share].timers.push(due, incarnation);
             }
         }
         context.channels.close_slow_consumers(context.delegations);
     }
 
-    /// Loads the records of the next match, and the rows of the two that can follow it.
+    /// Takes the cache and TLB misses of the next matches together, so that they overlap.
+    fn prefetch_batch(&self, share: usize, delegations: &Delegations) {
+        let entries = self.shares.table[share].timers.iterate_next().take(PREFETCHED_TIMERS);
+        entries.clone().for_each(|entry| self.prefetch_match(entry.index));
+        let delegations = entries.filter_map(|entry| delegations.get(entry.index));
+        delegations.clone().for_each(prefetch_memory);
+        delegations.for_each(|delegation| prefetch_written_pages(&delegation.machine));
+    }
+
+    /// Loads the next match's records during this one's call.
     fn prefetch_next(&self, share: usize, delegations: &Delegations) {
-        let entries = self.shares.table[share].timers.iter().take(3);
-        for (position, &Reverse((_, Incarnation { index, .. }))) in entries.enumerate() {
-            match delegations.get(index) {
-                Some(delegation) if position == 0 => {
-                    prefetch_records(delegation.machine.get_records(), MAX_CALL_PREFETCH_BYTES);
-                    prefetch_memory(delegation.machine.get_version_buffer());
-                }
-                Some(delegation) => {
-                    prefetch_memory(delegation);
-                    prefetch_memory(&self.matches[index]);
-                }
-                None => {}
-            }
+        let entry = self.shares.table[share].timers.iterate_next().next();
+        if let Some(Delegation { machine, .. }) = entry.and_then(|it| delegations.get(it.index)) {
+            prefetch_records(machine.get_records(), MAX_CALL_PREFETCH_BYTES);
+            prefetch_memory(machine.get_version_buffer());
         }
     }
 

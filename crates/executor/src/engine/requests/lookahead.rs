@@ -7,16 +7,17 @@
 //! update, so that they overlap with the work on that one.
 
 use leasehold_machine::{DelegationMachine, Transition};
-use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
+use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::wire::{ChannelId, ExecutorRequest};
 use smallvec::SmallVec;
 
 use crate::engine::clients::connection::Connection;
+use crate::engine::programs::Programs;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
 use crate::engine::state::prefetch::{
-    MAX_CALL_PREFETCH_BYTES, PREFETCH_RATIO, prefetch_buffer, prefetch_record_pages,
-    prefetch_records,
+    MAX_CALL_PREFETCH_BYTES, PREFETCH_RATIO, prefetch_buffer, prefetch_records,
+    prefetch_written_pages,
 };
 
 const MAX_PREFETCH_SLOTS: usize = 8;
@@ -51,17 +52,22 @@ impl<'a> Lookahead<'a> {
     pub fn prefetch_ahead(
         &mut self,
         connection: &Connection,
-        delegations: &Delegations,
+        (delegations, programs): (&Delegations, &Programs),
         transition: &mut Transition,
         remaining_bytes: usize,
     ) {
         while remaining_bytes <= self.step_bytes {
-            transition.prefetch_during_writes(self.take_step(connection, delegations));
+            transition.prefetch_during_writes(self.take_step(connection, delegations, programs));
         }
     }
 
     /// Returns the values that the next burst is likely to write.
-    fn take_step<'d>(&mut self, connection: &Connection, delegations: &'d Delegations) -> &'d [u8] {
+    fn take_step<'d>(
+        &mut self,
+        connection: &Connection,
+        delegations: &'d Delegations,
+        programs: &Programs,
+    ) -> &'d [u8] {
         if self.batch.is_empty() {
             self.scan_batch(connection, delegations);
         }
@@ -71,6 +77,7 @@ impl<'a> Lookahead<'a> {
         let Some(Delegation { machine, terms, .. }) = delegations.get(index) else { return &[] };
         // A call reads every record, whatever its size.
         if terms.program.is_some() {
+            programs.prefetch_match(index);
             prefetch_records(machine.get_records(), MAX_CALL_PREFETCH_BYTES);
             return &[];
         }
@@ -141,13 +148,6 @@ pub(in crate::engine) fn prefetch_written_buffers(
     prefetch_buffer(machine.get_version_buffer(), max_bytes);
     prefetch_buffer(spans, max_bytes);
     if values.len() <= max_bytes { values } else { &[] }
-}
-
-/// Starts translating the addresses that a transaction writes.
-#[inline(always)]
-pub(in crate::engine) fn prefetch_written_pages(machine: &DelegationMachine) {
-    prefetch_address(machine.get_version_buffer().as_ptr().cast());
-    prefetch_record_pages(machine.get_records());
 }
 
 #[inline(always)]

@@ -62,7 +62,12 @@ impl Turn<'_> {
             if connection.is_disconnecting || connection.is_output_full() {
                 break;
             }
-            lookahead.prefetch_ahead(connection, self.delegations, self.transition, requests.len());
+            lookahead.prefetch_ahead(
+                connection,
+                (self.delegations, self.programs),
+                self.transition,
+                requests.len(),
+            );
             match ExecutorRequest::decode(requests) {
                 Ok((ExecutorRequest::Apply { channel, operations, .. }, _))
                     if parse_call(operations).is_some() && self.must_defer_call(channel) =>

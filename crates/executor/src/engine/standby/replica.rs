@@ -13,10 +13,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::engine::programs::{Module, Modules, PendingModules};
-use crate::engine::requests::lookahead::{
-    BATCH_LENGTH, prefetch_written_buffers, prefetch_written_pages,
-};
+use crate::engine::requests::lookahead::{BATCH_LENGTH, prefetch_written_buffers};
 use crate::engine::state::delegation::MemberState;
+use crate::engine::state::prefetch::prefetch_written_pages;
 use crate::engine::state::timer::Timer;
 
 /// Above any member's state, and any write set: a transfer of 6 bytes becomes two patches.

@@ -1,5 +1,6 @@
 //! Starts loading a delegation's records into the cache.
 
+use leasehold_machine::DelegationMachine;
 use leasehold_protocol::RecordSet;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory};
 
@@ -32,4 +33,11 @@ pub(in crate::engine) fn prefetch_buffer<T>(buffer: &[T], max_bytes: usize) {
     if size_of_val(buffer) <= max_bytes {
         prefetch_memory(buffer);
     }
+}
+
+/// Starts translating the addresses that a transaction writes.
+#[inline(always)]
+pub(in crate::engine) fn prefetch_written_pages(machine: &DelegationMachine) {
+    prefetch_address(machine.get_version_buffer().as_ptr().cast());
+    prefetch_record_pages(machine.get_records());
 }
