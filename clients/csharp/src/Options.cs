@@ -134,6 +134,12 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>The executor that must take the delegation. The least loaded by default.</summary>
     public string? Executor { get; set; }
 
+    /// <summary>The delegation and its successors stay there while it has capacity. By default, that of the first executor.</summary>
+    public string? Region { get; set; }
+
+    /// <summary>Allows a standby in another region while the primary's has none. Every acknowledgement then crosses the two.</summary>
+    public bool RemoteStandby { get; set; }
+
     /// <summary>Replicates the delegation to a second executor, so that the failure of one loses nothing.</summary>
     public bool Standby { get; set; }
 
@@ -165,6 +171,8 @@ public sealed class DelegateOptions : HandleOptions
         fields["fees"] = Fees.Select(fee => fee.ToFields());
         fields["refunds"] = Refunds.Select(refund => refund.ToFields());
         fields["executor"] = Executor;
+        fields["region"] = Region;
+        fields["remote_standby"] = RemoteStandby;
         fields["standby"] = Standby;
         fields["reassign"] = Reassign;
         fields["duration_ms"] = Duration;

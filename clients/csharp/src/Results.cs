@@ -39,6 +39,9 @@ public sealed class DelegationInfo(Fields details)
 
     public string Executor => Details.Get<string>("executor");
 
+    /// <summary>The region that it was requested in, or else that of its first executor.</summary>
+    public string? Region => Details.Get<string?>("region");
+
     /// <summary>The attached standby. While it is null, a failure of the executor rolls back.</summary>
     public string? Standby => Details.Get<string?>("standby");
 

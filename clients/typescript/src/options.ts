@@ -80,6 +80,10 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   fuel?: number;
   /** The executor that must take the delegation. The least loaded by default. */
   executor?: string;
+  /** The delegation and its successors stay there while it has capacity. By default, that of the first executor. */
+  region?: string;
+  /** Allows a standby in another region while the primary's has none. Every acknowledgement then crosses the two. */
+  remoteStandby?: boolean;
   /** Replicates the delegation to a second executor, so that the failure of one loses nothing. */
   standby?: boolean;
   /** Has the ledger start a successor when the executor's lease expires, with no writer between. */

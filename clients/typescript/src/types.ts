@@ -90,6 +90,8 @@ export interface DelegationInfo {
   standby: string | null;
   /** It has reverted, and its records stay locked while the ledger reassigns it. */
   isReserved: boolean;
+  /** The region that it was requested in, or else that of its first executor. */
+  region: string | null;
   /** Why its program has failed, or why its ticks were not applied as of the last checkpoint. */
   programError: string | null;
   terms: {
@@ -144,6 +146,9 @@ export interface LeaseInfo {
   expiryHeight: number;
   isDraining: boolean;
   isCordoned: boolean;
+  region: string | null;
+  /** The recent busy share of its event loop, from 0 to 100. */
+  utilizationPercent: number;
 }
 
 /** The result of a ledger transaction that is in a block. */

@@ -17,6 +17,8 @@ pub struct Delegation {
     /// The name of the executor that serves it. After a failover, that is the former standby.
     pub executor: String,
     pub lease: u64,
+    /// The region that it was requested in, or else that of its first executor.
+    pub region: Option<String>,
     /// The name of the attached standby. While it is null, a failure of the executor rolls back.
     pub standby: Option<String>,
     /// Whether the owner asked for a standby.
@@ -152,7 +154,7 @@ pub struct OutcomePage {
 }
 
 /// The live lease of one executor process.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Lease {
     pub id: u64,
     pub executor: String,
@@ -166,9 +168,12 @@ pub struct Lease {
     pub expiry_height: u64,
     pub is_draining: bool,
     pub is_cordoned: bool,
+    pub region: Option<String>,
+    /// The recent busy share of its event loop, from 0 to 1. It is 1 only while that falls behind.
+    pub utilization: f64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LeasesResponse {
     pub height: u64,
     pub leases: Vec<Lease>,
@@ -214,6 +219,7 @@ impl From<&DelegationInfo> for Delegation {
             owner: info.owner.0,
             executor: info.executor.clone(),
             lease: info.assignment.lease.0,
+            region: info.region.clone(),
             standby: info.standby.clone(),
             standby_requested: info.terms.has_standby,
             reassign: info.terms.reassigns,
@@ -317,6 +323,8 @@ impl From<&LeaseInfo> for Lease {
             expiry_height: lease.expiry_height.0,
             is_draining: lease.is_draining,
             is_cordoned: lease.is_cordoned,
+            region: lease.region.clone(),
+            utilization: f64::from(lease.utilization_percent) / 100.0,
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use clap::builder::NonEmptyStringValueParser;
 use leasehold_cluster::{BasePort, Cluster, ClusterOptions};
 
 use crate::logging::LogArguments;
@@ -24,6 +25,9 @@ pub struct DevArguments {
     directory: PathBuf,
     #[arg(long = "executors", value_name = "N", default_value_t = 2)]
     executor_count: usize,
+    /// The executors get these regions in turn.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
+    regions: Vec<String>,
     /// Ledger nodes that serve reads and do not vote.
     #[arg(long = "replicas", value_name = "N", default_value_t = 0)]
     replica_count: usize,
@@ -45,6 +49,7 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
     // A signal during the start ends this process, and with it the nodes.
     let cluster = Cluster::start(ClusterOptions {
         executor_count: arguments.executor_count,
+        regions: arguments.regions,
         replica_count: arguments.replica_count,
         base_port: arguments.base_port.map_or(default_port, BasePort::Exact),
         use_tls: arguments.use_tls,

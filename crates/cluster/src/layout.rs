@@ -138,6 +138,7 @@ impl<'a> Layout<'a> {
             advertised_address: self.create_route(Endpoint::Clients, id, Service::Client)?,
             http_listen: self.get_address(id, Service::Http),
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
+            region: self.options.regions.iter().cycle().nth(index).cloned(),
             capacity: self.options.executor_capacity,
             capacity_bytes: self.options.executor_capacity_bytes,
             checkpoint_models: self.options.checkpoint_models,

@@ -21,6 +21,8 @@ pub struct ClusterOptions {
     /// `principals` and `import`.
     pub directory: PathBuf,
     pub executor_count: usize,
+    /// The executors get these in turn.
+    pub regions: Vec<String>,
     pub executor_capacity: u32,
     pub executor_capacity_bytes: u64,
     pub checkpoint_models: bool,
@@ -46,6 +48,7 @@ impl ClusterOptions {
             binary: binary.into(),
             directory: directory.into(),
             executor_count: 2,
+            regions: Vec::new(),
             executor_capacity: DEFAULT_EXECUTOR_CAPACITY,
             executor_capacity_bytes: leasehold_config::DEFAULT_EXECUTOR_CAPACITY_BYTES,
             checkpoint_models: true,

@@ -36,6 +36,8 @@ pub struct ExecutorConfig {
     pub http_listen: SocketAddr,
     /// The client address of each voter, by index.
     pub voters: Vec<String>,
+    /// Delegations and their standbys stay among the executors that have the same.
+    pub region: Option<String>,
     /// The most delegations that the ledger places here.
     #[serde(default = "get_default_capacity")]
     pub capacity: u32,
@@ -78,6 +80,7 @@ impl ExecutorConfig {
 
     fn validate(&self) -> Result<(), InvalidKey> {
         check_name("name", &self.name)?;
+        self.region.iter().try_for_each(|region| check_name("region", region))?;
         check_limits(self.limits)?;
         check_listen_address("listen", self.listen, &self.tls)?;
         check_listen_address("http_listen", self.http_listen, &self.tls)?;

@@ -11,6 +11,7 @@ mod loader;
 mod profile;
 mod writer;
 
+pub use checks::check_name;
 pub use executor::*;
 pub use genesis::*;
 pub use keys::*;

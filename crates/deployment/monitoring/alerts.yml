@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "{{ $value }} delegations asked for a standby and have none."
 
+      - alert: LeaseholdRegionSaturated
+        expr: min by (job) (leasehold_ledger_min_region_headroom and on (job, instance) leasehold:leader) < 0.05
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The executors of a region refuse new delegations because of their load, or soon will."
+
       # A program's series appears with its first fault, which `increase` alone would miss.
       - record: leasehold:recent_program_faults
         expr: >-

@@ -16,6 +16,8 @@ tests:
       - { series: 'leasehold_ledger_current_voters{job="healthy", instance="a"}', values: 5x120 }
       - { series: 'leasehold_ledger_current_voters{job="healthy", instance="b"}', values: 0x120 }
       - { series: 'leasehold_ledger_current_voters{job="faulty", instance="a"}', values: 4x120 }
+      - { series: 'leasehold_ledger_min_region_headroom{job="healthy", instance="a"}', values: 0.2x120 }
+      - { series: 'leasehold_ledger_min_region_headroom{job="faulty", instance="a"}', values: 0.01x120 }
       - { series: 'leasehold_ledger_leases{job="healthy", instance="a"}', values: 8x120 }
       - { series: 'leasehold_ledger_leases{job="faulty", instance="a"}', values: 8x120 }
       - { series: 'leasehold_ledger_leases{job="idle", instance="a"}', values: 0x120 }
@@ -65,6 +67,7 @@ tests:
           - { labels: '{alertname="LeaseholdStateNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdQuotaNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdDelegationsReverted", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdRegionSaturated", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdProgramFailed", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdProgramTrapping", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdTicksMissed", job="faulty"}', value: 1 }

@@ -89,7 +89,7 @@ impl Generator<'_> {
     }
 
     fn write_executor(&self, executor: &ExecutorHost) -> Result<()> {
-        let ExecutorHost { name, host, cores, capacity, capacity_bytes } = executor;
+        let ExecutorHost { name, host, region, cores, capacity, capacity_bytes } = executor;
         let (directory, network) = (self.directory.join("nodes").join(name), &self.hosts.network);
         let service = Service { name, chain_id: self.genesis.chain_id, core_count: Some(*cores) };
         let config = ExecutorConfig {
@@ -101,6 +101,7 @@ impl Generator<'_> {
             advertised_address: join_address(host, network.executor_port),
             http_listen: (network.listen, network.executor_http_port).into(),
             voters: self.list_voters(network.client_port),
+            region: region.clone(),
             capacity: capacity.get(),
             capacity_bytes: capacity_bytes.map_or(DEFAULT_EXECUTOR_CAPACITY_BYTES, Into::into),
             checkpoint_models: true,

@@ -50,6 +50,7 @@ pub struct Replica {
 pub struct ExecutorHost {
     pub name: String,
     pub host: String,
+    pub region: Option<String>,
     /// The host runs this many executors.
     pub cores: NonZeroU16,
     #[serde(default = "get_default_capacity")]
@@ -190,6 +191,13 @@ impl HostList {
             if !names.insert(name.clone()) {
                 return Err(InvalidKey::new(key, format!("the name {name:?} is taken")));
             }
+        }
+        for (index, executor) in self.executors.iter().enumerate() {
+            let key = format!("executor[{index}].region");
+            executor
+                .region
+                .iter()
+                .try_for_each(|region| leasehold_config::check_name(&key, region))?;
         }
         for (index, application) in self.applications.iter().enumerate() {
             if application.prefixes.iter().any(|prefix| prefix.len() > MAX_KEY_BYTES) {

@@ -222,6 +222,7 @@ fn start_harness(match_count: usize) -> Harness {
         seed: 0,
         is_simulated: false,
         predecessor: None,
+        region: None,
     };
     let mut harness = Harness {
         engine: Engine::new(config),

@@ -113,9 +113,11 @@ impl State {
                 check_limit("the number of changes", changes.len(), ITEMS_PER_WRITE as usize)
             }
             Body::Commit(commit) => {
+                check_limit("utilization_percent", commit.utilization_percent.into(), 100)?;
                 check_batch(commit.checkpoints.iter().map(|checkpoint| checkpoint.delegation))
             }
-            Body::Register { executor, address, capacity, .. } => {
+            Body::Register { executor, address, capacity, region, .. } => {
+                region.iter().try_for_each(|name| check_name("region", name))?;
                 check_name("executor name", executor)?;
                 check_name("executor address", address)?;
                 check_positive("capacity", (*capacity).into())
@@ -156,6 +158,10 @@ impl State {
     fn check_placement(&self, placement: &Placement) -> Result<(), Error> {
         let max_leases = self.get_parameters().max_leases as usize;
         check_limit("the number of avoided leases", placement.avoid.len(), max_leases.max(1024))?;
+        if let Some(region) = &placement.region {
+            check_name("region", region)?;
+            self.maps.executors.check_region(region)?;
+        }
         match &placement.executor {
             Some(executor) => check_name("executor name", executor),
             None if placement.is_required => {

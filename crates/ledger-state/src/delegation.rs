@@ -8,8 +8,8 @@ use std::sync::Arc;
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionNotice, Affinity, Assignment, CommittedState, Continuation, DelegationInfo,
-    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, Outcome, ProgramStatus,
-    Sequence, SlotState, Terms, count_grant_bytes,
+    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, Outcome, Placement,
+    ProgramStatus, Sequence, SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,25 @@ pub struct Delegation {
     pub reassignment_count: u8,
     /// Whether the outcome has deleted the temporary records. `contents` still has their values.
     pub has_deleted_temporary: bool,
+    pub locality: Locality,
+}
+
+/// Where a delegation's successors and standbys may be.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Locality {
+    /// `None` until it names a region, or runs on an executor that has one.
+    pub region: Option<Arc<str>>,
+    pub allows_remote_standby: bool,
+}
+
+impl Locality {
+    /// Returns this locality with the settings that `placement` has.
+    pub fn with_placement(&self, placement: &Placement) -> Self {
+        Self {
+            region: placement.region.as_deref().map(Arc::from).or_else(|| self.region.clone()),
+            allows_remote_standby: self.allows_remote_standby || placement.allows_remote_standby,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -119,6 +138,11 @@ impl Delegation {
         self.program_status.as_ref()?.next_tick_ms
     }
 
+    /// Whether another executor gets its load at once if its own fails.
+    pub fn is_protected(&self) -> bool {
+        self.terms.has_standby || self.terms.reassigns
+    }
+
     pub fn is_active(&self) -> bool {
         self.end.is_none()
     }
@@ -172,6 +196,7 @@ impl Delegation {
             group: None,
             standby: None,
             is_reserved: self.reserved_until.is_some(),
+            region: self.locality.region.as_deref().map(str::to_owned),
             program_error: self.get_program_error().map(str::to_owned),
         }
     }
@@ -267,10 +292,18 @@ impl Row for Delegation {
             membership,
             reserved_until,
             reassignment_count,
+            locality,
             has_deleted_temporary,
         } = self;
-        let end =
-            (end, affinity, membership, reserved_until, reassignment_count, has_deleted_temporary);
+        let end = (
+            end,
+            affinity,
+            membership,
+            reserved_until,
+            reassignment_count,
+            has_deleted_temporary,
+            locality,
+        );
         let progress = (
             sequence,
             last_tick,

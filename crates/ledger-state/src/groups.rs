@@ -2,17 +2,19 @@
 
 use leasehold_protocol::{GroupId, GroupInfo, GroupReport, LeaseInfo};
 
-use crate::State;
+use crate::load::{Load, PERCENT};
+use crate::{Lease, State};
 
-/// A primary's new delegations go to this many groups, so a failover adds a quarter of its load to
-/// each of their standbys. The groups that it inherits beyond these end with their last member.
-pub(crate) const OPEN_GROUP_COUNT: usize = 4;
 const CANDIDATE_COUNT: usize = 3;
+/// Loads and numbers of groups that differ by less are equal, so that the candidates of groups that
+/// ask at the same time still differ.
+const LOAD_STEP: Load = 25 * PERCENT;
+const GROUP_STEP: usize = 4;
 /// Candidates are among the usable leases that follow the primary, cyclically by ID. Each lease
 /// follows equally many primaries, and a report costs the same in a fleet of any size.
 const MAX_RANKED_LEASES: usize = 32;
-/// The search for leases on other hosts ends after this many.
-const MAX_VISITED_LEASES: usize = 256;
+/// The search for leases on other hosts ends after this many on the primary's.
+const MAX_SAME_HOST_LEASES: usize = 256;
 
 impl State {
     pub(crate) fn report_group(&self, id: GroupId) -> Option<GroupReport> {
@@ -27,39 +29,56 @@ impl State {
         })
     }
 
-    /// Prefers another host, then a lease that is not yet a standby of this primary, then the one
-    /// with the fewest groups to stand by for. Groups that ask at the same time get different
-    /// leases, because each starts at its own position in the list.
+    /// Prefers the primary's region, and then another host. Among those it prefers a lease that
+    /// admits delegations, stands by for the fewest groups of this primary, and has the least load.
+    /// Groups that ask at the same time get different leases, because each starts at its own index.
     fn list_candidates(&self, group: &GroupInfo, primary: &LeaseInfo) -> Vec<LeaseInfo> {
-        let groups = &self.maps.groups;
-        let siblings = groups.list_primary_groups(primary.id);
+        let siblings = self.maps.groups.list_primary_groups(primary.id);
+        let group_index = siblings.iter().take_while(|sibling| sibling.id < group.id).count();
+        let start = (primary.id.0 as usize - 1) * GROUP_STEP + group_index;
+        let rank_lease = |lease: &&Lease| {
+            let count_standbys = |groups: &[GroupInfo]| {
+                groups.iter().filter(|it| it.standby == Some(lease.info.id)).count()
+            };
+            let group_count = count_standbys(&self.maps.groups.list_lease_groups(lease.info.id));
+            (
+                !self.fleet.get_region(lease).is_admitting(lease),
+                count_standbys(&siblings),
+                lease.get_reported_load() / LOAD_STEP,
+                group_count / GROUP_STEP,
+            )
+        };
+        let ranked = self.sample_leases(group, primary).into_iter().flat_map(|mut leases| {
+            leases.sort_unstable_by_key(|lease| lease.info.id);
+            let start = start % leases.len().max(1);
+            leases.rotate_left(start);
+            leases.sort_by_cached_key(rank_lease);
+            leases
+        });
+        ranked.take(CANDIDATE_COUNT).map(|lease| lease.info.clone()).collect()
+    }
+
+    /// Returns possible standbys on other hosts of the region, on the same host, and elsewhere.
+    fn sample_leases(&self, group: &GroupInfo, primary: &LeaseInfo) -> [Vec<&Lease>; 3] {
         let earlier = self.iterate_leases().take_while(|lease| lease.info.id < primary.id);
         let usable = (self.leases.iterate_rows_from(primary.id.0).chain(earlier))
             .filter(|lease| lease.is_usable(self.get_height() + 1))
-            .map(|lease| &lease.info)
-            .filter(|info| info.executor != primary.executor);
-        let (mut local, mut remote) = (Vec::new(), Vec::new());
-        for info in usable.take(MAX_VISITED_LEASES) {
-            if info.get_host() == primary.get_host() { &mut local } else { &mut remote }.push(info);
-            if remote.len() == MAX_RANKED_LEASES {
+            .filter(|lease| lease.info.executor != primary.executor);
+        let mut samples: [Vec<_>; 3] = Default::default();
+        for lease in usable {
+            let index = match (&lease.info.region, &primary.region) {
+                (own, other) if own == other => {
+                    (lease.info.get_host() == primary.get_host()).into()
+                }
+                (Some(_), Some(_)) if !group.allows_remote_standby => continue,
+                _ => 2,
+            };
+            samples[index].push(lease);
+            if samples[0].len() == MAX_RANKED_LEASES || samples[1].len() == MAX_SAME_HOST_LEASES {
                 break;
             }
         }
-        local.truncate(if remote.len() < CANDIDATE_COUNT { MAX_RANKED_LEASES } else { 0 });
-        let primary_index = primary.id.0 as usize - 1;
-        let group_index = siblings.iter().take_while(|sibling| sibling.id < group.id).count();
-        let rank_leases = |leases: &mut Vec<&LeaseInfo>| {
-            leases.sort_unstable_by_key(|info| info.id);
-            let start = (primary_index * OPEN_GROUP_COUNT + group_index) % leases.len().max(1);
-            leases.rotate_left(start);
-            leases.sort_by_cached_key(|info| {
-                let is_used = siblings.iter().any(|sibling| sibling.standby == Some(info.id));
-                let own_groups = groups.list_lease_groups(info.id);
-                let count = own_groups.iter().filter(|it| it.standby == Some(info.id)).count();
-                (is_used, count / OPEN_GROUP_COUNT)
-            });
-        };
-        [&mut remote, &mut local].into_iter().for_each(rank_leases);
-        remote.into_iter().chain(local).take(CANDIDATE_COUNT).cloned().collect()
+        samples.iter_mut().for_each(|leases| leases.truncate(MAX_RANKED_LEASES));
+        samples
     }
 }

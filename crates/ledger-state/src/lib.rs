@@ -14,6 +14,7 @@ mod genesis;
 mod groups;
 mod intake;
 mod lineage;
+mod load;
 mod parallel;
 mod payload;
 mod payments;

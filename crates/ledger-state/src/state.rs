@@ -1,5 +1,7 @@
 //! The ledger's state at one height.
 
+use std::sync::Arc;
+
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
     BlockVersion, ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo,
@@ -8,6 +10,7 @@ use leasehold_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
+use crate::load::{FleetLoad, MeasuredCount};
 use crate::store::{Digest, Row, Table, compute_digest};
 use crate::tables::Maps;
 
@@ -24,6 +27,8 @@ pub struct State {
     /// Those that are active, and ended ones until cleanup moves them to the archive.
     pub(crate) delegations: Table<Delegation>,
     pub(crate) maps: Maps,
+    /// A summary of the leases at the start of the last block, or empty after a load.
+    pub(crate) fleet: Arc<FleetLoad>,
     /// Replaces the state hash in `get_recorded_hash`.
     pub(crate) recorded_hash: Option<StateHash>,
 }
@@ -97,15 +102,22 @@ pub struct Lease {
     /// After a standby has replaced it, the executor is probably dead. It gets no delegations until
     /// it renews with a later height.
     pub min_usable_expiry_height: Height,
+    pub(crate) measured_count: MeasuredCount,
+    /// Counts its delegations that have `has_standby` or `reassigns`.
+    pub protected_count: u32,
 }
 
 impl Lease {
     /// Whether block `height` may place a delegation on this lease.
     pub(crate) fn is_usable(&self, height: Height) -> bool {
+        self.is_serving(height) && self.info.delegation_count < self.info.capacity
+    }
+
+    /// Whether it is usable in block `height`, or only full.
+    pub(crate) fn is_serving(&self, height: Height) -> bool {
         let info = &self.info;
         !info.is_draining
             && !info.is_cordoned
-            && info.delegation_count < info.capacity
             && height <= info.renewal_height + LATE_RENEWAL_BLOCKS
             && height < info.expiry_height
             && self.min_usable_expiry_height <= info.expiry_height
@@ -141,6 +153,7 @@ impl State {
             leases: Table::default(),
             delegations: Table::default(),
             maps: Maps::default(),
+            fleet: Arc::default(),
             recorded_hash: None,
         }
     }

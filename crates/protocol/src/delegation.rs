@@ -37,6 +37,8 @@ pub struct DelegationInfo {
     pub is_reserved: bool,
     /// Why its program has failed, or why its ticks were not applied as of the last checkpoint.
     pub program_error: Option<String>,
+    /// The region that it was requested in, or else that of its first executor.
+    pub region: Option<String>,
 }
 
 impl DelegationInfo {
@@ -178,6 +180,9 @@ pub struct LeaseInfo {
     pub expiry_height: Height,
     pub is_draining: bool,
     pub is_cordoned: bool,
+    pub region: Option<String>,
+    /// That of the last commit.
+    pub utilization_percent: u8,
 }
 
 /// Returns the host of a `host:port`.
@@ -200,6 +205,12 @@ pub struct Placement {
     pub is_required: bool,
     /// Leases that the client cannot reach. They are used only if no other is usable.
     pub avoid: Vec<LeaseId>,
+    /// The delegation and its successors stay there while an executor of it has capacity. Without
+    /// one, they stay in the region of the first executor.
+    pub region: Option<String>,
+    /// Allows a standby in another region while the primary's has none. Every acknowledgement then
+    /// crosses the two. Successors inherit it.
+    pub allows_remote_standby: bool,
 }
 
 impl DelegationInfo {

@@ -81,6 +81,12 @@ pub enum LeaseEvent {
         group: GroupId,
         target: Box<LeaseInfo>,
     },
+    /// Asks for moves of at most `max_count` delegations without a standby, which together cause
+    /// this share of the executor's load.
+    MovesRequested {
+        load_permille: u32,
+        max_count: u32,
+    },
 }
 
 /// The bytes by which a lease's delegations may exceed their committed values.

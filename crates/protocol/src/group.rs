@@ -18,6 +18,8 @@ pub struct GroupInfo {
     pub standby: Option<LeaseId>,
     /// Counts its active delegations.
     pub member_count: u32,
+    /// That of the `Placement` of every member.
+    pub allows_remote_standby: bool,
 }
 
 /// A compare-and-swap on a group. It takes effect only if `epoch` is the group's.

@@ -23,6 +23,9 @@ const MIN_WRITES_PER_S_PER_EXECUTOR: u32 = 5;
 #[derive(Clone, Copy, Debug)]
 pub struct ExecutorSettings {
     pub host: usize,
+    pub region: Option<&'static str>,
+    /// The simulated load of one delegation, in percent of the event loop.
+    pub delegation_percent: u32,
     pub capacity: u32,
     pub capacity_bytes: u64,
     pub training_bytes: Option<u64>,
@@ -56,10 +59,15 @@ impl Cluster {
         let replica_count = draw_element(rng, &[0, 0, 1, 1, 1, 2, 3, 5]);
         let host_count = draw_element(rng, &[1, 2, 3, executor_count, executor_count]);
         let small_probability = draw_element(rng, &[0.0, 0.0, 0.3, 1.0]);
+        let regions = &["a", "b", "c"][..draw_element(rng, &[0, 0, 0, 1, 2, 2, 3]).min(host_count)];
+        let cost_percent = draw_element(rng, &[0, 0, 5, 15]);
         let draw_settings = |index| {
             let is_small = rng.random_bool(small_probability);
             ExecutorSettings {
                 host: index % host_count,
+                region: regions.iter().cycle().nth(index % host_count).copied(),
+                // Uneven, so that the ledger rebalances.
+                delegation_percent: cost_percent * draw_element(rng, &[1, 1, 3]),
                 capacity: if is_small { draw_element(rng, &[3, 8, 100]) } else { 100 },
                 capacity_bytes: match is_small {
                     true => draw_element(rng, &[8_000, 40_000, 200_000]),

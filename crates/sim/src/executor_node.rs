@@ -33,6 +33,7 @@ pub struct ExecutorNode {
     /// Each finishes at its time.
     compilations: Vec<(Time, CompilationJob)>,
     applied_count: u64,
+    last_timeout: Option<Time>,
     pub is_suspended: bool,
     pub is_draining: bool,
 }
@@ -48,6 +49,7 @@ impl ExecutorNode {
         let config = EngineConfig {
             name: get_executor_name(process),
             address: context.cluster.get_address(process),
+            region: settings.region.map(str::to_owned),
             capacity: settings.capacity,
             capacity_bytes: settings.capacity_bytes,
             training_bytes: settings.training_bytes,
@@ -67,6 +69,7 @@ impl ExecutorNode {
             incoming_streams: BTreeMap::new(),
             compilations: Vec::new(),
             applied_count: 0,
+            last_timeout: None,
             is_suspended: true,
             is_draining: false,
         }
@@ -103,6 +106,10 @@ impl ExecutorNode {
             };
             self.engine.finish_compilation(job.finish(result));
         }
+        let elapsed = now - self.last_timeout.replace(now).unwrap_or(now);
+        let cost_percent = context.cluster.get_settings(self.process).delegation_percent;
+        let busy_percent = (cost_percent * self.engine.count_delegations() as u32).min(100);
+        self.engine.record_busy_time(elapsed * busy_percent / 100);
         self.engine.run_tasks(now);
     }
 

@@ -68,8 +68,10 @@ fn can_protect(world: &World, group: &GroupInfo) -> bool {
     let state = world.context.checker.get_state();
     let statuses = iterate_executors(world).map(|(_, node)| node.engine.get_status(Time::ZERO));
     let total_bytes: u64 = statuses.map(|status| status.value_bytes).sum();
+    let region = state.find_lease(group.primary).map(|lease| &lease.info.region);
     state.iterate_leases().map(|lease| &lease.info).any(|info| {
         info.id != group.primary
+            && (group.allows_remote_standby || Some(&info.region) == region)
             && info.capacity as usize > state.get_active_delegation_count()
             && info.capacity_bytes > 2 * total_bytes
     })

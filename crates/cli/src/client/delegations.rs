@@ -37,9 +37,8 @@ pub struct DelegateArguments {
     name: Option<String>,
     #[command(flatten)]
     payments: PaymentOptions,
-    /// Use this executor, or fail [default: the least loaded]
-    #[arg(long, value_name = "NAME")]
-    executor: Option<String>,
+    #[command(flatten)]
+    placement: PlacementOptions,
     /// The time after which the records are handed back.
     #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
     duration: Duration,
@@ -103,9 +102,8 @@ pub struct NumberArgument {
 pub struct ResumeArguments {
     /// The delegation's number.
     number: DelegationNumber,
-    /// Use this executor, or fail [default: the least loaded]
-    #[arg(long, value_name = "NAME")]
-    executor: Option<String>,
+    #[command(flatten)]
+    placement: PlacementOptions,
     /// Continue with this program: a hash that `program deploy` printed [default: the same]
     #[arg(long, value_name = "HASH")]
     program: Option<leasehold_protocol::ProgramHash>,
@@ -123,14 +121,36 @@ pub struct ExtendArguments {
     duration: Duration,
 }
 
-fn require_executor(executor: Option<String>) -> Placement {
-    Placement { is_required: executor.is_some(), executor, avoid: Vec::new() }
+#[derive(Args)]
+struct PlacementOptions {
+    /// Use this executor, or fail [default: the least loaded]
+    #[arg(long, value_name = "NAME")]
+    executor: Option<String>,
+    /// Stay in this region while it has capacity [default: that of the first executor]
+    #[arg(long, value_name = "NAME")]
+    region: Option<String>,
+    /// Allow a standby in another region if there is no other. Every acknowledgement then crosses it.
+    #[arg(long)]
+    remote_standby: bool,
+}
+
+impl From<PlacementOptions> for Placement {
+    fn from(PlacementOptions { executor, region, remote_standby }: PlacementOptions) -> Self {
+        let is_required = executor.is_some();
+        Self {
+            executor,
+            is_required,
+            avoid: Vec::new(),
+            region,
+            allows_remote_standby: remote_standby,
+        }
+    }
 }
 
 pub(super) async fn delegate_records(context: &Context, arguments: DelegateArguments) -> Result {
     let name = arguments.name.unwrap_or_else(|| format!("cli/{:016x}", rand::random::<u64>()));
     let mut builder = (context.client.delegate(name).keys(arguments.keys))
-        .placement(require_executor(arguments.executor))
+        .placement(arguments.placement.into())
         .duration(arguments.duration)
         .checkpoint_interval(arguments.interval)
         .standby(arguments.standby)
@@ -202,7 +222,7 @@ async fn print_revoked_delegation(context: &Context, number: DelegationNumber) -
 }
 
 pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArguments) -> Result {
-    let placement = require_executor(arguments.executor);
+    let placement = arguments.placement.into();
     let change =
         leasehold_protocol::ProgramChange { hash: arguments.program, fuel_limit: arguments.fuel };
     let successor = context.client.resume_with_program(arguments.number, placement, change).await?;

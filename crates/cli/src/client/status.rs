@@ -250,7 +250,9 @@ fn format_status(cluster: &ClusterStatus) -> String {
         [
             lease.executor.clone(),
             lease.address.clone(),
+            format_optional(lease.region.as_ref()),
             state.to_owned(),
+            format!("{:.0}%", 100.0 * lease.utilization),
             format!("{} of {}", lease.delegation_count, lease.capacity),
             format!("{} of {}", ByteSize(lease.byte_count), ByteSize(lease.capacity_bytes)),
             unprotected_count.to_string(),
@@ -262,7 +264,9 @@ fn format_status(cluster: &ClusterStatus) -> String {
     let executor_headings = [
         "EXECUTOR",
         "ADDRESS",
+        "REGION",
         "STATE",
+        "UTILIZATION",
         "DELEGATIONS",
         "VALUES",
         "UNPROTECTED",

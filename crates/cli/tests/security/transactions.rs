@@ -74,6 +74,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         capacity: 1,
         capacity_bytes: u64::MAX,
         predecessor: None,
+        region: None,
     };
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?
@@ -108,6 +109,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
             intake_limit: 0,
             commit_lag_ms: 0,
             checkpoints,
+            utilization_percent: 0,
         };
         fixture.create_transaction(&key, Body::Commit(commit)).sign(&key)
     };

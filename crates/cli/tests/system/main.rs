@@ -23,10 +23,12 @@ mod payments;
 mod program_isolation;
 mod programs;
 mod quotas;
+mod regions;
 mod slow_links;
 mod stale_messages;
 mod standby;
 mod subscribers;
 mod support;
+mod utilization;
 #[path = "../common/websocket.rs"]
 mod websocket;

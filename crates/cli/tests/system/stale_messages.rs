@@ -193,13 +193,14 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         capacity: 10_000,
         capacity_bytes: u64::MAX,
         predecessor: None,
+        region: None,
     };
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect
     else {
         panic!("a registration has another effect");
     };
-    Ok((lease, Placement { executor: Some(executor), is_required: true, avoid: Vec::new() }))
+    Ok((lease, Placement { executor: Some(executor), is_required: true, ..Placement::default() }))
 }
 
 /// Returns a commit that sets the one absent record of each delegation to `value`.
@@ -234,6 +235,7 @@ async fn sign_commit(
         intake_limit: 0,
         commit_lag_ms: 0,
         checkpoints: checkpoints.collect(),
+        utilization_percent: 0,
     };
     system.sign_body("executor", Body::Commit(commit)).await
 }

@@ -41,8 +41,15 @@ fn open_protected_handles(handle_count: u32) -> Fixture {
 fn set_group(fixture: &mut Fixture, term: u64, primary: LeaseId) {
     let (epoch, info) = (GroupEpoch(term), fixture.delegations.get_mut(&1).unwrap());
     info.assignment.lease = primary;
-    info.group =
-        Some(GroupInfo { id: GROUP, epoch, term: epoch, primary, standby: None, member_count: 1 });
+    info.group = Some(GroupInfo {
+        id: GROUP,
+        epoch,
+        term: epoch,
+        primary,
+        standby: None,
+        member_count: 1,
+        allows_remote_standby: false,
+    });
 }
 
 fn list_open_leases(fixture: &mut Fixture) -> Vec<LeaseId> {

@@ -325,6 +325,8 @@ impl Fixture {
             expiry_height: Height::MAX,
             is_draining: false,
             is_cordoned: false,
+            region: None,
+            utilization_percent: 0,
         };
         match query {
             Query::Delegations { numbers, .. } => Answer::Delegations(

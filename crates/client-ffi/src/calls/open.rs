@@ -88,7 +88,12 @@ fn describe_delegation(
     let mut builder = client
         .delegate(arguments.take::<String>("name")?)
         .keys(arguments.take_or::<Vec<String>>("keys", Vec::new())?)
-        .placement(Placement { is_required: executor.is_some(), executor, ..Placement::default() });
+        .placement(Placement {
+            is_required: executor.is_some(),
+            executor,
+            region: arguments.take("region")?,
+            ..Placement::default()
+        });
     for prefix in arguments.take_or::<Vec<String>>("prefixes", Vec::new())? {
         builder = builder.prefix(prefix);
     }
@@ -108,6 +113,7 @@ fn describe_delegation(
         "weight" => weight,
         "standby" => standby,
         "reassign" => reassign,
+        "remote_standby" => remote_standby,
         "random_seed" => random_seed,
         "fuel" => fuel,
     });

@@ -23,13 +23,14 @@ convert_structs! {
     Assignment { number, origin, lease, start_height }
     DelegationInfo {
         assignment, name, owner, executor, terms, revoke_height, committed_sequence,
-        committed_height, slots, end, keys, prefixes, private_prefixes, standby, is_reserved, program_error,
+        committed_height, slots, end, keys, prefixes, private_prefixes, standby, is_reserved,
+        region, program_error,
     }
     End { height, is_reverted, reason, continuation }
     HolderRank { delegation, epoch }
     LeaseInfo {
         id, executor, address, capacity, delegation_count, renewal_height, expiry_height,
-        is_draining, is_cordoned,
+        is_draining, is_cordoned, region, utilization_percent,
     }
     OutcomeEntry { cursor, height, owner, name, number, committed_sequence, outcome }
     Receipt { height, index, result }

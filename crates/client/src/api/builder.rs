@@ -274,10 +274,27 @@ impl HandleBuilder<NewDelegation> {
     }
 
     /// Prefers the executor with this name. Another is used if it is unavailable.
-    pub fn executor(self, name: impl Into<String>) -> Self {
-        self.placement(Placement { executor: Some(name.into()), ..Placement::default() })
+    pub fn executor(mut self, name: impl Into<String>) -> Self {
+        let placement = &mut self.subject.placement;
+        (placement.executor, placement.is_required) = (Some(name.into()), false);
+        self
     }
 
+    /// Keeps the delegation and its successors in this region while an executor of it has capacity.
+    /// The default is the region of the first executor.
+    pub fn region(mut self, name: impl Into<String>) -> Self {
+        self.subject.placement.region = Some(name.into());
+        self
+    }
+
+    /// Allows a standby in another region while the primary's has none. Every acknowledgement then
+    /// crosses the two.
+    pub fn remote_standby(mut self, is_allowed: bool) -> Self {
+        self.subject.placement.allows_remote_standby = is_allowed;
+        self
+    }
+
+    /// Replaces the settings of `executor`, `region` and `remote_standby`.
     pub fn placement(mut self, placement: Placement) -> Self {
         self.subject.placement = placement;
         self

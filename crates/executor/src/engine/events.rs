@@ -113,6 +113,7 @@ impl Engine {
             lease: self.lease.get_id()?,
             height: self.feed.get_height(),
             is_draining: self.lease.is_draining(),
+            utilization_percent: self.utilization.get_percent(),
             config: &self.config,
             gates: &self.channels.gates,
             voters: &mut self.voters,
@@ -209,6 +210,13 @@ impl Engine {
                 let work_bytes = encoding.len();
                 self.checkpointer.modeler.install_model(slot, encoding, height);
                 return work_bytes;
+            }
+            LeaseEvent::MovesRequested { load_permille, max_count } => {
+                self.delegations.shed_load(
+                    load_permille,
+                    max_count as usize,
+                    self.feed.get_block_move_bytes(),
+                );
             }
             LeaseEvent::LeaseExpired => self.abandon_lease(now),
             LeaseEvent::ReportedUnreachable(number) => self.unreachable.add_report(number),

@@ -27,6 +27,7 @@ mod standby;
 mod state;
 mod status;
 mod unreachable;
+mod utilization;
 
 use std::time::Duration;
 
@@ -51,12 +52,14 @@ pub use self::standby::{StreamAction, StreamId};
 use self::state::delegations::Delegations;
 pub use self::status::{Counters, EngineStatus};
 use self::unreachable::UnreachableReports;
+use self::utilization::UtilizationMeter;
 
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub name: String,
     /// The `host:port` that the ledger gives to clients.
     pub address: String,
+    pub region: Option<String>,
     /// The most delegations that the ledger places here.
     pub capacity: u32,
     /// The limit on the sum of all value lengths, for placement and for growth.
@@ -111,6 +114,7 @@ pub struct Engine {
     unreachable: UnreachableReports,
     transition: Transition,
     counters: Counters,
+    utilization: UtilizationMeter,
 }
 
 impl Engine {
@@ -130,6 +134,7 @@ impl Engine {
             }),
             transition: Transition::default(),
             counters: Counters::default(),
+            utilization: UtilizationMeter::default(),
             config,
         }
     }
@@ -137,6 +142,7 @@ impl Engine {
     /// Does what is due, renewals first. The work of one call is bounded to a fraction of a
     /// millisecond, or to one delegation if that takes longer.
     pub fn run_tasks(&mut self, now: Time) {
+        self.utilization.update_percent(&self.counters, now);
         self.voters.run_timers(now);
         self.maintain_lease(now);
         self.update_standby(now, Standby::run_tasks);
@@ -148,6 +154,11 @@ impl Engine {
         self.resume_backlog(now);
         self.run_programs(now);
         self.channels.connections.schedule_heartbeats(now);
+    }
+
+    /// Reports time that the driver did not spend waiting for input or for a deadline.
+    pub fn record_busy_time(&mut self, duration: Duration) {
+        self.utilization.busy_time += duration;
     }
 
     /// Returns when `run_tasks` has work, which may be in the past.
@@ -380,6 +391,7 @@ impl Engine {
             height: self.feed.get_height(),
             lease_margin: self.lease.get_margin(now),
             is_draining: self.lease.is_draining(),
+            utilization_percent: self.utilization.get_percent(),
             delegation_count: self.delegations.len(),
             program_count: self.programs.modules.count_modules(),
             program_faults: self.programs.faults.list_counts(),

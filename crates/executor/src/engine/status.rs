@@ -48,6 +48,7 @@ pub struct EngineStatus {
     /// The time until the self-fence. Zero while the executor is suspended or has no lease.
     pub lease_margin: Duration,
     pub is_draining: bool,
+    pub utilization_percent: u8,
     pub delegation_count: usize,
     /// The programs that are compiled, or are being compiled.
     pub program_count: usize,

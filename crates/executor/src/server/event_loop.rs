@@ -82,6 +82,8 @@ pub(super) struct EventLoop {
     events: mpsc::Receiver<Event>,
     signal_count: u32,
     huge_pages: HugePagePolicy,
+    /// The start of the busy time that the engine has not been told of.
+    busy_since: Time,
     tasks_at: Time,
     timeout_scan_at: Time,
 }
@@ -124,6 +126,7 @@ impl EventLoop {
             events,
             signal_count: 0,
             huge_pages,
+            busy_since: read_clock(),
             tasks_at: Time::ZERO,
             timeout_scan_at: Time::ZERO,
         })
@@ -169,9 +172,14 @@ impl EventLoop {
         let deadline =
             self.context.engine.get_deadline().min(self.timeout_scan_at).min(max_deadline);
         let timeout = if is_busy { Duration::ZERO } else { deadline - self.context.now };
+        self.context.engine.record_busy_time(self.context.now - self.busy_since);
+        self.busy_since = self.context.now;
         match self.poll.poll(events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.context.now = read_clock(),
+        }
+        if !timeout.is_zero() {
+            self.busy_since = self.context.now;
         }
         for event in events.iter() {
             match event.token() {

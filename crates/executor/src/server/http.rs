@@ -109,6 +109,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("lease_margin_seconds", "The time until the self-fence", status.lease_margin.as_secs_f64()),
         ("commit_lag_seconds", "The age of the oldest uncommitted transaction", status.commit_lag.as_secs_f64()),
         ("draining", "1 after SIGTERM", status.is_draining.into()),
+        ("utilization", "The busy share of the event loop in the last 2 s", f64::from(status.utilization_percent) / 100.0),
         ("delegations", "Active delegations", status.delegation_count as f64),
         ("model_bytes", "The size of the checkpoint model in use, or 0", status.model_bytes as f64),
         ("value_bytes", "The size of the applied values, which capacity_bytes limits", status.value_bytes as f64),

@@ -78,6 +78,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let engine = Engine::new(EngineConfig {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
+        region: config.region.clone(),
         capacity: config.capacity,
         capacity_bytes: config.capacity_bytes,
         training_bytes: config.checkpoint_models.then_some(DEFAULT_TRAINING_BYTES),

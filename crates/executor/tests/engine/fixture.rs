@@ -422,5 +422,6 @@ fn create_engine(number: usize, seed: u64) -> Engine {
         seed,
         is_simulated: true,
         predecessor: None,
+        region: None,
     })
 }

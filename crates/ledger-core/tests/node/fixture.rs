@@ -188,6 +188,7 @@ impl Node {
                 capacity: 10_000,
                 capacity_bytes: u64::MAX,
                 predecessor: None,
+                region: None,
             },
         );
         self.run_block();
@@ -220,6 +221,7 @@ impl Node {
             intake_limit: 0,
             commit_lag_ms: 0,
             checkpoints: Vec::new(),
+            utilization_percent: 0,
         };
         let transaction = self.sign_body(EXECUTOR, Body::Commit(commit));
         let request = LedgerRequest::Commit { id: self.nonce, transaction, is_renewal };

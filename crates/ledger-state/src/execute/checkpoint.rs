@@ -175,6 +175,7 @@ fn prepare_checkpoint(
     let row = Delegation {
         lineage,
         executor: base.executor.clone(),
+        locality: base.locality.clone(),
         sequence: checkpoint.get_sequence(),
         last_tick: checkpoint.last_tick,
         program_status: checkpoint.program_status.clone(),

@@ -53,8 +53,13 @@ impl PendingBlock {
             return Err(error.clone());
         }
 
+        let has_utilization = self.state.uses_rules_of(BlockVersion::Four);
         let value_growth = accepted.iter().map(|(_, prepared)| prepared.value_growth).sum();
-        self.update_lease_row(lease, |Lease { info, intake_limit, .. }| {
+        self.update_lease_row(lease, |lease| {
+            if has_utilization {
+                lease.record_utilization(commit.utilization_percent, height);
+            }
+            let Lease { info, intake_limit, .. } = lease;
             *intake_limit = commit.intake_limit.max(*intake_limit);
             info.byte_count = info.byte_count.strict_add_signed(value_growth);
             (info.renewal_height, info.expiry_height) = (height, expiry_height);

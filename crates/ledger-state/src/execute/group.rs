@@ -10,8 +10,18 @@ use leasehold_protocol::{
 use super::PendingBlock;
 use crate::delegation::{Delegation, Membership};
 use crate::effects::ChangedRecords;
-use crate::groups::OPEN_GROUP_COUNT;
+use crate::load::{Load, MAX_OPEN_GROUPS, PERCENT};
 use crate::tables::groups::iterate_group_leases;
+
+/// A primary fills this many groups before its load asks for more, so that a failover adds a
+/// quarter of its delegations to each standby.
+const BASE_GROUP_COUNT: usize = 4;
+/// With a second peer, a primary can tell whether it is cut off or its standby is.
+const MIN_GROUP_COUNT: usize = 2;
+/// Each group has its own stream, so a further one is opened only per this many delegations.
+const MIN_GROUP_MEMBERS: u32 = 64;
+/// Rebalancing transfers whole groups, so a further one is also opened per this much load.
+const GROUP_LOAD: Load = 10 * PERCENT;
 
 impl PendingBlock {
     /// Fails only if every change does, so that repeating a change uses no budget.
@@ -61,10 +71,10 @@ impl PendingBlock {
     /// Adds a new delegation to the open group of its lease that is best protected and smallest.
     pub(super) fn join_group(&mut self, row: &Delegation) -> Membership {
         let lease = row.assignment.lease;
-        let mut groups = self.state.maps.groups.list_primary_groups(lease);
-        let open_count = (self.state.leases.len() - 1).clamp(1, OPEN_GROUP_COUNT);
+        let allows_remote_standby = row.locality.allows_remote_standby;
+        let (mut groups, open_count) = self.list_open_groups(lease, allows_remote_standby);
         while groups.len() < open_count {
-            groups.push(self.create_group(lease));
+            groups.push(self.create_group(lease, allows_remote_standby));
         }
         let (_, group) = (groups.into_iter().enumerate())
             .min_by_key(|(index, it)| (it.standby.is_none(), *index >= open_count, it.member_count))
@@ -73,11 +83,35 @@ impl PendingBlock {
         Membership { group: group.id, promotion_height: Height::ZERO }
     }
 
+    /// Returns the groups of `primary` with this setting, and how many of them take new members.
+    fn list_open_groups(
+        &self,
+        primary: LeaseId,
+        allows_remote_standby: bool,
+    ) -> (Vec<GroupInfo>, usize) {
+        let mut groups = self.state.maps.groups.list_primary_groups(primary);
+        groups.retain(|group| group.allows_remote_standby == allows_remote_standby);
+        let max_count = self.state.leases.len().saturating_sub(1).clamp(1, BASE_GROUP_COUNT);
+        let lease = self.state.find_lease(primary);
+        let Some(lease) = lease.filter(|_| self.state.uses_rules_of(BlockVersion::Four)) else {
+            return (groups, max_count);
+        };
+        let member_count: u32 = groups.iter().map(|group| group.member_count).sum();
+        let by_members =
+            max_count.min(MIN_GROUP_COUNT.max(1 + (member_count / MIN_GROUP_MEMBERS) as usize));
+        let load = lease.get_reported_load() * u64::from(member_count)
+            / u64::from(lease.info.delegation_count).max(1);
+        let by_load = (load.div_ceil(GROUP_LOAD) as usize)
+            .min(MAX_OPEN_GROUPS)
+            .min(member_count as usize + 1);
+        (groups, by_members.max(by_load))
+    }
+
     /// Removes a delegation that has ended from its group, if it has one.
     pub(super) fn leave_group(&mut self, row: &Delegation) {
         let Some(Membership { group: id, .. }) = row.membership else { return };
         let group = self.state.maps.groups.remove_member(id, row.get_number());
-        self.end_surplus_group(&group);
+        self.end_surplus_groups(&group);
     }
 
     /// Takes an expiring lease out of the groups that can continue without it.
@@ -101,22 +135,37 @@ impl PendingBlock {
             .for_each(|group| self.end_group(group));
     }
 
-    fn create_group(&mut self, primary: LeaseId) -> GroupInfo {
+    fn create_group(&mut self, primary: LeaseId, allows_remote_standby: bool) -> GroupInfo {
         self.state.header.last_group_id += 1;
         let (id, epoch) = (GroupId(self.state.header.last_group_id), GroupEpoch(0));
-        let group = GroupInfo { id, epoch, term: epoch, primary, standby: None, member_count: 0 };
+        let group = GroupInfo {
+            id,
+            epoch,
+            term: epoch,
+            primary,
+            standby: None,
+            member_count: 0,
+            allows_remote_standby,
+        };
         self.state.maps.groups.store_group(&group);
         self.log.push_event(primary, LeaseEvent::GroupChanged(group));
         group
     }
 
-    fn end_surplus_group(&mut self, group: &GroupInfo) {
+    /// Follows a change of `group`. Ends the empty groups of its primary that take no new members.
+    fn end_surplus_groups(&mut self, group: &GroupInfo) {
         if group.member_count > 0 {
             return;
         }
-        let groups = self.state.maps.groups.list_primary_groups(group.primary);
-        if groups.iter().skip(OPEN_GROUP_COUNT).any(|surplus| surplus.id == group.id) {
-            self.end_group(group);
+        let (groups, open_count) =
+            self.list_open_groups(group.primary, group.allows_remote_standby);
+        let is_current = self.state.uses_rules_of(BlockVersion::Four);
+        // One spare group keeps a count near a threshold from opening and ending a stream in turn.
+        let kept_count = if is_current { open_count + 1 } else { BASE_GROUP_COUNT };
+        for surplus in groups.iter().skip(kept_count) {
+            if surplus.member_count == 0 && (is_current || surplus.id == group.id) {
+                self.end_group(surplus);
+            }
         }
     }
 
@@ -172,6 +221,7 @@ impl PendingBlock {
         let ttl_blocks = self.state.get_parameters().lease_ttl_blocks;
         self.update_lease_row(old.primary, |lease| {
             lease.info.delegation_count -= group.member_count;
+            lease.protected_count -= group.member_count;
             lease.info.byte_count -= value_bytes;
             if !is_switch {
                 lease.min_usable_expiry_height = membership.promotion_height + ttl_blocks;
@@ -179,12 +229,13 @@ impl PendingBlock {
         });
         self.update_lease_row(primary, |lease| {
             lease.info.delegation_count += group.member_count;
+            lease.protected_count += group.member_count;
             lease.info.byte_count += value_bytes;
             lease.granted_bytes +=
                 members.iter().map(|it| u64::from(it.notice.byte_count)).sum::<u64>();
         });
         self.log.promoted_count += if is_switch { 0 } else { members.len() as u64 };
         self.log.push_event(primary, LeaseEvent::Promoted { group, members });
-        self.end_surplus_group(&group);
+        self.end_surplus_groups(&group);
     }
 }

@@ -6,6 +6,7 @@ use leasehold_protocol::{
 };
 
 use super::{PendingBlock, create_overload_error};
+use crate::load::MeasuredCount;
 use crate::store::{Row, SharedRow};
 use crate::{Lease, State};
 
@@ -51,7 +52,7 @@ impl PendingBlock {
         &mut self,
         (principal, key): (PrincipalId, PublicKey),
         executor: &str,
-        address: &str,
+        (address, region): (&str, Option<&str>),
         (capacity, capacity_bytes): (u32, u64),
         predecessor: Option<LeaseId>,
     ) -> Result<Effect, Error> {
@@ -64,12 +65,16 @@ impl PendingBlock {
             let reason = format!("the ledger has max_leases = {} leases", parameters.max_leases);
             return Err(create_overload_error(reason));
         }
+        region.map_or(Ok(()), |name| self.state.maps.executors.check_region_count(name))?;
         let id = LeaseId(self.state.header.last_lease_id + 1);
         if self.state.uses_rules_of(BlockVersion::Three) {
             self.state.claim_executor_name(executor, principal, id)?;
         }
         if let Some(predecessor) = predecessor {
             self.end_lease(predecessor);
+        }
+        if let Some(name) = region {
+            self.state.maps.executors.insert_region(name);
         }
         self.state.header.last_lease_id = id.0;
         let expiry_height = self.get_height() + parameters.lease_ttl_blocks;
@@ -85,6 +90,8 @@ impl PendingBlock {
             expiry_height,
             is_draining: false,
             is_cordoned: self.state.maps.executors.is_cordoned(executor),
+            region: region.map(str::to_owned),
+            utilization_percent: 0,
         };
         let lease = Lease {
             info,
@@ -93,6 +100,8 @@ impl PendingBlock {
             granted_bytes: 0,
             intake_limit: 0,
             min_usable_expiry_height: Height::ZERO,
+            measured_count: MeasuredCount::default(),
+            protected_count: 0,
         };
         if let Some(ranking) = &mut self.ranking {
             ranking.insert_lease(&lease);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
     AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, End, EndReason,
-    LeaseEvent, LeaseId, Outcome, PrincipalId, ProgramChange, ProgramStatus, SlotState, Terms,
+    LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState,
+    Terms,
 };
 
 use super::PendingBlock;
@@ -32,11 +33,16 @@ impl PendingBlock {
 
     pub(super) fn start_delegation(&mut self, mut row: Delegation) {
         let (lease, owner) = (row.assignment.lease, row.lineage.owner);
+        if row.locality.region.is_none() {
+            let region = self.state.find_lease(lease).and_then(|it| it.info.region.as_deref());
+            row.locality.region = region.map(Arc::from);
+        }
         row.membership = row.terms.has_standby.then(|| self.join_group(&row));
         self.announce_owner(lease, owner);
         let is_paced = self.state.uses_rules_of(BlockVersion::Three);
         self.update_lease_row(lease, |lease| {
             lease.info.byte_count += row.get_value_bytes();
+            lease.protected_count += u32::from(row.is_protected());
             lease.granted_bytes += if is_paced { row.count_grant_bytes().into() } else { 0 };
         });
         let row = row.into_shared();
@@ -63,6 +69,7 @@ impl PendingBlock {
         number: DelegationNumber,
         lease: LeaseId,
         change: ProgramChange,
+        placement: &Placement,
     ) -> Assignment {
         let predecessor = self.get_row(number);
         let origin = predecessor.assignment.origin;
@@ -90,6 +97,7 @@ impl PendingBlock {
             reserved_until: None,
             reassignment_count: 0,
             has_deleted_temporary: false,
+            locality: predecessor.locality.with_placement(placement),
         });
         self.state.maps.archive.record_successor(assignment);
         assignment
@@ -98,9 +106,12 @@ impl PendingBlock {
     /// Starts a successor on another lease, if one is usable.
     pub(super) fn move_delegation(&mut self, number: DelegationNumber) -> Continuation {
         match self.choose_other_lease(number) {
-            Some(target) => {
-                Continuation::Successor(self.start_successor(number, target, Default::default()))
-            }
+            Some(target) => Continuation::Successor(self.start_successor(
+                number,
+                target,
+                Default::default(),
+                &Placement::default(),
+            )),
             None => Continuation::Resumable,
         }
     }
@@ -116,9 +127,10 @@ impl PendingBlock {
         let end = End { height: self.get_height(), is_reverted, reason, continuation };
         let lease = self.end_delegation(number, end.clone());
         let row = self.get_row(number);
-        self.update_lease(lease, |info| {
-            info.delegation_count -= 1;
-            info.byte_count -= row.get_value_bytes();
+        self.update_lease_row(lease, |lease| {
+            lease.info.delegation_count -= 1;
+            lease.info.byte_count -= row.get_value_bytes();
+            lease.protected_count -= u32::from(row.is_protected());
         });
         self.log.push_event(lease, LeaseEvent::Ended { number, end });
         self.leave_group(&row);

@@ -24,7 +24,9 @@ mod prefixes;
 mod principal;
 mod programs;
 mod quota;
+mod ranking;
 mod reassignment;
+mod rebalancing;
 mod replay;
 mod settlement;
 mod temporary;
@@ -39,9 +41,10 @@ use leasehold_protocol::{
 };
 
 use self::checkpoint::PreparedCommit;
-use self::placement::LeaseRanking;
+use self::ranking::LeaseRanking;
 pub use self::replay::BlockPrefix;
 use crate::effects::{EffectLog, IncludedTransaction};
+use crate::load::FleetLoad;
 use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
 use crate::store::Digest;
 use crate::tables::receipts::StoredReceipt;
@@ -86,6 +89,9 @@ impl State {
             state.header.history_digest = Digest::from_le_bytes(self.get_hash().0);
         }
         state.maps.models.index_models();
+        if state.uses_rules_of(BlockVersion::Four) {
+            state.fleet = FleetLoad::new(&state).into();
+        }
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
         if !self.uses_rules_of(BlockVersion::Three) && version >= BlockVersion::Three {
@@ -170,6 +176,7 @@ impl PendingBlock {
         self.announce_changed_principals();
         self.cancel_expired_reservations();
         self.continue_withdrawals();
+        self.request_rebalancing();
         self.continue_settlements();
         self.run_cleanup();
         if self.state.uses_rules_of(BlockVersion::Four) {
@@ -293,12 +300,12 @@ impl PendingBlock {
             Body::CloseSlots { delegation, slots } => {
                 self.apply_close_slots(signer, *delegation, *slots)
             }
-            Body::Register { executor, address, capacity, capacity_bytes, predecessor } => {
+            Body::Register { executor, address, capacity, capacity_bytes, predecessor, region } => {
                 let signer = (signer, transaction.signer);
                 self.apply_register(
                     signer,
                     executor,
-                    address,
+                    (address, region.as_deref()),
                     (*capacity, *capacity_bytes),
                     *predecessor,
                 )

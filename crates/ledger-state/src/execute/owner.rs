@@ -197,9 +197,8 @@ impl PendingBlock {
             return Err(Error::Invalid(message));
         }
         change.hash.map(|hash| self.state.read_module_part(owner, hash, 0)).transpose()?;
-        let lease =
-            self.choose_lease(request, Some(row.assignment.lease), row.affinity, row.get_size())?;
-        let successor = self.start_successor(delegation, lease, change);
+        let lease = self.choose_successor_lease(request, &row)?;
+        let successor = self.start_successor(delegation, lease, change, request.placement);
         self.set_continuation(delegation, Continuation::Successor(successor));
         Ok(successor)
     }

@@ -5,7 +5,7 @@
 
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS, MAX_LEASE_TTL_BLOCKS};
 use leasehold_protocol::{
-    Budget, Continuation, DelegationNumber, Effect, Error, Expiry, Height, LeaseInfo,
+    Budget, Continuation, DelegationNumber, Effect, Error, Expiry, Height, LeaseInfo, Placement,
     SignedTransaction,
 };
 
@@ -107,7 +107,8 @@ impl PendingBlock {
         }
         let count = row.count_reassignments(row.end.as_ref()?.height) + 1;
         let lease = self.choose_other_lease(number)?;
-        let successor = self.start_successor(number, lease, Default::default());
+        let successor =
+            self.start_successor(number, lease, Default::default(), &Placement::default());
         self.state.update_charged_row(successor.number, |row| row.reassignment_count = count);
         self.set_continuation(number, Continuation::Successor(successor));
         self.log.reassigned_count += 1;

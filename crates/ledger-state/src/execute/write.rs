@@ -10,14 +10,15 @@ use leasehold_protocol::{
 
 use super::change::{Change, Evaluation, check_permission, join_keys};
 use super::cleanup::count_release_work;
-use super::placement::{PlacementRequest, Size};
+use super::placement::PlacementRequest;
 use super::prefixes::PrefixClaim;
+use super::ranking::Size;
 use super::settlement::decode_refunds;
 use super::temporary::check_own_payments;
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::contents::Contents;
-use crate::delegation::Delegation;
+use crate::delegation::{Delegation, Locality};
 use crate::lineage::Lineage;
 use crate::payments::LineageKey;
 use crate::records::{PackedVersion, RecordView, get_version_height};
@@ -131,7 +132,7 @@ impl PendingBlock {
             &change,
             |state, views| InitialRecords::new(state, (&change, views), &table, version),
             |block, records| {
-                Ok((block.choose_lease(&placement, None, request.affinity, records.size)?, records))
+                Ok((block.choose_first_lease(&placement, request.affinity, records.size)?, records))
             },
         )?;
 
@@ -182,6 +183,7 @@ impl PendingBlock {
             reserved_until: None,
             reassignment_count: 0,
             has_deleted_temporary: false,
+            locality: Locality::default().with_placement(&request.placement),
         };
         self.created_work += count_release_work(&row) + 1;
         self.prefix_key_count += uncharged_count;

@@ -3,7 +3,7 @@
 //! A principal with `execute` owns its own name, and that name with a number appended, as a host's
 //! processes have them. Any other name belongs to the first principal that registers it.
 
-use leasehold_protocol::{Error, LeaseId, Permission, PrincipalId};
+use leasehold_protocol::{Error, LeaseId, Permission, PrincipalId, check_limit};
 
 use crate::State;
 use crate::store::{ByteMap, define_map_set};
@@ -14,16 +14,36 @@ define_map_set! {
         executor_names: ByteMap,
         /// The set of cordoned names.
         cordons: ByteMap,
+        /// The set of regions in which an executor has ever registered.
+        regions: ByteMap,
     }
 }
 
 /// Beyond this many names per possible lease, a new name replaces its principal's least recent one.
 const NAMES_PER_LEASE: usize = 4;
+const MAX_REGIONS: usize = 1024;
 
 /// A name's last registration.
 type Registration = (PrincipalId, LeaseId);
 
 impl Executors {
+    /// Tells a mistyped region from one whose executors are down, whose delegations run elsewhere.
+    pub fn check_region(&self, name: &str) -> Result<(), Error> {
+        match self.regions.get_value(name.as_bytes()) {
+            Some(_) => Ok(()),
+            None => Err(Error::NotFound(format!("an executor with the region {name:?}"))),
+        }
+    }
+
+    pub fn check_region_count(&self, name: &str) -> Result<(), Error> {
+        let region_count = self.regions.len() + usize::from(self.check_region(name).is_err());
+        check_limit("the number of regions", region_count, MAX_REGIONS)
+    }
+
+    pub fn insert_region(&mut self, name: &str) {
+        self.regions.insert(name.as_bytes(), &[]);
+    }
+
     pub fn is_cordoned(&self, name: &str) -> bool {
         self.cordons.get_value(name.as_bytes()).is_some()
     }

@@ -86,7 +86,15 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         capacity,
         capacity_bytes: u64::MAX,
         predecessor: None,
+        region: None,
     }
+}
+
+pub fn create_located_register(executor: &str, host: u32, region_name: Option<&str>) -> Body {
+    let mut body = create_register(executor, 100_000);
+    let Body::Register { address, region, .. } = &mut body else { unreachable!() };
+    (*address, *region) = (format!("host-{host}:1"), region_name.map(str::to_owned));
+    body
 }
 
 pub fn create_program_terms(hash: ProgramHash) -> ProgramTerms {
@@ -297,6 +305,7 @@ impl Ledger {
             intake_limit: 0,
             commit_lag_ms: 0,
             checkpoints,
+            utilization_percent: 0,
         })
     }
 

@@ -24,7 +24,7 @@ fn submit_change(
     ledger.submit(EXECUTOR, Body::Reconfigure { lease, changes })
 }
 
-fn list_candidates(ledger: &Ledger, id: GroupId) -> Vec<LeaseId> {
+pub fn list_candidates(ledger: &Ledger, id: GroupId) -> Vec<LeaseId> {
     let Answer::Group(Some(report)) = ledger.answer_query(Query::Group(id)) else { panic!() };
     report.candidates.iter().map(|info| info.id).collect()
 }
@@ -216,18 +216,8 @@ fn places_nothing_on_a_deposed_primary_until_it_renews() {
 #[test]
 fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
     let mut ledger = Ledger::new();
-    let register = |index: u64| {
-        let (executor, address) = (format!("executor-{index}"), format!("host-{}:1", index / 2));
-        (
-            EXECUTOR,
-            Body::Register {
-                executor,
-                address,
-                capacity: 100,
-                capacity_bytes: u64::MAX,
-                predecessor: None,
-            },
-        )
+    let register = |index: u32| {
+        (EXECUTOR, create_located_register(&format!("executor-{index}"), index / 2, None))
     };
     ledger.submit_all((0..8).map(register).collect());
     ledger.healthy_leases = (1..=8).map(LeaseId).collect();
@@ -235,7 +225,11 @@ fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
         let key = index.to_string();
         (OWNER, Body::Delegate(Delegate { has_standby: true, ..create_delegate(&key, &[&key]) }))
     };
-    ledger.submit_all((0..64).map(delegate).collect());
+    ledger.submit_all((0..8 * 64).map(delegate).collect());
+    assert_eq!(ledger.state.iterate_groups().count(), 8 * 2, "few delegations need few streams");
+    for start in [8 * 64, 8 * 160] {
+        ledger.submit_all((start..start + 8 * 96).map(delegate).collect());
+    }
     ledger.advance_blocks(1);
     let attach = |group: GroupInfo| {
         let action = GroupAction::Attach(list_candidates(&ledger, group.id)[0]);
@@ -246,7 +240,7 @@ fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
     let groups: Vec<_> = ledger.state.iterate_groups().collect();
     let pairs: std::collections::BTreeSet<_> =
         groups.iter().map(|group| (group.primary.0, group.standby.unwrap().0)).collect();
-    assert!(pairs.len() == 32 && groups.iter().all(|group| group.member_count == 2));
+    assert!(pairs.len() == 32 && groups.iter().all(|group| group.member_count == 64));
     assert!(pairs.iter().all(|(primary, standby)| (primary - 1) / 2 != (standby - 1) / 2));
     for lease in 1..=8 {
         let count = pairs.iter().filter(|(_, standby)| *standby == lease).count();
@@ -255,11 +249,15 @@ fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
 
     ledger.expire_lease(LeaseId(8));
     assert_eq!(ledger.state.iterate_groups().count(), 32);
-    for number in (1..=64).map(DelegationNumber) {
-        ledger.commit_value(ledger.find_info(number).unwrap().assignment, "", create_finish(""));
-        ledger.advance_blocks(1);
+    for lease in ledger.healthy_leases.clone() {
+        let infos = (1..=8 * 256).filter_map(|number| ledger.find_info(DelegationNumber(number)));
+        let own = infos.filter(|info| info.assignment.lease == lease);
+        let finishes =
+            own.map(|info| ledger.create_update(info.assignment.number, "", create_finish("")));
+        ledger.submit(EXECUTOR, ledger.create_commit(lease, finishes.collect())).unwrap();
     }
-    assert_eq!(ledger.state.iterate_groups().count(), 28);
+    assert!(ledger.state.iterate_groups().all(|group| group.member_count == 0));
+    assert_eq!(ledger.state.iterate_groups().count(), 7 * 3, "each keeps a spare group");
 }
 
 #[test]
@@ -276,12 +274,8 @@ fn promotes_the_standby_when_the_primarys_executor_restarts() {
 fn standbys_of_a_large_fleet_are_on_other_hosts_and_spread_over_all_leases() {
     const LEASE_COUNT: usize = 320;
     let mut ledger = Ledger::new();
-    let create_registration = |index| {
-        let mut body = create_register(&format!("executor-{index}"), 100);
-        if let Body::Register { address, .. } = &mut body {
-            *address = format!("host-{}:1", index / 16);
-        }
-        (EXECUTOR, body)
+    let create_registration = |index: usize| {
+        (EXECUTOR, create_located_register(&format!("executor-{index}"), index as u32 / 16, None))
     };
     ledger.submit_all((0..LEASE_COUNT).map(create_registration).collect());
     let create_request = |index: usize| {

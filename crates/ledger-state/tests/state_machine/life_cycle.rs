@@ -18,6 +18,7 @@ fn create_drain(ledger: &Ledger, assignment: Assignment) -> Body {
         intake_limit: 0,
         commit_lag_ms: 0,
         checkpoints: vec![ledger.create_update(assignment.number, "moved", Some(Ending::Moved))],
+        utilization_percent: 0,
     })
 }
 

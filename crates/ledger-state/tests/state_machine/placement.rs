@@ -12,7 +12,7 @@ fn place_delegation(ledger: &mut Ledger, placement: Placement) -> Result<LeaseId
 }
 
 fn name_executor(executor: &str, is_required: bool) -> Placement {
-    Placement { executor: Some(executor.to_owned()), is_required, avoid: Vec::new() }
+    Placement { executor: Some(executor.to_owned()), is_required, ..Placement::default() }
 }
 
 fn list_counts(ledger: &Ledger) -> Vec<u32> {
@@ -54,6 +54,7 @@ fn skips_draining_cordoned_and_late_leases() {
         intake_limit: 0,
         commit_lag_ms: 0,
         checkpoints: vec![],
+        utilization_percent: 0,
     };
     ledger.submit(EXECUTOR, Body::Commit(drain)).unwrap();
     ledger.advance_blocks(3);
@@ -112,7 +113,14 @@ fn balances_and_limits_the_bytes_of_each_lease() {
         let (executor, address) = (record_count.to_string(), "host:1".to_owned());
         (
             EXECUTOR,
-            Body::Register { executor, address, capacity: 1000, capacity_bytes, predecessor: None },
+            Body::Register {
+                executor,
+                address,
+                capacity: 1000,
+                capacity_bytes,
+                predecessor: None,
+                region: None,
+            },
         )
     };
     ledger.submit_all(vec![register(2), register(6)]);

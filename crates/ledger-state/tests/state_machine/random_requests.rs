@@ -141,6 +141,7 @@ impl RequestGenerator {
                 let mut body = self.ledger.create_commit(lease, checkpoints);
                 if let Body::Commit(commit) = &mut body {
                     commit.is_draining = self.random.random_bool(0.01);
+                    commit.utilization_percent = self.random.random_range(0..=100);
                     commit.intake_limit = self.random.random_range(0..1 << 30);
                 }
                 body
@@ -197,7 +198,8 @@ impl RequestGenerator {
 
     fn create_registration(&mut self, lease: Option<LeaseId>) -> Body {
         let mut body = create_register(&self.choose_executor(), self.random.random_range(3..30));
-        if let Body::Register { address, predecessor, .. } = &mut body {
+        if let Body::Register { address, predecessor, region, .. } = &mut body {
+            *region = self.choose_region();
             (*address, *predecessor) =
                 (format!("host-{}:1", self.random.random_range(0..4)), lease);
         }
@@ -321,8 +323,15 @@ impl RequestGenerator {
             3 => placement.executor = Some("absent".to_owned()),
             _ => {}
         }
+        placement.region = self.choose_region().filter(|_| self.random.random_bool(0.3));
+        placement.allows_remote_standby = self.random.random_bool(0.2);
         placement.is_required = placement.executor.is_some() && self.random.random_bool(0.8);
         placement
+    }
+
+    /// Most executors share a region, so that it has enough of them for affinity.
+    fn choose_region(&mut self) -> Option<String> {
+        [None, Some("b"), Some("a")][self.random.random_range(0..12).min(2)].map(str::to_owned)
     }
 
     fn choose_number(&mut self) -> DelegationNumber {

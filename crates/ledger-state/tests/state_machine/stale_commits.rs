@@ -82,6 +82,7 @@ fn delayed_renewal_gains_nothing_and_a_commit_precedes_the_expiry() {
         intake_limit: 0,
         commit_lag_ms: 0,
         checkpoints: vec![],
+        utilization_percent: 0,
     };
     assert_matches!(ledger.submit(EXECUTOR, Body::Commit(ahead)), Err(Error::Invalid(_)));
 }

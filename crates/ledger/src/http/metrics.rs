@@ -178,6 +178,20 @@ impl Gauges {
                 count_members(false),
             ),
             (
+                "max_executor_utilization",
+                "The busy share of the busiest executor's event loop",
+                state
+                    .and_then(|state| {
+                        state.iterate_leases().map(|it| it.info.utilization_percent).max()
+                    })
+                    .map(|percent| f64::from(percent) / 100.0),
+            ),
+            (
+                "min_region_headroom",
+                "The utilization that the fullest region has left for new delegations",
+                state.and_then(|state| state.find_min_headroom()),
+            ),
+            (
                 "min_lease_margin_seconds",
                 "Time until the next lease would expire without a renewal",
                 margin_blocks.map(|blocks| blocks as f64 * BLOCK_TIME.as_secs_f64()),

@@ -72,6 +72,7 @@ pub enum Body {
         /// A lease whose process is known to be dead. If it is live and the signer's principal
         /// registered it, it expires first.
         predecessor: Option<LeaseId>,
+        region: Option<String>,
     },
     /// Signed with the key that registered the lease.
     Commit(Commit),
@@ -162,6 +163,8 @@ pub struct Commit {
     /// The longest time from applied to committed that the executor has measured since its last
     /// report, or 0. It is only for monitoring, and changes no state.
     pub commit_lag_ms: u32,
+    /// The recent busy share of the executor's event loop. It is 100 only while that falls behind.
+    pub utilization_percent: u8,
     /// For distinct delegations. Ascending order has the shortest encoding.
     #[serde(with = "crate::checkpoint::list")]
     pub checkpoints: Vec<Checkpoint>,

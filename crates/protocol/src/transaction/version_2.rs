@@ -169,7 +169,14 @@ impl From<Body> for super::Body {
             Body::Close(numbers) => Self::Close(numbers),
             Body::CloseSlots { delegation, slots } => Self::CloseSlots { delegation, slots },
             Body::Register { executor, address, capacity, capacity_bytes, predecessor } => {
-                Self::Register { executor, address, capacity, capacity_bytes, predecessor }
+                Self::Register {
+                    executor,
+                    address,
+                    capacity,
+                    capacity_bytes,
+                    predecessor,
+                    region: None,
+                }
             }
             Body::Commit(old) => Self::Commit(old.into()),
             Body::Expire(expiry) => Self::Expire(expiry),
@@ -218,7 +225,7 @@ impl From<ProgramTerms> for crate::ProgramTerms {
 
 impl From<Placement> for crate::Placement {
     fn from(Placement { executor, is_required, avoid }: Placement) -> Self {
-        Self { executor, is_required, avoid }
+        Self { executor, is_required, avoid, ..Self::default() }
     }
 }
 
@@ -230,6 +237,7 @@ impl From<Commit> for super::Commit {
             is_draining: old.is_draining,
             intake_limit: old.intake_limit,
             commit_lag_ms: old.commit_lag_ms,
+            utilization_percent: 0,
             checkpoints: old.checkpoints,
         }
     }

@@ -8,6 +8,7 @@ mod keys;
 mod leases;
 mod log;
 mod model;
+mod placement;
 mod reservations;
 mod revokes;
 mod scratch;
@@ -99,6 +100,7 @@ impl Checker {
             self.timers.check_block(&block);
             infos.iter().for_each(|info| self.check_end_cause(info));
             self.check_delegations(now, counters);
+            self.check_placement(counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
             let transactions = self.decode_transactions(&block);
             self.model.check_block(&previous_state, (&block, &transactions), counters);

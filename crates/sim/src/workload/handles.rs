@@ -12,7 +12,7 @@ use leasehold_client_core::{
 use leasehold_client_core::{Credential, HandleId, Target};
 use leasehold_protocol::{
     Access, Answer, Body, Continuation, Delegate, DelegationInfo, DelegationNumber, EndReason,
-    KeySet, Query, Rule, Scope, Time, Token, TokenOptions,
+    KeySet, Placement, Query, Rule, Scope, Time, Token, TokenOptions,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -175,7 +175,18 @@ impl Workload {
         }
         let Admission { keys, unlocked_keys, operations, refunds } =
             draw_admission(context, (&name, false), keys, opening);
+        let state = context.checker.get_state();
+        let region = state
+            .iterate_leases()
+            .choose(&mut context.rng)
+            .and_then(|lease| lease.info.region.clone());
+        let placement = Placement {
+            region: region.filter(|_| context.rng.random()),
+            allows_remote_standby: context.rng.random_ratio(1, 4),
+            ..Placement::default()
+        };
         let delegate = Delegate {
+            placement,
             duration_blocks: context.rng.random_range(20..100),
             checkpoint_interval_ms: [400, 1000, 3000][context.rng.random_range(0..3)],
             weight: context.rng.random_range(1..=8),

@@ -123,6 +123,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             capacity: 1,
             capacity_bytes: 1,
             predecessor: Some(lease),
+            region: None,
         },
         Body::Commit(Commit {
             lease,
@@ -131,6 +132,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             intake_limit: 0,
             commit_lag_ms: 0,
             checkpoints: Vec::new(),
+            utilization_percent: 0,
         }),
         Body::PublishModel { lease, slot: ModelSlot::First, encoding: Bytes::new() },
         Body::Reconfigure { lease, changes: vec![change] },

@@ -90,7 +90,7 @@ pub fn create_strict_budget(writes_per_s: u32) -> Budget {
 }
 
 pub fn require_executor(executor: NodeId) -> Placement {
-    Placement { executor: Some(executor.to_string()), is_required: true, avoid: Vec::new() }
+    Placement { executor: Some(executor.to_string()), is_required: true, ..Placement::default() }
 }
 
 pub fn choose_only(node: NodeId) -> NodeChoice {

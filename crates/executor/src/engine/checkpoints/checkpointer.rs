@@ -45,6 +45,7 @@ pub(in crate::engine) struct CommitContext<'a> {
     /// The last block that the executor has processed.
     pub height: Height,
     pub is_draining: bool,
+    pub utilization_percent: u8,
     pub config: &'a EngineConfig,
     pub gates: &'a Gates,
     pub voters: &'a mut Voters,
@@ -406,6 +407,7 @@ impl Checkpointer {
                 is_draining,
                 intake_limit,
                 commit_lag_ms,
+                utilization_percent: context.utilization_percent,
                 checkpoints,
             }),
         }

@@ -48,6 +48,11 @@ impl Feed {
         if self.drain_height.is_some_and(is_paced) { self.move_bytes } else { u64::MAX }
     }
 
+    /// Returns that of the last block, whether or not the executor drains.
+    pub fn get_block_move_bytes(&self) -> u64 {
+        self.move_bytes
+    }
+
     pub fn has_pending_blocks(&self) -> bool {
         !self.blocks.is_empty()
     }

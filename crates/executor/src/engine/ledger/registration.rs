@@ -81,6 +81,7 @@ impl Registration {
                 capacity: self.config.capacity,
                 capacity_bytes: self.config.capacity_bytes,
                 predecessor: self.config.predecessor,
+                region: self.config.region.clone(),
             },
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));

@@ -69,6 +69,10 @@ impl CommittedState {
         }
     }
 
+    pub fn get_sequence(&self) -> Sequence {
+        self.sequence
+    }
+
     /// Suffices for watermarks, but not for a checkpoint: `install_base` must precede that.
     pub fn from_promotion(member: &PromotedMember, machine: &DelegationMachine) -> Self {
         let get_progress = |slot: &Slot| {

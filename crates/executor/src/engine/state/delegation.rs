@@ -32,6 +32,8 @@ pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
 pub(in crate::engine) struct Delegation {
     pub machine: DelegationMachine,
     pub changes: ChangeMeter,
+    /// Stands for its load: the size of its transactions, halved at each checkpoint.
+    pub recent_work: u64,
     /// `None` unless the delegation asked for a standby.
     pub membership: Option<Membership>,
     /// A subset of `channels`.
@@ -66,6 +68,7 @@ impl Delegation {
             machine,
             committed,
             changes: ChangeMeter { snapshot_bytes: value_bytes, ..ChangeMeter::default() },
+            recent_work: 0,
             membership: None,
             subscribers: Vec::new(),
             channels: SmallVec::new(),

@@ -46,6 +46,13 @@ pub(in crate::engine) struct Delegations {
     budget: Budget,
 }
 
+/// The cost of an empty transaction, in bytes of operations.
+const TRANSACTION_WORK: u64 = 256;
+
+fn count_move_bytes(delegation: &Delegation) -> u64 {
+    count_grant_bytes(delegation.machine.get_keys().get_keys(), delegation.get_value_bytes()).into()
+}
+
 impl Delegations {
     pub fn new(capacity_bytes: u64) -> Self {
         Self {
@@ -265,18 +272,42 @@ impl Delegations {
     /// Starts moves until grants of `move_bytes` are on their way to other executors. A moving
     /// delegation keeps applying until its snapshot.
     pub fn request_moves(&mut self, move_bytes: u64, must_move: impl Fn(&Delegation) -> bool) {
-        let count_bytes = |delegation: &Delegation| {
-            let keys = delegation.machine.get_keys().get_keys();
-            u64::from(count_grant_bytes(keys, delegation.get_value_bytes()))
-        };
         let (ending, serving): (Vec<_>, Vec<_>) = (self.table.iter())
             .filter(|(_, delegation)| must_move(delegation))
-            .map(|(index, delegation)| (index, count_bytes(delegation)))
+            .map(|(index, delegation)| (index, count_move_bytes(delegation)))
             .partition(|(index, _)| self.schedule.is_ending(*index));
         let mut moving_bytes: u64 = ending.iter().map(|(_, byte_count)| byte_count).sum();
         for (index, byte_count) in serving {
             if moving_bytes < move_bytes {
                 moving_bytes += byte_count;
+                self.schedule.raise_urgency(index, Urgency::Moved);
+            }
+        }
+    }
+
+    /// Moves delegations without a standby that cause up to `load_permille` of the load. One that
+    /// would only take the overload with it stays, and so do all if the rest would change little.
+    pub fn shed_load(&mut self, load_permille: u32, max_count: usize, mut move_bytes: u64) {
+        let is_idle = |it: &Delegation| it.machine.get_sequence() == it.committed.get_sequence();
+        let busy = self.table.iter().filter(|(_, delegation)| !is_idle(delegation));
+        let total_work: u64 = busy.clone().map(|(_, delegation)| delegation.recent_work).sum();
+        let requested_work = total_work * u64::from(load_permille) / 1000;
+        let (mut chosen, mut chosen_work) = (Vec::new(), 0);
+        for (index, delegation) in busy {
+            if chosen_work + delegation.recent_work <= requested_work
+                && delegation.get_gate().is_none()
+                && !self.schedule.is_ending(index)
+            {
+                chosen_work += delegation.recent_work;
+                chosen.push((index, count_move_bytes(delegation)));
+            }
+        }
+        if chosen_work < requested_work / 4 {
+            return;
+        }
+        for (index, byte_count) in chosen.into_iter().take(max_count) {
+            if move_bytes > 0 {
+                move_bytes = move_bytes.saturating_sub(byte_count);
                 self.schedule.raise_urgency(index, Urgency::Moved);
             }
         }
@@ -293,6 +324,7 @@ impl Delegations {
         let delegation = &mut self.table[index];
         ending.inspect(|&ending| delegation.machine.stop_applying(ending.clone()));
         delegation.changes.record_snapshot(delegation.get_value_bytes());
+        delegation.recent_work /= 2;
         self.schedule.start_checkpoint(index, urgency, now);
     }
 
@@ -343,6 +375,7 @@ impl DelegationWriter<'_> {
         if submission.result.is_some() {
             self.check_final_credits(submission.operations)?;
         }
+        self.delegation.recent_work += TRANSACTION_WORK + submission.operations.len() as u64;
         let Delegation { machine, committed, changes, owner, granted_bytes, .. } = self.delegation;
         let old_bytes = machine.get_byte_count();
         let get_usage =

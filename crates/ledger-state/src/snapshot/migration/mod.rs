@@ -75,6 +75,10 @@ fn migrate_version_2(mut state: State, hash: StateHash) -> io::Result<State> {
     convert_values::<version_2::StoredReceipt, StoredReceipt>(maps.get_raw_map("receipts"))?;
     convert_values::<version_2::GroupInfo, protocol::GroupInfo>(maps.get_raw_map("groups"))?;
     maps.indexes.separate_revoked();
+    for row in state.delegations.iterate_rows().filter(|row| row.is_active() && row.is_protected())
+    {
+        state.leases.update_row(row.assignment.lease.0, |lease| lease.protected_count += 1);
+    }
     state.recorded_hash = Some(hash);
     Ok(state.recount_usage())
 }

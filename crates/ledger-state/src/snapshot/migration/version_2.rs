@@ -17,6 +17,7 @@ use leasehold_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Contents;
+use crate::load::MeasuredCount;
 use crate::store::{Digest, compute_digest};
 use crate::tables::{names, receipts};
 use crate::{delegation, lineage, state};
@@ -151,6 +152,8 @@ impl From<Lease> for state::Lease {
             granted_bytes: old.granted_bytes,
             intake_limit: old.intake_limit,
             min_usable_expiry_height: old.min_usable_expiry_height,
+            measured_count: MeasuredCount::default(),
+            protected_count: 0,
         }
     }
 }
@@ -184,6 +187,8 @@ impl From<LeaseInfo> for protocol::LeaseInfo {
             expiry_height: old.expiry_height,
             is_draining: old.is_draining,
             is_cordoned: old.is_cordoned,
+            region: None,
+            utilization_percent: 0,
         }
     }
 }
@@ -316,6 +321,7 @@ impl Delegation {
             reserved_until: self.reserved_until,
             reassignment_count: self.reassignment_count,
             has_deleted_temporary: false,
+            locality: delegation::Locality::default(),
         }
     }
 }
@@ -359,6 +365,7 @@ impl From<DelegationInfo> for protocol::DelegationInfo {
             group: old.group.map(Into::into),
             standby: old.standby,
             is_reserved: old.is_reserved,
+            region: None,
             program_error: None,
         }
     }
@@ -383,6 +390,7 @@ impl From<GroupInfo> for protocol::GroupInfo {
             primary: old.primary,
             standby: old.standby,
             member_count: old.member_count,
+            allows_remote_standby: false,
         }
     }
 }

@@ -1,0 +1,83 @@
+//! The busy share of the event loop, by which the ledger places and rebalances delegations.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use leasehold_protocol::Time;
+
+use super::Counters;
+
+const WINDOW: Duration = Duration::from_secs(2);
+const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
+/// A loop that handles its input in batches can always be busy and still keep up. So it counts as
+/// saturated only if it is this busy, and also misses or refuses one in `LATE_DIVISOR` transactions.
+const MIN_SATURATED_PERCENT: u8 = 90;
+const LATE_DIVISOR: u64 = 500;
+
+/// Totals since the start.
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Time,
+    busy_time: Duration,
+    applied_count: u64,
+    late_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct UtilizationMeter {
+    pub busy_time: Duration,
+    samples: VecDeque<Sample>,
+    percent: u8,
+}
+
+impl UtilizationMeter {
+    pub fn get_percent(&self) -> u8 {
+        self.percent
+    }
+
+    pub fn update_percent(&mut self, counters: &Counters, now: Time) {
+        if self.samples.back().is_some_and(|last| now < last.time + SAMPLE_PERIOD) {
+            return;
+        }
+        let last = Sample {
+            time: now,
+            busy_time: self.busy_time,
+            applied_count: counters.applied_transactions,
+            late_count: counters.missed_ticks + counters.overloaded_transactions,
+        };
+        self.samples.push_back(last);
+        while self.samples.get(1).is_some_and(|second| second.time + WINDOW <= now) {
+            self.samples.pop_front();
+        }
+        let first = self.samples[0];
+        let busy_share =
+            (last.busy_time - first.busy_time).div_duration_f64((now - first.time).max(WINDOW));
+        let percent = (100.0 * busy_share).min(99.0) as u8;
+        let is_late = (last.late_count - first.late_count) * LATE_DIVISOR
+            > last.applied_count - first.applied_count;
+        self.percent = if is_late && percent >= MIN_SATURATED_PERCENT { 100 } else { percent };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follows_the_window_and_reaches_100_only_while_busy_and_late() {
+        let (mut meter, mut counters, mut now) =
+            (UtilizationMeter::default(), Counters::default(), Time::ZERO);
+        for (busy_ms, missed_count, expected) in
+            [(25, 0, 25), (50, 9, 50), (100, 0, 99), (100, 9, 100), (0, 0, 0)]
+        {
+            for _ in 0..25 {
+                now += Duration::from_millis(100);
+                meter.busy_time += Duration::from_millis(busy_ms);
+                counters.applied_transactions += 1000;
+                counters.missed_ticks += missed_count;
+                meter.update_percent(&counters, now);
+            }
+            assert_eq!(meter.get_percent(), expected);
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Admission and rebalancing, in a loop with executors that report the load of their delegations.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+use crate::groups::list_candidates;
+
+const MINUTE_BLOCKS: usize = 150;
+/// A report is the mean load of these blocks before it: the window, and the start of a match.
+const REPORT_AGES: std::ops::Range<usize> = 2..7;
+
+struct Fleet {
+    ledger: Ledger,
+    random: StdRng,
+    /// The load of each name, in percent.
+    costs: BTreeMap<String, f64>,
+    /// The loads after each block, the latest first.
+    history: VecDeque<BTreeMap<LeaseId, f64>>,
+    /// The requested standby of each group that is being moved.
+    targets: BTreeMap<GroupId, LeaseId>,
+    request_count: usize,
+}
+
+impl Fleet {
+    /// Takes the host of each executor.
+    fn new(hosts: &[u32]) -> Self {
+        let mut fleet = Self {
+            ledger: Ledger::new(),
+            random: StdRng::seed_from_u64(1),
+            costs: BTreeMap::new(),
+            history: VecDeque::new(),
+            targets: BTreeMap::new(),
+            request_count: 0,
+        };
+        hosts.iter().for_each(|&host| fleet.add_executor(host));
+        fleet
+    }
+
+    fn add_executor(&mut self, host: u32) {
+        let name = format!("executor-{}", self.ledger.healthy_leases.len());
+        let registration = create_located_register(&name, host, None);
+        let Ok(Effect::Registered { lease, .. }) =
+            self.run_block(vec![(EXECUTOR, registration)]).remove(0)
+        else {
+            panic!("{name} has no lease")
+        };
+        self.ledger.healthy_leases.push(lease);
+    }
+
+    fn list_active(&self) -> Vec<DelegationInfo> {
+        let mut infos: Vec<DelegationInfo> = Vec::new();
+        loop {
+            let after = infos.last().map(|info| info.assignment.number);
+            let query = Query::ListDelegations { owner: OWNER_ID, after, limit: u32::MAX };
+            let Answer::DelegationPage { delegations, has_more } = self.ledger.answer_query(query)
+            else {
+                panic!()
+            };
+            infos.extend(delegations);
+            if !has_more {
+                return infos.into_iter().filter(|info| info.end.is_none()).collect();
+            }
+        }
+    }
+
+    fn get_max_load(&self) -> f64 {
+        self.history[0].values().copied().fold(0.0, f64::max)
+    }
+
+    fn get_mean_load(&self) -> f64 {
+        self.history[0].values().sum::<f64>() / self.ledger.healthy_leases.len() as f64
+    }
+
+    fn create_report(&mut self, lease: LeaseId, checkpoints: Vec<Checkpoint>) -> Body {
+        let loads = REPORT_AGES.filter_map(|age| self.history.get(age)?.get(&lease));
+        let load = loads.sum::<f64>() / REPORT_AGES.len() as f64;
+        let noisy_load = (load * self.random.random_range(0.96..1.04)).min(99.0);
+        let mut body = self.ledger.create_commit(lease, checkpoints);
+        let Body::Commit(commit) = &mut body else { unreachable!() };
+        commit.utilization_percent = if load > 100.0 { 100 } else { noisy_load as u8 };
+        body
+    }
+
+    /// Returns the moves that the last block asked of `lease`, and notes the requested switches.
+    fn follow_requests(&mut self, lease: LeaseId) -> Vec<Checkpoint> {
+        let mut moves = Vec::new();
+        for event in self.ledger.get_events(lease) {
+            match event {
+                LeaseEvent::GroupMoveRequested { group, target } => {
+                    _ = self.targets.insert(group, target.id)
+                }
+                LeaseEvent::MovesRequested { load_permille, max_count } => {
+                    let mut remaining = self.history[0][&lease] * f64::from(load_permille) / 1000.0;
+                    let own =
+                        self.list_active().into_iter().filter(|it| it.assignment.lease == lease);
+                    for info in own.filter(|info| !info.terms.has_standby) {
+                        if self.costs[&info.name] <= remaining && moves.len() < max_count as usize {
+                            remaining -= self.costs[&info.name];
+                            moves.push(self.ledger.create_update(
+                                info.assignment.number,
+                                "",
+                                Some(Ending::Moved),
+                            ));
+                        }
+                    }
+                }
+                _ => continue,
+            }
+            self.request_count += 1;
+        }
+        moves
+    }
+
+    /// Takes one step toward a standby for the group, or toward its requested primary.
+    fn change_group(&mut self, group: GroupInfo) -> Option<Body> {
+        let (lease, action) = match (group.standby, self.targets.get(&group.id).copied()) {
+            (Some(standby), Some(target)) if standby == target => {
+                self.targets.remove(&group.id);
+                (standby, GroupAction::Switch)
+            }
+            (Some(_), Some(_)) => (group.primary, GroupAction::Detach),
+            (None, Some(target)) => (group.primary, GroupAction::Attach(target)),
+            (None, None) => (
+                group.primary,
+                GroupAction::Attach(*list_candidates(&self.ledger, group.id).first()?),
+            ),
+            (Some(_), None) => return None,
+        };
+        let changes = vec![GroupChange { group: group.id, epoch: group.epoch, action }];
+        Some(Body::Reconfigure { lease, changes })
+    }
+
+    /// Returns the results of `requests`, which follow the executors' transactions.
+    fn run_block(&mut self, requests: Vec<(PublicKey, Body)>) -> Vec<Result<Effect, Error>> {
+        let mut bodies = Vec::new();
+        for lease in self.ledger.healthy_leases.clone() {
+            let moves = self.follow_requests(lease);
+            bodies.push(self.create_report(lease, moves));
+        }
+        let groups: Vec<_> = self.ledger.state.iterate_groups().collect();
+        bodies.extend(groups.into_iter().filter_map(|group| self.change_group(group)));
+        let own_count = bodies.len();
+        let own = bodies.into_iter().map(|body| (EXECUTOR, body));
+        let results = self.ledger.submit_all(own.chain(requests).collect()).split_off(own_count);
+        let mut loads = BTreeMap::new();
+        for info in self.list_active() {
+            *loads.entry(info.assignment.lease).or_default() += self.costs[&info.name];
+        }
+        self.history.push_front(loads);
+        self.history.truncate(REPORT_AGES.end);
+        results
+    }
+
+    fn run_blocks(&mut self, block_count: usize) {
+        (0..block_count).for_each(|_| drop(self.run_block(Vec::new())));
+    }
+
+    /// Offers one delegation per cost in one block, and returns the number that were refused.
+    fn offer_matches(&mut self, costs: &[f64], configure: fn(&mut Delegate)) -> usize {
+        let create_request = |&cost: &f64| {
+            let name = self.costs.len().to_string();
+            let mut request = create_delegate(&name, &[&name]);
+            configure(&mut request);
+            self.costs.insert(name, cost);
+            (OWNER, Body::Delegate(request))
+        };
+        let requests = costs.iter().map(create_request).collect();
+        let errors = self.run_block(requests).into_iter().filter_map(Result::err);
+        errors.inspect(|error| assert_matches!(error, Error::Overloaded { .. })).count()
+    }
+}
+
+const CONFIGURATIONS: [fn(&mut Delegate); 3] =
+    [|_| {}, |request| request.reassigns = true, |request| request.has_standby = true];
+
+#[test]
+fn unprotected_matches_are_admitted_until_the_executors_are_saturated() {
+    let mut fleet = Fleet::new(&[0, 1]);
+    let refused_count: usize =
+        (0..80).map(|_| fleet.offer_matches(&[0.1; 50], CONFIGURATIONS[0])).sum();
+    assert!(refused_count > 1800, "{refused_count} were refused");
+    assert!((92.0..=104.0).contains(&fleet.get_max_load()), "{:?}", fleet.history[0]);
+}
+
+#[test]
+fn protected_matches_leave_the_survivors_of_any_host_unsaturated() {
+    for (hosts, survivor_count, min_mean) in
+        [([0, 0, 0, 0], 3, 60.0), ([0, 1, 2, 3], 3, 60.0), ([0, 0, 1, 1], 2, 40.0)]
+    {
+        for configure in &CONFIGURATIONS[1..] {
+            let mut fleet = Fleet::new(&hosts);
+            (0..60).for_each(|_| _ = fleet.offer_matches(&[0.1; 100], *configure));
+            assert!(fleet.ledger.state.find_min_headroom().unwrap() < 0.05);
+            assert!(fleet.get_mean_load() > min_mean, "{:?}", fleet.history[0]);
+            assert!(
+                fleet.offer_matches(&[0.1; 100], CONFIGURATIONS[0]) > 50,
+                "the reserve is kept"
+            );
+
+            let count_protected = |fleet: &Fleet| {
+                fleet
+                    .list_active()
+                    .iter()
+                    .filter(|it| it.terms.has_standby || it.terms.reassigns)
+                    .count()
+            };
+            let protected_count = count_protected(&fleet);
+            fleet.ledger.healthy_leases.truncate(survivor_count);
+            fleet.run_blocks(TTL as usize + 5);
+            assert_eq!(count_protected(&fleet), protected_count, "a successor is never refused");
+            assert_eq!(fleet.history[0].len(), survivor_count);
+            assert!(fleet.get_max_load() < 100.0, "{hosts:?}: {:?}", fleet.history[0]);
+        }
+    }
+}
+
+#[test]
+fn new_executor_takes_its_share_within_a_minute_and_then_nothing_moves() {
+    for configure in CONFIGURATIONS {
+        let mut fleet = Fleet::new(&[0, 1, 2, 3, 4]);
+        for _ in 0..56 {
+            let costs: Vec<_> =
+                (0..20).map(|_| if fleet.random.random() { 0.6 } else { 0.06 }).collect();
+            fleet.offer_matches(&costs, configure);
+        }
+        fleet.run_blocks(30);
+        fleet.add_executor(5);
+        assert!((55.0..65.0).contains(&fleet.get_mean_load()), "{:?}", fleet.history[0]);
+        fleet.run_blocks(MINUTE_BLOCKS);
+        assert!(fleet.get_max_load() < 1.2 * fleet.get_mean_load(), "{:?}", fleet.history[0]);
+        assert!(fleet.history[0].len() == 6 && fleet.request_count > 0);
+
+        fleet.run_blocks(MINUTE_BLOCKS);
+        let request_count = fleet.request_count;
+        fleet.run_blocks(MINUTE_BLOCKS);
+        assert_eq!(fleet.request_count, request_count, "{:?}", fleet.history[0]);
+    }
+}
+
+#[test]
+fn executor_below_half_of_its_time_keeps_its_delegations() {
+    let mut fleet = Fleet::new(&[0]);
+    (0..9).for_each(|_| assert_eq!(fleet.offer_matches(&[0.5; 10], CONFIGURATIONS[0]), 0));
+    fleet.add_executor(1);
+    fleet.run_blocks(MINUTE_BLOCKS);
+    assert_eq!(fleet.request_count, 0);
+}
+
+#[test]
+fn new_matches_go_to_the_executor_with_the_least_load_although_it_has_more() {
+    let mut fleet = Fleet::new(&[0]);
+    fleet.offer_matches(&[4.5; 10], CONFIGURATIONS[0]);
+    fleet.add_executor(1);
+    fleet.run_blocks(20);
+    (0..20).for_each(|_| assert_eq!(fleet.offer_matches(&[0.01; 2], CONFIGURATIONS[0]), 0));
+    let counts = fleet.ledger.state.iterate_leases().map(|lease| lease.info.delegation_count);
+    assert_eq!(counts.collect::<Vec<_>>(), [10, 40]);
+}
