@@ -6,12 +6,14 @@ import { INITIAL_BALANCE } from "./table.js";
 /** Each listing of a market, with the state of that market's matches at its height. */
 function* listMarkets(history) {
   const matchesByMarket = groupBy(history.getEvents("market_match"), ({ market }) => market);
+  const joinsByName = groupBy(history.getEvents("market_join"), ({ name }) => name);
   for (const listing of history.getEvents("market")) {
     const { height } = listing;
     const matches = matchesByMarket.get(listing.market).map((match) => {
       const delegations = history.allDelegationsByName.get(match.name);
       return {
         ...match,
+        joins: joinsByName.get(match.name),
         hasStarted: delegations[0]?.startHeight <= height,
         holder: delegations.find((d) => isActiveAt(d, height)),
         isReserved: delegations.some((d) => history.isReservedAt(d, height)),
@@ -29,7 +31,7 @@ function calculateAmounts({ records, matches }) {
     amounts[source] -= amount;
     amounts[target] = (amounts[target] ?? 0) + amount;
   };
-  for (const { match, fees, winner, outcome } of matches) {
+  for (const { match, fees, winner, outcome, joins } of matches) {
     const poolKey = `pool/${match}`;
     const isRefunded = outcome !== undefined && outcome !== "finished";
     if (!isRefunded) fees.forEach((fee) => moveAmount(`wallet/${fee.player}`, poolKey, fee.amount));
@@ -39,7 +41,15 @@ function calculateAmounts({ records, matches }) {
     }
     for (const player of PLAYERS) {
       const [stakeKey, tipKey] = [`stake/${match}/${player}`, `arena/${match}/tip/${player}`];
-      if (records[stakeKey] && !isRefunded) moveAmount(`wallet/${player}`, stakeKey, STAKE);
+      // A finish that overtakes a join refunds it. Only its caller may not have learned of that.
+      const code = joins.find((join) => join.player === player)?.code;
+      const isOvertaken =
+        outcome === "finished" &&
+        (code === "join_refunded" ||
+          (code === "outcome_unknown" && records[stakeKey]?.value === 0));
+      if (records[stakeKey] && !isRefunded && !isOvertaken) {
+        moveAmount(`wallet/${player}`, stakeKey, STAKE);
+      }
       if (records[tipKey]) moveAmount(`wallet/${player}`, tipKey, TIP);
     }
   }
@@ -99,7 +109,6 @@ function* checkKeySet({ market, height, records }, { match, holder, outcome, isR
 }
 
 export function* checkChangingKeys(history) {
-  const joinsByName = groupBy(history.getEvents("market_join"), ({ name }) => name);
   const expectedItems = PLAYERS.map((player) => `item-${player}`).join();
   for (const listing of listMarkets(history)) {
     const { market, height, records, matches } = listing;
@@ -109,9 +118,10 @@ export function* checkChangingKeys(history) {
       yield ["expected each item once", { market, height, items }];
     for (const match of matches) {
       yield* checkKeySet(listing, match);
-      for (const join of listing.isFinal ? joinsByName.get(match.name) : []) {
+      for (const join of listing.isFinal ? match.joins : []) {
         const isAdded = `stake/${match.match}/${join.player}` in records;
-        if (join.code !== "outcome_unknown" && isAdded !== (join.code === "ok")) {
+        const hasRun = ["ok", "join_refunded"].includes(join.code);
+        if (join.code !== "outcome_unknown" && isAdded !== hasRun) {
           yield ["the result of an addition disagrees with the ledger", join];
         }
       }

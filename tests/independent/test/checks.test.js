@@ -314,6 +314,7 @@ const ALTERATIONS = [
   ["changing keys", "expected the lock", (e) => (e.live.records["arena/0/unit/2"].lock = "4.1")],
   ["changing keys", "expected the lock", (e) => (e.settled.records["stake/0/2"].lock = "4.2")],
   ["changing keys", "still locked", (e) => (e.live.records["wallet/3"].lock = "4.2")],
+  ["payments", "expected the amount", (e) => (e.join.code = "join_refunded")],
   ["changing keys", "addition", (e) => (e.join.code = "delegated")],
   ["changing keys", "addition", (e) => (e.join.player = 4)],
   ["programs", "each committed input once", (e) => e.votes.votes.push(1)],

@@ -105,7 +105,10 @@ impl Generator<'_> {
                     this.visitors.visits.push_back((this.now + stay, visit));
                 }
                 // The delegation has ended meanwhile.
-                Err(error) if this.has_ended(visit) || error.get_code() == "stale_delegation" => {
+                Err(error)
+                    if this.has_ended(visit)
+                        || matches!(error.get_code(), "stale_delegation" | "join_refunded") =>
+                {
                     return this.output.increment_counter("joins_interrupted");
                 }
                 Err(error) => this.output.count_error("join", error),
