@@ -1,4 +1,5 @@
-//! Credits and refunds, and the payout example. `LEASEHOLD_PAYOUT_MATCHES` selects a longer run.
+//! Credits and refunds, and the payout example. `LEASEHOLD_PAYOUT_MATCHES` selects a longer run, and
+//! `LEASEHOLD_PAYOUT_SPREAD_MS` the time over which the matches with temporary records end.
 
 #[expect(dead_code, reason = "main runs only in the example's own binary")]
 #[path = "../../../client/examples/payout_service.rs"]
@@ -182,9 +183,24 @@ async fn matches_that_end_together_pay_their_winners_and_the_treasury() -> Resul
     Ok(())
 }
 
+/// Returns the longest wait for one of the next 12 heights.
+async fn measure_block_interval(client: Client) -> Result<Duration> {
+    let (mut height, mut max_interval) = (client.get_height().await?, Duration::ZERO);
+    for _ in 0..12 {
+        let (start_time, consistency) = (Instant::now(), Consistency::MinHeight(height + 1));
+        let options = ReadOptions { consistency, ..ReadOptions::default() };
+        height = client.query(Query::Parameters, options).await?.0;
+        max_interval = max_interval.max(start_time.elapsed());
+    }
+    Ok(max_interval)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn matches_that_end_together_leave_no_temporary_record() -> Result<()> {
     const UNIT_COUNT: usize = 50;
+    let spread_ms =
+        std::env::var("LEASEHOLD_PAYOUT_SPREAD_MS").map_or(Ok(0), |text| text.parse())?;
+    let spread = Duration::from_millis(spread_ms);
     let (match_count, fixture) = (read_match_count()?, Fixture::start(|_| {})?);
     let client = &fixture.client;
     client.write(Transaction::new().add("entrants", (match_count * FEE) as i64)).await?;
@@ -198,28 +214,16 @@ async fn matches_that_end_together_leave_no_temporary_record() -> Result<()> {
     };
     let games = with_timeout(try_join_all((0..match_count).map(start_match))).await?;
 
-    let mut height = client.get_height().await?;
-    let (start_time, mut max_interval) = (Instant::now(), Duration::ZERO);
-    let time_blocks = async {
-        loop {
-            let (previous_time, consistency) = (Instant::now(), Consistency::MinHeight(height + 1));
-            let options = ReadOptions { consistency, ..ReadOptions::default() };
-            height = client.query(Query::Parameters, options).await?.0;
-            max_interval = max_interval.max(previous_time.elapsed());
-        }
-    };
-    let finish_matches = async {
-        let finishes = (0..).zip(&games).map(|(index, (game, pool))| {
-            game.finish(Transaction::new().credit(pool, format!("wallet/{index}"), FEE - 1))
-        });
-        with_timeout(try_join_all(finishes)).await?;
-        println!("{match_count} matches ended in {:?}", start_time.elapsed());
-        // The removal of their locks continues.
-        sleep(Duration::from_secs(2)).await;
-        anyhow::Ok(())
-    };
-    tokio::select! { result = time_blocks => result, result = finish_matches => result }?;
-    println!("the longest interval between blocks was {max_interval:?}");
+    // A client and a task of its own keep the finishes from delaying the measurement.
+    let block_timer = tokio::spawn(measure_block_interval(fixture.create_keyless_client()?));
+    let start_time = Instant::now();
+    let finishes = (0..).zip(&games).map(async |(index, (game, pool))| {
+        sleep(spread * index / games.len() as u32).await;
+        game.finish(Transaction::new().credit(pool, format!("wallet/{index}"), FEE - 1)).await
+    });
+    with_timeout(try_join_all(finishes)).await?;
+    println!("{match_count} matches ended in {:?}", start_time.elapsed());
+    println!("the longest interval between blocks was {:?}", block_timer.await??);
     assert_eq!(fixture.read_integer("treasury").await?, match_count);
     assert!(client.list_records("match/", None, 1).await?.records.keys.is_empty());
     Ok(())
