@@ -43,6 +43,10 @@ The median time of a whole transaction, from `cargo bench -p leasehold-ledger-st
 | 100 | 1.1 µs | 4.2 µs | 1.6 µs | 8.7 µs |
 | 100,000 | 3.8 µs | 6.2 µs | 3.6 µs | 11.5 µs |
 
+With more checks in each transaction, the same run gave 4.4, 7.6, 5.1 and 14.3 µs for 100 prefixes, and 7.8, 11.8, 8.3 and 19.6 µs for 100,000.
+
+A lock outlives its delegation, so a prefix once counted the absent keys of ended matches as records. It now removes those locks, at most 8,192 per request.
+
 Taking a prefix from a resumable delegation abandons it, which can land a held credit under that prefix, and so create a record after the prefix was scanned. The
 executor would then overwrite it. The scan is therefore repeated after the abandonment.
 
