@@ -28,3 +28,7 @@ ordinary record after the deletion.
 | Run | Result |
 |---|---|
 | All finishes in one block, in one process (`opt-level = 1`, load average 48, one run) | 364 ms, against 212 ms without temporary records. The next two blocks took 15 ms and 5 ms with both. |
+| On a cluster, with the finishes spread over 2.5 s (test profile, load average 92, one run) | All had ended after 3.07 s. The longest interval between blocks was 429 ms. |
+| On a cluster, all at once (test profile, three runs) | All had ended after 0.9 to 1.1 s. The longest intervals were 0.74 to 0.98 s, which include a delay of the timer: it shared a task with the 8,000 finishes. Not repeated since. |
+
+`LEASEHOLD_PAYOUT_MATCHES=8000 LEASEHOLD_PAYOUT_SPREAD_MS=2500 cargo test -p leasehold --test sdk -- --nocapture matches_that_end_together_leave` repeats the second run.
