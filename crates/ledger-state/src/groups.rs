@@ -55,7 +55,15 @@ impl State {
             leases.sort_by_cached_key(rank_lease);
             leases
         });
-        ranked.take(CANDIDATE_COUNT).map(|lease| lease.info.clone()).collect()
+        let mut candidates: Vec<_> = ranked.map(|lease| &lease.info).collect();
+        // The ledger does not know why the best ones refuse. So it adds the largest of the others,
+        // and one that changes with each failed attempt.
+        let mut others = candidates.split_off(CANDIDATE_COUNT.min(candidates.len()));
+        if let Some(largest) = (0..others.len()).rev().max_by_key(|&it| others[it].capacity_bytes) {
+            candidates.push(others.remove(largest));
+            candidates.extend(others.get(group.epoch.0 as usize % others.len().max(1)));
+        }
+        candidates.into_iter().cloned().collect()
     }
 
     /// Returns possible standbys on other hosts of the region, on the same host, and elsewhere.

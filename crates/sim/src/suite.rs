@@ -129,12 +129,14 @@ impl SuiteReport {
     }
 }
 
-/// A hook, because a build that aborts on a panic runs nothing after it.
+/// A hook, because another run may abort the process before the report.
 fn install_panic_hook() {
     let default_hook = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
         default_hook(information);
         if let Some(seed) = CURRENT_SEED.get() {
+            let message = information.payload_as_str().and_then(|text| text.lines().next());
+            eprintln!("seed {seed} failed: {}", message.unwrap_or_default());
             eprintln!(
                 "reproduce with: cargo run --profile simulation -p leasehold-sim -- \
                  --first-seed {seed} --count 1 --trace"

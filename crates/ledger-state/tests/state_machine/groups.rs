@@ -293,3 +293,21 @@ fn standbys_of_a_large_fleet_are_on_other_hosts_and_spread_over_all_leases() {
     assert!(group_count >= LEASE_COUNT);
     assert!(counts.iter().all(|&count| count <= 4), "{counts:?}");
 }
+
+#[test]
+fn offers_every_lease_to_a_group_whose_attempts_fail() {
+    let mut ledger = Ledger::new();
+    let register = |index| (EXECUTOR, create_located_register(&format!("e{index}"), index, None));
+    ledger.submit_all((0..9).map(register).collect());
+    let leases: Vec<_> = (1..=9).map(LeaseId).collect();
+    ledger.healthy_leases = leases.clone();
+    let primary = delegate_with_standby(&mut ledger, "a").lease;
+    let mut offered = std::collections::BTreeSet::from([primary]);
+    for _ in 0..4 {
+        ledger.advance_blocks(1);
+        let group = ledger.state.iterate_groups().next().unwrap();
+        offered.extend(list_candidates(&ledger, group.id));
+        submit_change(&mut ledger, primary, group, GroupAction::Detach).unwrap();
+    }
+    assert_eq!(Vec::from_iter(offered), leases);
+}
