@@ -223,7 +223,7 @@ impl ExecutorNode {
                 }
             }
         }
-        self.flush_streams(context);
+        self.flush_streams(context, now);
         while let Some(client) = self
             .engine
             .poll_response_connection()
@@ -274,7 +274,7 @@ impl ExecutorNode {
         Some(LedgerRequest::Commit { id: RequestId::MAX, transaction, is_renewal: false })
     }
 
-    fn flush_streams(&mut self, context: &mut Context) {
+    fn flush_streams(&mut self, context: &mut Context, now: Time) {
         while let Some(action) = self.engine.poll_stream_action() {
             context.write_trace(self.process, format_args!("{action:?}"));
             match action {
@@ -292,7 +292,7 @@ impl ExecutorNode {
         for (&connection, &(id, _)) in self.streams.iter().filter(|(_, stream)| stream.1) {
             loop {
                 let mut frame = Vec::new();
-                self.engine.take_stream_output(id, &mut frame);
+                self.engine.take_stream_output(id, now, &mut frame);
                 if frame.is_empty() {
                     break;
                 }

@@ -19,8 +19,8 @@ impl Engine {
 
     /// Appends the next payload of a connected stream to `payload`, or nothing if there is none.
     /// Clients wait for it, so a driver asks after each batch of input and of tasks.
-    pub fn take_stream_output(&mut self, id: StreamId, payload: &mut Vec<u8>) {
-        self.standby.groups.take_output(&mut self.channels, id, payload);
+    pub fn take_stream_output(&mut self, id: StreamId, now: Time, payload: &mut Vec<u8>) {
+        self.standby.groups.take_output(&mut self.channels, id, now, payload);
     }
 
     pub fn handle_stream_payload(&mut self, id: StreamId, payload: &[u8], now: Time) {

@@ -181,7 +181,8 @@ impl Connection {
     fn write_output(&mut self, id: StreamId, context: &mut Context) -> io::Result<()> {
         loop {
             if self.unsent.is_empty() && self.has_hello {
-                let take_output = |payload: &mut _| context.engine.take_stream_output(id, payload);
+                let take_output =
+                    |payload: &mut _| context.engine.take_stream_output(id, context.now, payload);
                 self.codec.encode_payload(&mut self.unsent, take_output);
             }
             if self.unsent.is_empty() {

@@ -33,6 +33,7 @@ pub struct Cluster {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// The bandwidth of one queue that all streams share.
     pub stream_bytes_per_step: Option<usize>,
+    pub payload_count: usize,
     sent_bytes: usize,
     carried_bytes: usize,
     links: Vec<Link>,
@@ -48,6 +49,7 @@ impl Cluster {
             holds_answers: false,
             blocked_links: BTreeSet::new(),
             stream_bytes_per_step: None,
+            payload_count: 0,
             sent_bytes: 0,
             carried_bytes: 0,
             links: Vec::new(),
@@ -152,10 +154,11 @@ impl Cluster {
                 self.executors.get_disjoint_mut([link.primary, link.standby]).unwrap();
             while !primary.is_paused {
                 let mut payload = Vec::new();
-                primary.engine.take_stream_output(link.id, &mut payload);
+                primary.engine.take_stream_output(link.id, primary.now, &mut payload);
                 if payload.is_empty() {
                     break;
                 }
+                self.payload_count += 1;
                 self.sent_bytes += payload.len();
                 link.payloads.push_back((self.sent_bytes, payload));
             }

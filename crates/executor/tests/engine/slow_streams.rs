@@ -1,5 +1,8 @@
 //! A stream that is slow but not silent keeps its standby, and slows its writers.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
 
@@ -24,7 +27,7 @@ fn run_writer(
     byte_count: usize,
     step_count: usize,
 ) -> Outcome {
-    let (mut outcome, mut send_steps) = (Outcome::default(), std::collections::VecDeque::new());
+    let (mut outcome, mut send_steps) = (Outcome::default(), VecDeque::new());
     let mut resume_step = 0;
     for step in 1..=step_count {
         if step >= resume_step && (resume_step == 0 || send_steps.is_empty()) {
@@ -72,6 +75,22 @@ fn slows_the_writers_of_a_slow_stream_and_keeps_its_standby() {
             "the link is mostly idle"
         );
     }
+}
+
+#[test]
+fn coalesces_the_writes_of_a_stream_with_a_long_round_trip() {
+    let (mut cluster, _, mut writer) = start_match(2);
+    cluster.stream_bytes_per_step = Some(1000);
+    run_writer(&mut cluster, &mut writer, 2000, STEPS_PER_S / 2);
+    // Ten requests arrive within 2 ms, while earlier writes are unacknowledged.
+    let payload_count = cluster.payload_count;
+    for _ in 0..10 {
+        cluster.executors.iter_mut().for_each(|it| it.advance_time(Duration::from_micros(200)));
+        cluster.executors[PRIMARY]
+            .send_requests(writer.connection, &[ExecutorRequest::Read { channel: 0 }]);
+        cluster.exchange_messages();
+    }
+    assert!(cluster.payload_count - payload_count <= 1);
 }
 
 #[test]

@@ -103,14 +103,11 @@ impl Gate {
         self.is_holding = self.streams.iter().any(|stream| stream.get_confirmed_batch().is_some());
     }
 
-    /// Appends the next payload of a stream to `payload`.
-    pub fn take_output(&mut self, id: StreamId, payload: &mut Vec<u8>) {
+    /// Must precede each write to a stream.
+    pub fn end_batch(&mut self) {
         if self.used_batch > self.ended_batch {
             self.ended_batch = self.used_batch;
             self.streams.iter_mut().for_each(|stream| stream.end_batch(self.ended_batch));
-        }
-        if let Some(stream) = self.find_stream(id) {
-            stream.take_output(payload);
         }
     }
 

@@ -69,8 +69,8 @@ impl StreamBuffer {
         }
     }
 
-    /// Appends the next payload to `payload`.
-    pub(super) fn take_output(&mut self, payload: &mut Vec<u8>) {
+    /// Appends the next payload to `payload`, and returns its length.
+    pub fn take_output(&mut self, payload: &mut Vec<u8>) -> usize {
         let length = self.count_unsent_bytes().min(PAYLOAD_BYTES);
         payload.extend_from_slice(&self.output[self.taken_length..][..length]);
         self.taken_length += length;
@@ -78,6 +78,7 @@ impl StreamBuffer {
             self.output.drain(..std::mem::take(&mut self.taken_length));
             self.output.shrink_to(RETAINED_BYTES.max(2 * self.output.len()));
         }
+        length
     }
 
     /// Drops the unsent bytes, because the connection is gone.

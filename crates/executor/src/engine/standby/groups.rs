@@ -36,6 +36,8 @@ pub(in crate::engine) struct Groups {
     handover_times: BTreeMap<GroupId, Time>,
     /// A copy's window may have room.
     has_copy_work: bool,
+    /// When the driver must ask again for the output that a stream is coalescing.
+    pub(super) write_at: Option<Time>,
 }
 
 impl Groups {
@@ -197,9 +199,17 @@ impl Groups {
         }
     }
 
-    pub fn take_output(&mut self, channels: &mut Channels, id: StreamId, payload: &mut Vec<u8>) {
+    pub fn take_output(
+        &mut self,
+        channels: &mut Channels,
+        id: StreamId,
+        now: Time,
+        payload: &mut Vec<u8>,
+    ) {
         if let Some((stream, _, gate)) = self.find_stream(id) {
-            stream.take_output(gate.map(|gate| &mut channels.gates[gate.into()]), payload);
+            let time =
+                stream.take_output(gate.map(|gate| &mut channels.gates[gate.into()]), now, payload);
+            self.write_at = self.write_at.into_iter().chain(time).min();
         }
     }
 
@@ -219,6 +229,7 @@ impl Groups {
                     stream.handle_acknowledgement(
                         gate.map(|gate| &mut gates[gate.into()]),
                         acknowledgement,
+                        context.now,
                     );
                     self.has_copy_work |= stream.phase == Phase::Copying;
                     if let Some(gate) = gate {

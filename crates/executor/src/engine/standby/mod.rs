@@ -5,6 +5,7 @@
 //! rules and their reasons.
 
 mod candidates;
+mod coalescer;
 mod flow_meter;
 mod group;
 mod groups;
@@ -97,7 +98,7 @@ impl Standby {
         } else if self.groups.is_empty() && self.replicas.is_empty() {
             Time::MAX
         } else {
-            self.period_at
+            self.period_at.min(self.groups.write_at.unwrap_or(Time::MAX))
         }
     }
 
@@ -109,6 +110,7 @@ impl Standby {
             self.advance_switches(context);
         }
         self.groups.copy_members(context);
+        self.groups.write_at.take_if(|time| *time <= context.now);
     }
 
     /// Follows the events of a block.

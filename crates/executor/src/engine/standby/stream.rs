@@ -6,9 +6,10 @@ use leasehold_protocol::wire::{
     ExecutorRequest, MemberIndex, OpenStream, RequestId, StreamAcknowledgement, StreamHeartbeat,
     StreamRecord, encode_value,
 };
-use leasehold_protocol::{Height, LeaseInfo};
+use leasehold_protocol::{Height, LeaseInfo, Time};
 
 use super::SETUP_TIMEOUT_PERIODS;
+use super::coalescer::Coalescer;
 use super::flow_meter::FlowMeter;
 use super::monitor::PeerMonitor;
 use crate::engine::clients::gate::Gate;
@@ -86,6 +87,7 @@ pub(super) struct Stream {
     request: Vec<u8>,
     pub monitor: PeerMonitor,
     pub meter: FlowMeter,
+    coalescer: Coalescer,
     /// The end of the last member that was copied.
     pub copy_position: u64,
     pub is_closed: bool,
@@ -104,6 +106,7 @@ impl Stream {
             request,
             monitor: PeerMonitor::default(),
             meter: FlowMeter::new(),
+            coalescer: Coalescer::default(),
             copy_position: 0,
             is_closed: false,
             leaving_periods: None,
@@ -115,13 +118,25 @@ impl Stream {
         self.phase = self.phase.max(Phase::Opening);
     }
 
-    /// The functions of a stream take no `gate` before the switch that it was opened for.
-    pub fn take_output(&mut self, gate: Option<&mut Gate>, payload: &mut Vec<u8>) {
-        match gate {
-            _ if self.phase == Phase::Opening => payload.append(&mut self.request),
-            Some(gate) => gate.take_output(self.id, payload),
-            None => {}
+    /// Returns the time until which it keeps output back. A stream has no `gate` before the switch
+    /// that it was opened for.
+    pub fn take_output(
+        &mut self,
+        gate: Option<&mut Gate>,
+        now: Time,
+        payload: &mut Vec<u8>,
+    ) -> Option<Time> {
+        if self.phase == Phase::Opening {
+            payload.append(&mut self.request);
         }
+        let gate = gate?;
+        gate.end_batch();
+        let buffer = gate.find_stream(self.id).filter(|buffer| buffer.count_unsent_bytes() > 0)?;
+        let write_time = self.coalescer.find_write_time(buffer.get_acknowledged(), now);
+        if write_time.is_none() {
+            self.coalescer.record_write(buffer.take_output(payload), now);
+        }
+        write_time
     }
 
     /// The caller releases the gate's messages.
@@ -129,6 +144,7 @@ impl Stream {
         &mut self,
         gate: Option<&mut Gate>,
         StreamAcknowledgement { position, requests_detach, is_ready }: StreamAcknowledgement,
+        now: Time,
     ) {
         if self.is_closed {
             return;
@@ -149,6 +165,7 @@ impl Stream {
         let Some(buffer) = gate.find_stream(self.id) else { return };
         buffer.acknowledge_position(position);
         self.meter.record_acknowledgement(buffer.get_acknowledged());
+        self.coalescer.record_acknowledgement(buffer.get_acknowledged(), now);
         match self.phase {
             Phase::Copying
                 if is_ready
@@ -181,7 +198,8 @@ impl Stream {
         }
     }
 
-    pub fn run_period(&mut self, gate: &mut Gate, handover_height: Height) {
+    pub fn run_period(&mut self, gate: &mut Gate, handover_height: Height, member_count: usize) {
+        self.coalescer.member_count = member_count;
         self.monitor.count_period();
         self.leaving_periods = self.leaving_periods.map(|count| count + 1);
         let is_silent = self.is_silent();
