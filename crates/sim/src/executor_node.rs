@@ -268,7 +268,8 @@ impl ExecutorNode {
                 delegation.and_then(|it| it.end).is_some_and(|end| end.is_reverted)
             })
             .collect();
-        commit.checkpoints.first()?;
+        // The executor cannot pace these bytes, so on a slow link they would block its renewals.
+        commit.checkpoints.first().filter(|_| !context.has_slow_executor())?;
         context.increment_counter("executor.stale_commit");
         let transaction = transaction.sign(&get_key(self.process)).encoding;
         Some(LedgerRequest::Commit { id: RequestId::MAX, transaction, is_renewal: false })

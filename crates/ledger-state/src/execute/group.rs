@@ -118,6 +118,8 @@ impl PendingBlock {
     pub(super) fn fail_over_groups(&mut self, lease: LeaseId) {
         for group in self.state.maps.groups.list_lease_groups(lease) {
             match group.standby {
+                // An earlier promotion has made it surplus.
+                _ if self.state.find_group(group.id).is_none() => {}
                 Some(standby) if standby == lease => self.set_standby(group, None),
                 Some(_) => self.promote_standby(group, false),
                 None => {}

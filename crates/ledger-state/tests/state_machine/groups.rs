@@ -311,3 +311,24 @@ fn offers_every_lease_to_a_group_whose_attempts_fail() {
     }
     assert_eq!(Vec::from_iter(offered), leases);
 }
+
+#[test]
+fn restores_no_group_that_a_promotion_of_the_same_expiry_has_ended() {
+    let mut ledger = Ledger::new();
+    let register = |index| (EXECUTOR, create_located_register(&format!("e{index}"), index, None));
+    ledger.submit_all((0..4).map(register).collect());
+    ledger.healthy_leases = (1..=4).map(LeaseId).collect();
+    let assignments = ["a", "b"].map(|key| delegate_with_standby(&mut ledger, key));
+    let [first, second] = assignments.map(|assignment| assignment.lease);
+    for group in ledger.state.iterate_groups().collect::<Vec<_>>() {
+        let standby = if group.primary == first { second } else { first };
+        submit_change(&mut ledger, group.primary, group, GroupAction::Attach(standby)).unwrap();
+    }
+    for assignment in assignments {
+        ledger.commit_value(assignment, "1", Some(Ending::new_finish(&[], &[])));
+    }
+    ledger.expire_lease(first);
+    let get_ended = |event| if let LeaseEvent::GroupEnded(id) = event { Some(id) } else { None };
+    let ended: Vec<_> = ledger.get_events(second).into_iter().filter_map(get_ended).collect();
+    assert!(!ended.is_empty() && ledger.state.iterate_groups().all(|it| !ended.contains(&it.id)));
+}

@@ -2,6 +2,7 @@
 //! checks P2 for direct writes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use leasehold_ledger_state::State;
 use leasehold_protocol::{
@@ -20,8 +21,8 @@ pub struct Deposit {
 
 #[derive(Default)]
 pub struct KeyHistory {
-    /// Each addition is its delegation's origin and its number.
-    additions: BTreeSet<(DelegationNumber, u32)>,
+    /// The keys that each addition adds or pays to, by its delegation's origin and its number.
+    additions: BTreeMap<(DelegationNumber, u32), Vec<String>>,
     /// The keys of those that no checkpoint covers yet.
     pending_additions: BTreeMap<(DelegationNumber, u32), KeyList>,
     /// The transfers of those additions to keys that their delegation held already.
@@ -67,13 +68,18 @@ impl KeyHistory {
                 (Body::AddKeys(request), &Effect::KeysAdded { delegation, addition_count }) => {
                     let id = (get_origin(state, delegation), addition_count);
                     // A repeated request gets the effect of the first.
-                    if !self.additions.insert(id) {
+                    if self.additions.contains_key(&id) {
                         continue;
                     }
                     let deposits = self.list_deposits(previous_state, request, id.0, &unlocked);
                     let is_unpaid = |key: &&str| deposits.iter().all(|it| it.target != *key);
                     unpaid_keys = KeyList::new(request.unlocked_keys.iter().filter(is_unpaid))
                         .expect("the keys are valid");
+                    let paid_keys = deposits.iter().map(|deposit| deposit.target.clone());
+                    self.additions.insert(
+                        id,
+                        request.keys.iter().map(str::to_owned).chain(paid_keys).collect(),
+                    );
                     self.pending_deposits.insert(id, deposits);
                     self.pending_additions.insert(id, request.keys.clone());
                     vec![&request.keys, &unpaid_keys]
@@ -97,6 +103,19 @@ impl KeyHistory {
         };
         let overtaken = self.pending_deposits.extract_if(.., has_outcome);
         self.returned_deposits.extend(overtaken.flat_map(|(_, deposits)| deposits));
+    }
+
+    /// Whether one of the additions `numbers` of `origin` changes `key`.
+    pub fn is_changed_by(
+        &self,
+        origin: DelegationNumber,
+        numbers: RangeInclusive<u32>,
+        key: &str,
+    ) -> bool {
+        numbers
+            .filter_map(|number| self.additions.get(&(origin, number)))
+            .flatten()
+            .any(|it| it == key)
     }
 
     pub fn has_pending_deposit(&self, key: &str) -> bool {

@@ -11,6 +11,7 @@ mod model;
 mod placement;
 mod reservations;
 mod revokes;
+mod rollbacks;
 mod scratch;
 mod standbys;
 mod timers;
@@ -19,12 +20,11 @@ use std::sync::Arc;
 
 pub use failovers::ExecutorFault;
 pub use fees::{FEE_AMOUNT, Fee};
-use leasehold_client_core::Rollback;
 use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{
-    Answer, DelegationInfo, DelegationNumber, Height, Query, Time, Token, WatchBlock, WatchFilter,
+    Answer, DelegationInfo, DelegationNumber, Height, Query, Time, WatchBlock, WatchFilter,
 };
 pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
 pub use scratch::{Scratch, get_scratch_prefix};
@@ -141,37 +141,6 @@ impl Checker {
         }
         let expected = state.answer_viewer(query, Viewer::Anonymous);
         assert_eq!(Ok(answer), expected.as_ref(), "P3: an answer is not that of height {height}");
-    }
-
-    /// The reverted delegation's checkpoint is final. That of a successor may change while the
-    /// answer is in flight, so the state must be its checkpoint at some height. A holder whose
-    /// `token` has become invalid gets it without the private records.
-    pub fn check_rollback_state(
-        &self,
-        Rollback { delegation, state }: &Rollback,
-        token: Option<&Token>,
-    ) {
-        let is_checkpoint_at = |height: u64| {
-            let (ledger, query) =
-                (self.get_state_at(Height(height)), Query::Checkpoint(state.delegation));
-            let mut viewers = [Viewer::Unrestricted]
-                .into_iter()
-                .chain(token.map(|it| ledger.find_viewer(Some(it))));
-            viewers.any(|viewer| {
-                let Ok(Answer::Checkpoint(Some(it))) = ledger.answer_viewer(&query, viewer) else {
-                    return false;
-                };
-                (it.sequence, it.keys.get_keys(), &*it.records)
-                    == (state.sequence, &state.keys, &state.values)
-            })
-        };
-        let end = self.find_delegation(*delegation).and_then(|info| info.end);
-        let (min_height, height) =
-            (end.expect("P1: an active delegation is rolled back").height.0, self.get_height().0);
-        assert!(
-            (min_height..=height).rev().any(is_checkpoint_at),
-            "P1: a rollback of delegation {delegation} is not to the last committed checkpoint"
-        );
     }
 
     pub fn check_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {

@@ -60,7 +60,7 @@ struct Marks {
 pub struct Model {
     transfers: Vec<TransferHistory>,
     marks: BTreeMap<String, Marks>,
-    keys: KeyHistory,
+    pub keys: KeyHistory,
     pub fees: Fees,
     pub scratch: ScratchHistory,
     /// Each includes the account's held credit.
