@@ -11,7 +11,8 @@ pub fn prefetch_memory<T: ?Sized>(value: &T) {
 /// The same for `length` bytes from `start`.
 #[inline(always)]
 pub fn prefetch_range(start: *const u8, length: usize) {
-    let misalignment = start.addr() % CACHE_LINE_BYTES;
+    // An empty slice may have an unmapped address, whose prefetch walks the page tables every time.
+    let misalignment = if length == 0 { 0 } else { start.addr() % CACHE_LINE_BYTES };
     for line in 0..(misalignment + length).div_ceil(CACHE_LINE_BYTES) {
         prefetch_address(start.wrapping_add(line * CACHE_LINE_BYTES));
     }
@@ -30,7 +31,7 @@ pub struct PrefetchCursor {
 impl PrefetchCursor {
     #[inline(always)]
     pub fn new(buffer: &[u8]) -> Self {
-        let start = buffer.as_ptr().addr();
+        let start = if buffer.is_empty() { 0 } else { buffer.as_ptr().addr() };
         Self { address: start - start % CACHE_LINE_BYTES, end: start + buffer.len() }
     }
 

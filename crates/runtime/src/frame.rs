@@ -15,8 +15,6 @@ const HEADER_BYTES: usize = 48;
 const TABLE_START: usize = FRAME_START + HEADER_BYTES;
 const SPAN_BYTES: usize = 8;
 const ALIGNMENT: usize = 8;
-/// glibc copies more than about this with `rep movsb`, which is slower for values that are not cached.
-const COPY_BYTES: usize = 2048;
 const TIMER_SLOT: u32 = u32::MAX;
 
 const _: () = assert!(
@@ -61,10 +59,7 @@ pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Frame {
     let values_start = (input_start + input.len()).next_multiple_of(BLOCK_BYTES);
     if write_dense_table(&mut memory[get_table_range(record_count)], spans, values_start) {
         let values = &data[..call.records.get_value_bytes()];
-        let targets = memory[values_start..][..values.len()].chunks_mut(COPY_BYTES);
-        targets
-            .zip(values.chunks(COPY_BYTES))
-            .for_each(|(target, chunk)| target.copy_from_slice(chunk));
+        memory[values_start..][..values.len()].copy_from_slice(values);
         return Frame {
             range: FRAME_START..values_start + values.len(),
             dense_start: Some(values_start),

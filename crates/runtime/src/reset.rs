@@ -5,8 +5,10 @@ use std::ops::Range;
 use leasehold_module::{
     BLOCK_BYTES, BLOCK_MARKS_OFFSET, MAX_OVERHANG_BYTES, MEMORY_PAGES, PAGE_BYTES,
 };
+use wide::u8x16;
 
 const BLOCKS_PER_PAGE: usize = PAGE_BYTES / BLOCK_BYTES;
+const _: () = assert!(MEMORY_PAGES.is_multiple_of(64) && BLOCKS_PER_PAGE.is_multiple_of(64));
 
 /// The memory with which every call starts.
 pub(crate) struct Baseline {
@@ -80,13 +82,16 @@ pub(crate) fn take_marked_ranges(marks: &mut [u8], ranges: &mut Vec<Range<usize>
 /// Clears each mark and reports its index. A mark is a byte that is 0 or 1.
 #[inline(always)]
 fn take_marks(marks: &mut [u8], mut report_index: impl FnMut(usize)) {
-    for (chunk_index, chunk) in marks.as_chunks_mut::<16>().0.iter_mut().enumerate() {
-        let mut bits = u128::from_le_bytes(*chunk);
+    for (line_index, line) in marks.as_chunks_mut::<64>().0.iter_mut().enumerate() {
+        let pack_marks = |bits, &chunk| {
+            bits << 16 | u64::from(u8x16::from_array(chunk).simd_eq(u8x16::splat(1)).to_bitmask())
+        };
+        let mut bits: u64 = line.as_chunks().0.iter().rev().fold(0, pack_marks);
         if bits != 0 {
-            *chunk = [0; 16];
+            *line = [0; 64];
         }
         while bits != 0 {
-            report_index(chunk_index * 16 + bits.trailing_zeros() as usize / 8);
+            report_index(line_index * 64 + bits.trailing_zeros() as usize);
             bits &= bits - 1;
         }
     }

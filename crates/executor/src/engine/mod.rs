@@ -148,7 +148,7 @@ impl Engine {
         self.update_standby(now, Standby::run_tasks);
         self.process_feed(now);
         self.add_loaded_delegations(now);
-        if self.programs.admit_checkpoint_slice(now) {
+        if self.programs.admit_checkpoint_slice(self.has_waiting_ticks(), now) {
             self.run_checkpointer(now);
         }
         self.resume_backlog(now);

@@ -389,7 +389,9 @@ impl EventLoop {
             self.write_client(self.connection_clients[id]);
         }
         self.context.now = read_clock();
-        self.tasks_at = self.context.now + TASK_PERIOD;
+        // After a long step, clients get as long, so that a request rarely waits for two steps.
+        self.tasks_at =
+            self.context.now + (self.context.now - start).clamp(TASK_PERIOD, 4 * TASK_PERIOD);
     }
 
     fn handle_event(&mut self, event: Event) {

@@ -32,8 +32,11 @@ use super::Counters;
 use super::state::delegation::Delegation;
 use super::state::delegations::{DelegationIndex, Incarnation};
 
-/// While a tick is later than this, checkpoints get one slice per period: about a tenth of the core.
-const CHECKPOINT_SLICE_PERIOD: Duration = Duration::from_millis(4);
+/// While ticks are later than this, or wait to be written, checkpoints get one slice per period.
+/// That period grows with the lateness, so checkpoints take what the ticks leave of a full core.
+const MIN_CHECKPOINT_PERIOD: Duration = Duration::from_millis(4);
+const LATENESS_PER_CHECKPOINT_PERIOD: u32 = 10;
+const MAX_CHECKPOINT_PERIOD: Duration = Duration::from_millis(10);
 
 struct Match {
     incarnation: Incarnation,
@@ -129,9 +132,12 @@ impl Programs {
     }
 
     /// Ticks precede checkpoints, because a missed tick is lost, and a checkpoint is only later.
-    pub fn admit_checkpoint_slice(&mut self, now: Time) -> bool {
-        let is_admitted = now <= self.shares.get_deadline() + CHECKPOINT_SLICE_PERIOD
-            || now >= self.checkpoint_time + CHECKPOINT_SLICE_PERIOD;
+    pub fn admit_checkpoint_slice(&mut self, has_waiting_ticks: bool, now: Time) -> bool {
+        let lateness = now - self.shares.get_deadline();
+        let period = (lateness / LATENESS_PER_CHECKPOINT_PERIOD)
+            .clamp(MIN_CHECKPOINT_PERIOD, MAX_CHECKPOINT_PERIOD);
+        let is_behind = lateness > MIN_CHECKPOINT_PERIOD || has_waiting_ticks;
+        let is_admitted = !is_behind || now >= self.checkpoint_time + period;
         if is_admitted {
             self.checkpoint_time = now;
         }

@@ -23,7 +23,7 @@ use crate::engine::state::schedule::Urgency;
 /// The work of one call to `run_ticks`, for which clients wait. It grows with the lateness of the
 /// ticks, so that a full core reads and answers more requests with each system call.
 const MIN_SLICE: Duration = Duration::from_micros(200);
-const MAX_SLICE: Duration = Duration::from_micros(1000);
+const MAX_SLICE: Duration = Duration::from_micros(600);
 const LATENESS_PER_SLICE: u32 = 16;
 /// What a timer counts toward a slice besides its call, and what each subscriber does.
 const TIMER_COST: Duration = Duration::from_nanos(250);

@@ -74,10 +74,13 @@ impl<'a> Lookahead<'a> {
         let burst = self.batch.pop();
         self.step_bytes = burst.as_ref().map_or(0, |burst| burst.remaining_bytes);
         let Some(Burst { delegation: Some(index), request_bytes, .. }) = burst else { return &[] };
-        let Some(Delegation { machine, terms, .. }) = delegations.get(index) else { return &[] };
+        let Some(delegation @ Delegation { machine, terms, .. }) = delegations.get(index) else {
+            return &[];
+        };
         // A call reads every record, whatever its size.
         if terms.program.is_some() {
             programs.prefetch_match(index);
+            prefetch_memory(delegation);
             prefetch_records(machine.get_records(), MAX_CALL_PREFETCH_BYTES);
             return &[];
         }
