@@ -45,3 +45,8 @@ stop at any step, and any lease may expire. The epoch that cancels a replacement
 **A rule that is not needed:** that a standby acknowledges only within its own self-fence. The three runs above are without it. The old primary stops when it reads the
 switch, and until then its renewals name an earlier height, so its own fence precedes the deadline of any later revoke. The model first reported a violation here, because it
 fenced only executors with an unread revocation, and not those with an unread earlier event.
+
+## Result
+
+The busiest of 8 executors was drained at the peak of 40,000 matches, on one machine, once. Of the 11,355 matches with a role there, the median paused 8 ms, 99% at most
+61 ms, and the worst **72 ms**, clients included. A kill in the same run paused them for up to 0.49 s, and dropping all packets to an executor for up to 0.72 s.

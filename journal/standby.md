@@ -10,8 +10,8 @@ Each rule was taken from an explicit-state model, in which removing it gives a c
 | Rule | Without it | Where |
 |---|---|---|
 | No acknowledgement, update or checkpoint leaves before the standby has its entries. | The promoted standby lacks what a client or the ledger has seen. | `gate.rs` |
-| A read or a rejection waits for a part of the stream that was sent after the request arrived. | A replaced primary answers from stale state. | `Gate::hold_message` |
-| A standby stops acknowledging before it submits `Promote`, and serves only once its feed shows it. | Two executors release outputs. A `Detach` may win. | `replicas.rs` |
+| A read or a rejection waits for a part of the stream that was sent after the request arrived. | A replaced primary answers from stale state. | `StreamBuffer::end_batch` |
+| A standby stops acknowledging before it submits `Promote`, and serves only once its feed shows it. | Two executors release outputs. A `Detach` may win. | `receiver.rs` |
 | A primary holds its outputs from before `Attach` until its feed shows an epoch without that standby. | The ledger promotes an executor that the primary has stopped waiting for. | `group.rs` |
 | `Attach` follows an acknowledgement of everything that was released. A member that joins is copied at once. | The standby lacks an acknowledged transaction. | `Phase::Synchronizing`, `Group::add_member` |
 | A stream has the number of its epoch, and a primary opens one per epoch. | An old acknowledgement counts for a new stream. | `Replicas::check_stream` |
@@ -26,10 +26,10 @@ drop applied transactions silently.
 | Question | Chosen | Other option |
 |---|---|---|
 | Where does the stream run? | One connection per group to the client port, on both event loops | On the links thread, every client's acknowledgement would cross threads four times. A port of its own would need new certificates and firewall rules. |
-| What is framed? | A byte stream of records, cut into payloads of 256 KiB | One record per frame fails for a write set above 1 MiB: a transfer of 6 bytes becomes 24. |
+| What is framed? | A byte stream of records, cut into payloads of 32 KiB | One record per frame fails for a write set above 1 MiB: a transfer of 6 bytes becomes 24. |
 | Who has the delta base? | The promoted standby reads it from the ledger, and serves meanwhile. The event has each slot's committed count, so watermarks are exact. | Following the primary's checkpoints would double a replica's memory, and apply every delta again, to save one read per failover. |
-| How does a checkpoint wait? | Its commit waits for a stream position. A renewal omits such checkpoints, and all commits omit those of a group that is 75 ms behind. | Skipping every delegation with an unacknowledged entry starves one that is written continuously. |
-| How is a pause of the observer discounted? | Timeouts count ticks of 25 ms, and a late tick counts once. | Extending a deadline that fired late misses a pause that ends just after the deadline. |
+| How does a checkpoint wait? | Its commit waits for the batch with its entries. A renewal omits such checkpoints, and all commits omit those of a group that is silent for 100 ms or 800 ms behind. | Skipping every delegation with an unacknowledged entry starves one that is written continuously. |
+| How is a pause of the observer discounted? | Timeouts count periods of 25 ms, and a late one counts once. | Extending a deadline that fired late misses a pause that ends just after the deadline. |
 | A primary that has lost only the ledger | Heartbeats carry the height at which its lease is five blocks from expiry. The standby takes over when its own feed reaches it. | Waiting for the expiry pauses from the self-fence until then. If the primary decided, a ledger outage would cause a failover of every group. |
 
 ## Who may ask
@@ -52,6 +52,31 @@ it. The primary asks the group's writers for a ping, 8 connections first. If non
 The standby cannot decide this, because reports need no token, and it does not know the other writers. The primary cannot decide it from silence alone, because an idle
 writer pings only once a second, and input keeps arriving when only the output is lost. A writer that is cut off while another writer of its group is not still takes the old path.
 
+## Slowing a stream, or detaching it
+
+A standby that lagged 250 ms was detached, 276 times in 150 s on busy machines. Each detachment held outputs for a block and added a copy to the congested link.
+
+2,000 matches on 4 executors offered 45 MB/s to a token bucket of 30 MB/s with a queue of 300 ms, for 60 s. All traffic shared it, that of clients and ledger too.
+One run each, on a busy machine.
+
+| Rule | Detachments | Ack p99 | Longest pause | Lost |
+|---|---|---|---|---|
+| Detach after 250 ms of lag (`a5ade5c`) | 34 | 4.5 s | 0.47 s | Nothing |
+| **Slow the writers; detach after silence, or after 2 s of lag** | 0 | 40 s | 23 s | Nothing |
+
+Detaching sheds the replication traffic, so the matches run unprotected and later by seconds. Slowing keeps what their owner asked for, and a load that never adapts then
+queues in the SDK for as long as the link is too small. A refused transaction crosses that link again, and a match can be refused several times in a row. That probably explains
+the pause; it was not examined. Pausing the connection would avoid the second upload, but would stop the matches of all other groups on it.
+
+| Mechanism | Evidence, in the engine's tests |
+|---|---|
+| Writers get `overloaded` while the backlog exceeds what the stream carried in 400 ms. The age of the oldest byte would tell that too late. | At 2 and 5 times the link's rate: 85% and 90% of it used, and acks within 0.31 and 0.85 s |
+| A standby acknowledges parts of a payload, and the timeout is twice the longest recent delay. | An entry that takes 1.2 s, and silences that grow to 600 ms, detach nothing. |
+| A copy keeps twice what its stream carried in a round trip and a period in flight. | A live stream on the same 1 MB/s waits at most 135 ms. |
+
+**What failed:** pacing the copy by a rate that grew until the lag did overshot, and the live stream waited 1.8 s. The window then doubled without limit, because only whole
+payloads are acknowledged, and one of 256 KiB looks like a fast link. Payloads are now 32 KiB.
+
 ## Cost
 
 Two executors with 20,000 matches of 50 updates per tick, on a machine with a load average of 60 to 80. One run each, so only the CPU time means anything.
@@ -72,7 +97,8 @@ The stream carries each write set with about 20 bytes of framing, so a primary s
 With a short lease from the standby, a primary could acknowledge at once and replicate behind. That saves one round trip between executors
 per acknowledgement, and none of the CPU time or traffic above. A crash then loses the acknowledged transactions of the last round trip, at
 400,000 ticks a second some in every crash, so clients would again need a rollback path. The standby must also wait out that lease before it serves,
-even after a reset. That variant was not built. A run without standbys bounds its gain from above.
+even after a reset. That variant was not built. A run without standbys bounds its gain from above: at the peak on one machine, 0.24 ms of the
+median ack (1.04 against 0.80 ms) and 1.1 ms of the p99 (2.73 against 1.65 ms). Between machines it would also save their round trip.
 
 ## What the simulator found
 

@@ -7,6 +7,7 @@ use leasehold_protocol::*;
 
 use crate::client::*;
 use crate::cluster::{Cluster, STEPS_PER_BLOCK};
+use crate::fixture::{CHAIN_ID, create_key};
 use crate::standby::{PRIMARY, STANDBY, start_match};
 
 /// A writer that adds 1 to a counter at every step, and follows its delegation as a client does.
@@ -22,6 +23,7 @@ struct Game {
     pause_steps: usize,
     max_pause_steps: usize,
     was_unprotected: bool,
+    has_missed_acknowledgement: bool,
 }
 
 impl Game {
@@ -37,6 +39,7 @@ impl Game {
             pause_steps: 0,
             max_pause_steps: 0,
             was_unprotected: false,
+            has_missed_acknowledgement: false,
         }
     }
 
@@ -92,22 +95,13 @@ impl Game {
                 }
                 Response::Opened { opened, .. } => {
                     writer.count = opened.writer.unwrap().count;
+                    self.has_missed_acknowledgement |= writer.count > self.applied_count;
                     assert!(
                         writer.count >= self.applied_count,
                         "an acknowledged transaction is lost"
                     );
                 }
-                Response::Closed { reason, .. } => {
-                    if let CloseReason::Switched { .. } = *reason
-                        && !self.cluster.executors.iter().any(|it| it.is_paused || it.holds_feed)
-                    {
-                        assert!(
-                            writer.count - self.applied_count <= 1,
-                            "an acknowledgement is missing"
-                        );
-                    }
-                    return self.channel = None;
-                }
+                Response::Closed { .. } => return self.channel = None,
                 _ => {}
             }
         }
@@ -147,7 +141,7 @@ impl Game {
     fn assert_undisturbed(&mut self) {
         self.assert_continues();
         assert!(self.max_pause_steps <= 6, "a pause of {} steps", self.max_pause_steps);
-        assert!(!self.was_unprotected);
+        assert!(!self.was_unprotected && !self.has_missed_acknowledgement);
     }
 }
 
@@ -205,6 +199,22 @@ fn keeps_its_standby_when_the_replacement_fails() {
 }
 
 #[test]
+fn waits_for_both_the_standby_and_its_replacement_until_the_ledger_has_decided() {
+    for blocked in [1, 2] {
+        let mut game = Game::start(3);
+        game.request_move(3 - game.get_executors().1.unwrap());
+        // The candidate has its copy, and `Attach` waits for the next block.
+        game.run_steps(STEPS_PER_BLOCK + 30);
+        let applied_count = game.applied_count;
+        game.cluster.blocked_links.insert((PRIMARY, blocked));
+        game.run_steps(20);
+        assert_eq!(game.applied_count, applied_count, "executor {blocked} lacks these");
+        game.cluster.blocked_links.clear();
+        game.assert_continues();
+    }
+}
+
+#[test]
 fn survives_the_failure_of_any_executor_at_each_step_of_a_move() {
     // The copy, the replacement and the switch each begin just after a block.
     let block_offsets = [1, 2, 3, 6, 9, 12, 18, 40];
@@ -239,14 +249,35 @@ fn switches_without_a_pause_when_the_feed_of_the_old_primary_is_late() {
 }
 
 #[test]
+fn waits_for_the_entries_that_precede_a_late_marker() {
+    let mut game = Game::start(2);
+    game.request_move(STANDBY);
+    game.run_steps(2 * STEPS_PER_BLOCK - 10);
+    game.cluster.holds_streams = true;
+    game.run_steps(20);
+    assert_eq!(game.get_executors(), (STANDBY, Some(PRIMARY)));
+    game.cluster.holds_streams = false;
+    game.run_steps(4 * STEPS_PER_BLOCK);
+    game.assert_continues();
+    assert!(!game.was_unprotected && !game.has_missed_acknowledgement);
+}
+
+#[test]
 fn keeps_its_replica_for_a_switch_that_its_feed_shows_late() {
     let mut game = Game::start(2);
     game.request_move(STANDBY);
     game.run_steps(2 * STEPS_PER_BLOCK - 1);
     game.cluster.executors[STANDBY].holds_feed = true;
     // The old primary takes the group back, and offers the other a new stream.
-    game.run_steps(7 * STEPS_PER_BLOCK);
-    assert_eq!(game.cluster.get_group(game.assignment).term, GroupEpoch(3));
+    game.run_steps(3 * STEPS_PER_BLOCK);
+    let (group, standby) =
+        (game.cluster.get_group(game.assignment), &mut game.cluster.executors[STANDBY]);
+    assert_eq!((group.epoch, group.term), (GroupEpoch(3), GroupEpoch(3)));
+    let mut open = OpenStream { group: group.id, number: GroupEpoch(4), proof: Default::default() };
+    let digest = open.compute_digest(CHAIN_ID, standby.get_lease().unwrap());
+    open.proof = create_key(2).sign_digest(&digest).to_vec().into();
+    standby.send_on_new_connection(ExecutorRequest::OpenStream(Box::new(open)));
+    game.run_steps(1);
     game.cluster.executors[STANDBY].holds_feed = false;
     let lease = game.cluster.executors[STANDBY].get_lease();
     game.assert_continues();
