@@ -9,6 +9,7 @@ use base64::prelude::BASE64_STANDARD;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use leasehold_checker::{AuditedTransaction, BlockAuditor, BudgetLimits, ViolationKind};
+use leasehold_client::Client;
 use leasehold_net::Connector;
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
@@ -32,6 +33,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_TIMEOUT: Duration = Duration::from_secs(60);
 /// Over a long round trip, the fetch of one full block takes longer than a block time.
 const MAX_CONCURRENT_FETCHES: usize = 4;
+const TOKEN_MARGIN: Duration = Duration::from_secs(600);
 const MAX_UNAUDITED_FRACTION: f64 = 0.1;
 
 #[derive(Deserialize)]
@@ -50,7 +52,12 @@ struct Block {
 #[derive(Deserialize)]
 struct BlockTransaction {
     write_count: u64,
-    raw: String,
+    /// Absent if it involves private records that the auditor's key may not read.
+    raw: Option<String>,
+    kind: String,
+    bytes: u64,
+    items: u64,
+    delegations: u64,
 }
 
 #[derive(Deserialize)]
@@ -68,6 +75,8 @@ struct Lease {
 struct Nodes<'a> {
     urls: &'a [String],
     connector: Connector,
+    /// Further lines of each request.
+    headers: String,
 }
 
 struct Audit<'a> {
@@ -94,7 +103,14 @@ pub async fn audit_ledger(run: &Run) -> Result<()> {
         max_write_bytes: cluster.max_write_bytes.into(),
         max_delegations_per_write: cluster.max_delegations_per_write.into(),
     };
-    let nodes = Nodes { urls: &profile.http, connector: profile.create_connector()? };
+    let mut headers = String::new();
+    if run.plan.scenario.match_groups.iter().any(|group| group.private_fraction > 0.0) {
+        let client = Client::new(profile)?.with_key(run.environment.auditor_key.clone());
+        let validity = Duration::from_nanos(run.plan.timeline.drain_end) + TOKEN_MARGIN;
+        let token = client.issue_reader_token(validity).await?;
+        headers = format!("Authorization: Bearer {token}\r\n");
+    }
+    let nodes = Nodes { urls: &profile.http, connector: profile.create_connector()?, headers };
     let mut audit = Audit {
         run,
         limits,
@@ -178,7 +194,11 @@ impl Audit<'_> {
         let window = &self.run.plan.timeline.window;
         let is_measured = (to_seconds(window.start)..to_seconds(window.end)).contains(&sealed_s);
         let mut transactions = Vec::new();
-        for BlockTransaction { write_count, raw } in &block.transactions {
+        for transaction @ BlockTransaction { write_count, raw, .. } in &block.transactions {
+            let Some(raw) = raw else {
+                transactions.push(self.count_private_transaction(transaction, is_measured));
+                continue;
+            };
             let signed = SignedTransaction::decode(BASE64_STANDARD.decode(raw)?.into())?;
             let (key_count, delegation_count) = count_named_items(&signed.transaction.body);
             let bytes = signed.encoding.len() as u64;
@@ -200,6 +220,30 @@ impl Audit<'_> {
             self.totals.block_intervals.record(to_nanos(interval_ms as f64 / 1e3));
         }
         Ok(())
+    }
+
+    /// Without the encoding, the charge is checked against the sizes that the node reports.
+    fn count_private_transaction(
+        &mut self,
+        transaction: &BlockTransaction,
+        is_measured: bool,
+    ) -> AuditedTransaction {
+        let &BlockTransaction { write_count, ref kind, bytes, items, delegations, .. } =
+            transaction;
+        lock(&self.run.partial).add_count("unaudited_private_transactions", 1);
+        if is_measured {
+            let is_commit = kind == "commit";
+            let class = if is_commit { "checkpoint" } else { kind };
+            self.totals.checkpoint_count += if is_commit { delegations } else { 0 };
+            self.totals.byte_count += bytes;
+            *self.totals.writes_by_class.entry(class.to_owned()).or_default() += write_count;
+        }
+        AuditedTransaction {
+            bytes,
+            key_count: items.saturating_sub(delegations),
+            delegation_count: delegations,
+            charged_writes: write_count,
+        }
     }
 
     /// `sealed_s` is present within the measured window.
@@ -236,9 +280,8 @@ impl Nodes<'_> {
         let address = url.split('/').nth(2).with_context(|| format!("{url:?} is not a URL"))?;
         limit_duration(REQUEST_TIMEOUT, async {
             let mut stream = self.connector.connect(address).await?;
-            stream
-                .write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes())
-                .await?;
+            let request = format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n{}\r\n", self.headers);
+            stream.write_all(request.as_bytes()).await?;
             stream.flush().await?;
             // TLS may end without a close notification. A truncated body fails as JSON.
             let mut response = Vec::new();

@@ -110,11 +110,18 @@ pub fn run_on_existing_cluster(
     for path in &cluster.keys {
         keys.push(load_signing_key(path)?);
     }
+    let auditor_key = keys[0].clone();
     let mut keys = keys.iter().cycle();
     let signers = Signers::create(&plan, |_| keys.next().cloned().context("no key"))?;
     let shards = index * thread_count..(index + 1) * thread_count;
-    let mut environment =
-        Environment { profile, signers, executors: Vec::new(), shards, announces_faults: false };
+    let mut environment = Environment {
+        profile,
+        signers,
+        auditor_key,
+        executors: Vec::new(),
+        shards,
+        announces_faults: false,
+    };
     create_runtime()?.block_on(prepare_cluster(&plan, &mut environment, count))?;
     prefault_memory(&plan, thread_count);
     let clock = match cluster.start_unix_s {

@@ -96,11 +96,29 @@ impl Plan {
     /// Returns the records of `shards` in key order.
     pub fn list_records(&self, shards: Range<u32>) -> impl Iterator<Item = RecordId> {
         (0..=self.get_writer_pool()).flat_map(move |pool| {
-            self.get_record_indexes(pool, shards.clone()).map(move |index| RecordId { pool, index })
+            let indexes = self.get_record_indexes(pool, shards.clone());
+            let records = indexes.map(move |index| RecordId { pool, index });
+            let public = records.clone().filter(|&record| !self.is_private(record));
+            public.chain(records.filter(|&record| self.is_private(record)))
         })
     }
 
+    /// A match takes consecutive records, so the private ones are spread evenly over the indexes.
+    fn is_private(&self, RecordId { pool, index }: RecordId) -> bool {
+        let group = self.scenario.match_groups.get(pool as usize);
+        let fraction = group.map_or(0.0, |group| group.private_fraction);
+        (f64::from(index + 1) * fraction) as u32 > (f64::from(index) * fraction) as u32
+    }
+
+    /// Returns the prefix of all private records of a match group. It sorts after the public ones.
+    pub fn format_private_prefix(&self, pool: u32) -> String {
+        format!("{}{pool:02}/p", self.key_prefix)
+    }
+
     pub fn format_key(&self, record: RecordId) -> String {
+        if self.is_private(record) {
+            return format!("{}{:08}", self.format_private_prefix(record.pool), record.index);
+        }
         let mut key = String::with_capacity(self.key_prefix.len() + 11);
         key.push_str(&self.key_prefix);
         write!(key, "{record}").expect("writing to a String cannot fail");

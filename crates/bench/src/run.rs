@@ -56,11 +56,19 @@ impl Signers {
         });
         Ok(Self { writer, added_writer, owners: groups.collect::<Result<_>>()? })
     }
+
+    /// Successive values of `turn` go through the owners of `group`.
+    pub fn get_owner(&self, group: u32, turn: u64) -> &SigningKey {
+        let owners = &self.owners[group as usize];
+        &owners[turn as usize % owners.len()]
+    }
 }
 
 pub struct Environment {
     pub profile: Profile,
     pub signers: Signers,
+    /// Reads the transactions that involve private records. Only an administrator gets all of them.
+    pub auditor_key: SigningKey,
     pub executors: Vec<String>,
     /// The shards that this process runs.
     pub shards: Range<u32>,

@@ -178,6 +178,29 @@ fn visitors_and_units_keep_the_checked_records_exact_through_a_revert() {
 }
 
 #[test]
+fn owner_reads_private_records_and_auditor_decodes_their_commits() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    let text = r#"
+        name = "private"
+        seed = 1
+        warmup_s = 3
+        duration_s = 5
+        drain_s = 40
+        match_group = [{ count = 40, lifetime_s = [2, 60], private_fraction = 0.5 }]
+        readers = { reads_per_s = 300, whole_match_fraction = 0.5 }
+        event = [{ at_s = 2, action = "kill", target = "executor_busiest", duration_s = 1 }]
+        expect = { max_violations = 0, min_reverts = 1 }
+    "#;
+    fs::write(&scenario, text).unwrap();
+    assert!(run_command(directory, "bench", &scenario, "--report report.json --quiet"));
+    let report = read_report(directory).to_string();
+    for counter in ["withheld_reads", "unaudited_private_transactions"] {
+        assert!(!report.contains(counter), "{report}");
+    }
+}
+
+#[test]
 fn programs_are_recomputed_natively() {
     let report = run_scenario(
         r#"

@@ -127,7 +127,7 @@ impl<'a> KeyBinding<'a> {
             self.named.push((index, key));
         }
         let mut new_keys = self.new_keys.clone();
-        new_keys.sort_unstable();
+        crate::sort_items(&mut new_keys);
         if let Some(pair) = new_keys.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(Error::Invalid(format!("key {:?} is named twice", pair[0])));
         }
@@ -141,7 +141,7 @@ impl<'a> KeyBinding<'a> {
             }
             self.released.push(index);
         }
-        self.released.sort_unstable();
+        crate::sort_items(&mut self.released);
         self.released.dedup();
         Ok(())
     }
@@ -188,7 +188,7 @@ impl<'a> KeyBinding<'a> {
                 difference.removed.push(index);
             }
         }
-        difference.removed.sort_unstable();
+        crate::sort_items(&mut difference.removed);
         difference.removed.dedup();
         let count_bytes = |identity: KeyIdentity<'_>| identity.count_bytes() as isize;
         let KeyDifference { removed, inserted, .. } = &difference;
@@ -197,7 +197,7 @@ impl<'a> KeyBinding<'a> {
         difference.record_growth =
             difference.inserted.len() as isize - difference.removed.len() as isize;
         difference.removed.extend_from_slice(&self.released);
-        difference.removed.sort_unstable();
+        crate::sort_items(&mut difference.removed);
         difference
     }
 }

@@ -17,8 +17,10 @@ const enum Position {
   Label,
   Function,
   Local,
+  AssignedLocal,
   Offset,
   Constant,
+  WideConstant,
   Alignment,
 }
 
@@ -37,8 +39,10 @@ function getNextPosition(position: Position, byte: number): Position {
   if (position !== Position.Opcode) return byte < 0x80 ? Position.Opcode : position;
   if (byte === 0x0c || byte === 0x0d) return Position.Label;
   if (byte === 0x10) return Position.Function;
-  if (byte >= 0x20 && byte <= 0x22) return Position.Local;
+  if (byte === 0x20) return Position.Local;
+  if (byte === 0x21 || byte === 0x22) return Position.AssignedLocal;
   if (byte >= 0x28 && byte <= 0x3e) return Position.Alignment;
+  if (byte === 0x42) return Position.WideConstant;
   return byte === 0x41 ? Position.Constant : Position.Opcode;
 }
 

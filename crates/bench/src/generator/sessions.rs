@@ -109,10 +109,9 @@ impl Generator<'_> {
         let resume_placement = self.choose_placement(None);
         let (plan, game) = (&self.run.plan, &self.matches[&id]);
         let group = &plan.scenario.match_groups[game.group as usize];
-        let owners = &self.run.environment.signers.owners[game.group as usize];
-        let owner = self
-            .client
-            .with_key(owners[(id + u64::from(self.shard)) as usize % owners.len()].clone());
+        let owner = self.client.with_key(
+            self.run.environment.signers.get_owner(game.group, id + u64::from(self.shard)).clone(),
+        );
         let duration = Duration::from_nanos(game.end_at.saturating_sub(self.now)) + DURATION_MARGIN;
         let mut builder = owner
             .delegate(format!(
@@ -132,6 +131,9 @@ impl Generator<'_> {
             .events(&self.stream, to_tag(lineage, 0));
         if let Some(units) = game.session.as_ref().and_then(|session| session.units.as_ref()) {
             builder = builder.prefix(&units.prefix);
+        }
+        if group.private_fraction > 0.0 {
+            builder = builder.private(plan.format_private_prefix(game.group));
         }
         if group.client.has_program() {
             let period = Duration::from_secs_f64(1.0 / group.ticks_per_s);
@@ -472,7 +474,17 @@ impl Generator<'_> {
             return self.output.statistics.add_failure("a handle opened before it started");
         };
         if game.ended_at.is_none() {
-            self.traffic.add_readable(id, session, &mut self.random);
+            let group = &self.run.plan.scenario.match_groups[game.group as usize];
+            let owner = (group.private_fraction > 0.0).then(|| {
+                self.client.with_key(
+                    self.run
+                        .environment
+                        .signers
+                        .get_owner(game.group, id + u64::from(self.shard))
+                        .clone(),
+                )
+            });
+            self.traffic.add_readable(id, session, owner, &mut self.random);
         }
         let (records, values) = (session.records.to_vec(), copy_original_values(state));
         if self.run.plan.scenario.match_groups[game.group as usize].transfers_per_tick > 0 {

@@ -54,6 +54,8 @@ struct ReadableMatch {
     id: MatchId,
     records: Arc<[RecordId]>,
     keys: KeyList,
+    /// Present if the match has private records.
+    owner: Option<Client>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,9 +136,19 @@ impl Traffic {
     }
 
     /// A new match gets a random rank. One under a new name keeps its rank.
-    pub fn add_readable(&mut self, id: MatchId, session: &Session, random: &mut impl Rng) {
-        let entry =
-            ReadableMatch { id, records: session.records.clone(), keys: session.keys.clone() };
+    pub fn add_readable(
+        &mut self,
+        id: MatchId,
+        session: &Session,
+        owner: Option<Client>,
+        random: &mut impl Rng,
+    ) {
+        let entry = ReadableMatch {
+            id,
+            records: session.records.clone(),
+            keys: session.keys.clone(),
+            owner,
+        };
         if let Some(&rank) = self.ranks.get(&id) {
             return self.readable[rank] = entry;
         }
@@ -238,10 +250,11 @@ impl<'a> Generator<'a> {
                     KeyList::new([target.keys.get_key(index as u16)]).expect("the key is valid");
                 (vec![target.records[index]], keys)
             };
+        let client = target.owner.as_ref().unwrap_or(&self.client).clone();
         let node = (self.traffic.next_node + 1) % self.traffic.node_count;
         self.traffic.next_node = node;
         self.traffic.begin_request(scheduled_at);
-        let (client, started_at) = (self.client.clone(), self.now);
+        let started_at = self.now;
         // On one machine the leader has no link to saturate, and its answers are checked too.
         let is_local = self.run.plan.scenario.cluster.machine_count == 1;
         let choice = if is_local { NodeChoice::Preferred(node) } else { NodeChoice::Any };
@@ -251,6 +264,10 @@ impl<'a> Generator<'a> {
             this.traffic.end_request(scheduled_at);
             this.record_completion(RequestKind::Read, scheduled_at, result.is_ok());
             match result {
+                // Another owner's match has taken a record of one that ended.
+                Ok(answer) if answer.iter().any(|record| record.is_private) => {
+                    this.output.increment_counter("withheld_reads")
+                }
                 Ok(answer) => {
                     this.record_event(to_read_event(started_at, node, records, &answer, false))
                 }

@@ -69,6 +69,7 @@ pub fn run_on_local_cluster(
     let environment = Environment {
         profile: cluster.get_profile(),
         signers: Signers::create(&plan, load_key)?,
+        auditor_key: load_key("admin".to_owned())?,
         executors: cluster.list_executors().map(|node| node.to_string()).collect(),
         shards: 0..plan.shard_count,
         announces_faults: true,

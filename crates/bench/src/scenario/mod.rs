@@ -104,6 +104,7 @@ pub struct MatchGroup {
     pub reassign: bool,
     pub transfers_per_tick: u16,
     pub live_unit_count: u32,
+    pub private_fraction: f64,
     #[serde(rename = "trace")]
     pub trace_path: Option<PathBuf>,
     #[serde(skip)]
@@ -132,6 +133,7 @@ impl Default for MatchGroup {
             reassign: false,
             transfers_per_tick: 0,
             live_unit_count: 0,
+            private_fraction: 0.0,
             trace_path: None,
             trace: None,
         }

@@ -108,6 +108,7 @@ fn validate_group(
     table.check_value("weight", group.weight, 1..=MAX_WEIGHT)?;
     table.check_value("owner_count", group.owner_count, 1..=10_000)?;
     table.check_value("overlap_fraction", group.overlap_fraction, FRACTION)?;
+    table.check_value("private_fraction", group.private_fraction, FRACTION)?;
     table.check_value("live_unit_count", group.live_unit_count, 0..=MAX_RECORDS as u32)?;
     if group.live_unit_count > 0 && group.client == ClientShape::SingleUpdate {
         return table.refuse("live_unit_count", "units need a client other than \"single_update\"");
