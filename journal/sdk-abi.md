@@ -37,6 +37,7 @@ The prototype with `Core` alone was 355 kB. With the async API and the views it 
 | Ten types of `BTreeMap` replaced by hash maps, which share most of their code | 615 kB | 197 kB |
 | Read filters, and the handling of panics | not recorded | 202 kB |
 | Boxed values in the remaining ordered maps, and a heapsort in place of the library's sorts | not recorded | 196 kB |
+| Private and temporary records; the data section as plain text, and two more streams of operands | 620 kB | 200 kB |
 
 For the 579 kB module, which brotli alone reduces to 178 kB, base64 gave 236 kB and the frequency mapping 183 kB. Raw UTF-8 gave 180 kB, but
 bundlers escape it. Separating the operands is worth 14 kB with brotli and 33 kB with gzip, and the indexes of locals are half of that. SIMD copies would

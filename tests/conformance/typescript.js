@@ -41,6 +41,7 @@ function addHandle(name, game) {
 const CLIENT_COMMANDS = {
   write: async (...operations) => [await client.write(buildTransaction(operations))],
   read: async (...keys) => (await client.read(keys)).values.map(formatValue),
+  is_private: async (key) => [(await client.read([key])).isPrivate(key)],
   held: async (key) => [(await client.read([key])).getHeldCredit(key)],
   async hold_reason(key) {
     const { reason, delegation, untilHeight } = (await client.read([key])).getCreditHold(key);
@@ -69,6 +70,7 @@ const CLIENT_COMMANDS = {
       transaction: buildTransaction(operations),
       fees: source && [{ source, target, amount: BigInt(amount) }],
       prefixes: options.prefix && [options.prefix],
+      privatePrefixes: options.private && [options.private],
       temporary: options.temporary && [options.temporary],
       remainders: prefix && [{ prefix, target: recipient }],
       program: options.program,

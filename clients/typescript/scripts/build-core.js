@@ -34,7 +34,12 @@ function compileModule() {
   return readFileSync(join(buildDirectory, TARGET, "wasm", "leasehold_ffi.wasm"));
 }
 
+// A page may declare any character set, so the file is ASCII.
+const text = JSON.stringify(encodeModule(compileModule())).replace(
+  /[\x7f-\xff]/g,
+  (character) => `\\x${character.charCodeAt(0).toString(16)}`,
+);
 writeFileSync(
   new URL("../dist/core/module-text.js", import.meta.url),
-  `export const ENCODED_MODULE = ${JSON.stringify(encodeModule(compileModule()))};\n`,
+  `export const ENCODED_MODULE = ${text};\n`,
 );

@@ -47,6 +47,22 @@ describe("a token", { concurrency: true, timeout: 120_000 }, () => {
     assert.deepEqual([state.getInteger(wallet), state.getText(unit)], [6n, "..ab...."]);
   });
 
+  test("reads its own private records on the ledger, and hides no public one", async () => {
+    const [own, other, table] = ["cards/hand/ann", "cards/hand/bob", "cards/table"];
+    const game = await client.delegate("cards", {
+      keys: [own, other, table],
+      privatePrefixes: ["cards/hand/"],
+      transaction: new Transaction().add(own, 1).add(other, 2),
+    });
+    assert.throws(() => game.issueToken(1, { readable: [own] }), { message: /cards\/table/ });
+    const readAs = async (token) =>
+      (await createClient({ key: undefined, token })).read([own, other]);
+    const records = await readAs(game.issueToken(1, { readable: [own, table] }));
+    assert.deepEqual([records.getInteger(own), records.isPrivate(other)], [1n, true]);
+    assert.throws(() => records.getInteger(other), { message: /private/ });
+    assert.equal((await readAs(await client.issueReaderToken())).getInteger(other), 2n);
+  });
+
   test("shows its holder only the readable records", async () => {
     const keys = ["hand/ann", "hand/bob"];
     const game = await client.delegate("hand", { keys });

@@ -48,6 +48,9 @@ impl Adapter {
             ["read", ref keys @ ..] => {
                 Ok(format_values(client.read(keys).await?.iter().map(|record| record.value)))
             }
+            ["is_private", key] => {
+                Ok(client.read([key]).await?.iter().all(|record| record.is_private).to_string())
+            }
             ["held", key] => Ok(client
                 .read([key])
                 .await?
@@ -110,6 +113,7 @@ impl Adapter {
                             let words: Vec<_> = text.split(':').collect();
                             builder.fee(words[0], words[1], parse_word(words[2]))
                         }
+                        ("private", prefix) => builder.private(prefix),
                         ("temporary", prefix) => builder.temporary(prefix),
                         ("remainder", text) => {
                             let (prefix, target) = text.split_once(':').expect("it has two words");

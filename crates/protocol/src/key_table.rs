@@ -311,8 +311,8 @@ impl From<KeyTable> for EncodedKeyTable {
         let changes = table.layout.as_ref().map(|layout| {
             let ids: Vec<_> =
                 (0..table.identity_count).chain(layout.shifted_ids.to_vec()).collect();
-            let named =
-                KeyList::new(table.keys.iter().skip(ids.len())).expect("the keys are valid");
+            let named = KeyList::new(table.keys.iter().skip(ids.len()))
+                .unwrap_or_else(|_| unreachable!("the keys are valid"));
             (layout.prefixes.clone(), ids, named)
         });
         Self(table.get_original_keys().clone(), table.addition_count, changes)

@@ -27,6 +27,8 @@ async Task<object> RunCommandAsync(string[] words)
             return await client.WriteAsync(BuildTransaction(operations));
         case ["read", .. var keys]:
             return FormatValues(await client.ReadAsync(keys));
+        case ["is_private", var key]:
+            return (await client.ReadAsync([key])).IsPrivate(key) ? "true" : "false";
         case ["held", var key]:
             return (await client.ReadAsync([key])).GetHeldCredit(key);
         case ["hold_reason", var key]:
@@ -51,6 +53,7 @@ async Task<object> RunCommandAsync(string[] words)
                 Transaction = BuildTransaction(operations),
                 Fees = options.GetValueOrDefault("fee")?.Split(':') is [var source, var target, var amount] ? [new(source, target, ulong.Parse(amount))] : [],
                 Prefixes = options.TryGetValue("prefix", out var prefix) ? [prefix] : [],
+                PrivatePrefixes = options.TryGetValue("private", out var privatePrefix) ? [privatePrefix] : [],
                 Temporary = options.TryGetValue("temporary", out var temporary) ? [temporary] : [],
                 Remainders = options.GetValueOrDefault("remainder")?.Split(':') is [var funded, var recipient] ? [new(funded, recipient)] : [],
                 Program = options.GetValueOrDefault("program"),

@@ -93,6 +93,18 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
       assert.equal(await run(`read ${wallet}`), toInteger(100));
     });
 
+    test(`${sdk} reads a private record as its owner, and as a guest after the outcome`, async (context) => {
+      const [run, guest] = [await startOwner(context, sdk), await startGuest(context, sdk)];
+      const key = `${sdk}/private/hand`;
+      await run(`delegate game ${key} ${key} private=${sdk}/private/ put:${key}:ace`);
+      assert.equal(await run(`is_private ${key}`), "false");
+      assert.equal(await run(`read ${key}`), toHex("ace"));
+      assert.equal(await guest(`is_private ${key}`), "true");
+      assert.equal(await guest(`read ${key}`), "-");
+      await run("finish game done");
+      assert.equal(await guest(`read ${key}`), toHex("ace"));
+    });
+
     test(`${sdk} charges a fee, credits a locked wallet, and refunds`, async (context) => {
       const run = await startOwner(context, sdk);
       const [wallet, first, second] = ["purse", "pot-1", "pot-2"].map((name) => `${sdk}/${name}`);

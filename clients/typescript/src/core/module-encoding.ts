@@ -3,13 +3,16 @@
  *
  * The operands of frequent instructions move to streams of their own, which makes the remaining
  * instruction sequences repeat more often. The 90 most frequent bytes then take one ASCII character
- * and the others two, since base64 would hide most repetitions.
+ * and the others two, since base64 would hide most repetitions. The data section is mostly
+ * messages, so it stays text.
  */
 
 const FIRST_CODE = "#".charCodeAt(0);
 const CODE_COUNT = 92;
 /** The two remaining codes each begin a pair. */
 const SINGLE_COUNT = 90;
+const HEADER_BYTES = 8;
+const DATA_SECTION_ID = 11;
 
 /** What the next byte is taken to be. Each but the last has its own stream. */
 const enum Position {
@@ -27,6 +30,8 @@ const enum Position {
 export interface EncodedModule {
   bytesByFrequency: number[];
   streams: string[];
+  /** One character for each byte from the data section on. */
+  data: string;
 }
 
 function getStreamIndex(position: Position): number {
@@ -46,7 +51,25 @@ function getNextPosition(position: Position, byte: number): Position {
   return byte === 0x41 ? Position.Constant : Position.Opcode;
 }
 
-export function encodeModule(bytes: Uint8Array): EncodedModule {
+/** Returns the length of `module` if it has none. */
+function findDataSection(module: Uint8Array): number {
+  let offset = HEADER_BYTES;
+  while (offset < module.length && module[offset++] !== DATA_SECTION_ID) {
+    let length = 0;
+    for (let shift = 0, byte = 0x80; byte >= 0x80; shift += 7) {
+      byte = module[offset++] ?? 0;
+      length += (byte & 0x7f) * 2 ** shift;
+    }
+    offset += length;
+  }
+  return offset < module.length ? offset : module.length;
+}
+
+export function encodeModule(module: Uint8Array): EncodedModule {
+  const bytes = module.subarray(0, findDataSection(module));
+  const data = Array.from(module.subarray(bytes.length), (byte) => String.fromCharCode(byte)).join(
+    "",
+  );
   const counts = new Array<number>(256).fill(0);
   for (const byte of bytes) counts[byte] = (counts[byte] as number) + 1;
   const bytesByFrequency = [...counts.keys()].sort(
@@ -65,20 +88,24 @@ export function encodeModule(bytes: Uint8Array): EncodedModule {
     streams[getStreamIndex(position)]?.push(symbols[byte]);
     position = getNextPosition(position, byte);
   }
-  return { bytesByFrequency, streams: streams.map((stream) => stream.join("")) };
+  return { bytesByFrequency, streams: streams.map((stream) => stream.join("")), data };
 }
 
 export function decodeModule({
   bytesByFrequency,
   streams,
+  data,
 }: EncodedModule): Uint8Array<ArrayBuffer> {
-  const bytes = new Uint8Array(streams.reduce((sum, stream) => sum + stream.length, 0));
+  const bytes = new Uint8Array(streams.reduce((sum, stream) => sum + stream.length, data.length));
   const offsets = streams.map(() => 0);
   for (let length = 0, position = Position.Opcode; ;) {
     const index = getStreamIndex(position);
     const stream = streams[index] as string;
     let offset = offsets[index] as number;
-    if (offset === stream.length) return bytes.subarray(0, length);
+    if (offset === stream.length) {
+      for (const character of data) bytes[length++] = character.charCodeAt(0);
+      return bytes.subarray(0, length);
+    }
     let rank = stream.charCodeAt(offset++) - FIRST_CODE;
     if (rank >= SINGLE_COUNT) {
       const low = stream.charCodeAt(offset++) - FIRST_CODE;

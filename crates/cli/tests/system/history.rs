@@ -17,7 +17,7 @@ async fn finish_match(client: &Client, name: &str) -> Result<()> {
     Ok(())
 }
 
-fn run_command(system: &System, principal: &str, line: &str) -> Result<String> {
+pub fn run_command(system: &System, principal: &str, line: &str) -> Result<String> {
     let mut command = Command::new(BINARY);
     command.current_dir(system.get_directory()).args(line.split(' '));
     let output = command.env("LEASEHOLD_PROFILE", system.get_profile_path(principal)).output()?;
@@ -25,7 +25,7 @@ fn run_command(system: &System, principal: &str, line: &str) -> Result<String> {
 }
 
 /// Does for a local cluster what `restore` and `manage install` do, except on `EXECUTORS[1]`.
-fn restore_backup(system: &System, file_name: &str) -> Result<Profile> {
+pub fn restore_backup(system: &System, file_name: &str) -> Result<Profile> {
     let (directory, ledgers) = (system.get_directory(), Vec::from_iter(system.list_ledgers()));
     let old_genesis = GenesisFile::load(&directory.join("genesis.toml"))?;
     let (chain_id, old_chain_id) = (ChainId(rand::random()), old_genesis.chain_id);

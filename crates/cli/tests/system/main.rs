@@ -20,6 +20,7 @@ mod keys;
 mod models;
 mod overload;
 mod payments;
+mod private_records;
 mod program_isolation;
 mod programs;
 mod quotas;

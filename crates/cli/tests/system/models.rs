@@ -8,7 +8,7 @@ use leasehold_cluster::NodeId;
 
 use crate::support::*;
 
-const RECORD_COUNT: u64 = 500;
+pub const RECORD_COUNT: u64 = 500;
 const EXECUTOR: NodeId = NodeId::Executor(0);
 
 fn format_key(index: u64) -> String {
@@ -16,7 +16,7 @@ fn format_key(index: u64) -> String {
 }
 
 /// Every tick changes the length, so the plain delta has the whole value and is never the shorter.
-fn format_value(index: u64, tick: u64) -> String {
+pub fn format_value(index: u64, tick: u64) -> String {
     let (position, padding) = (1_000_000 + index * index + 37 * tick, " ".repeat(40));
     let state = ["walking to the next checkpoint", "resting"][((index + tick) % 2) as usize];
     format!(r#"{{"position":{position},"state":"{state}",{padding}"team":{}}}"#, index % 2)
@@ -43,7 +43,7 @@ async fn commit_tick(system: &System, games: &[Delegation], tick: u64) -> Result
     Ok(())
 }
 
-fn count_modeled_checkpoints(system: &System) -> Result<u64> {
+pub fn count_modeled_checkpoints(system: &System) -> Result<u64> {
     let url = format!("{}/metrics", system.get_node(EXECUTOR).http);
     let metrics = ureq::get(url).call()?.body_mut().read_to_string()?;
     let read_counter = |name: &str| {

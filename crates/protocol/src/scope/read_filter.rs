@@ -74,7 +74,10 @@ impl ReadFilter {
             matches!(table.get_identity(index), KeyIdentity::Named(_)) && !is_readable(index)
         };
         let omitted: Vec<_> = (0..records.len() as RecordIndex).filter(is_omitted).collect();
-        let (keys, sources) = table.change_keys(&omitted, &[]).expect("a subset of keys is valid");
+        // `expect` would add the `Debug` of every error to the browser bundle.
+        let Ok((keys, sources)) = table.change_keys(&omitted, &[]) else {
+            unreachable!("a subset of keys is valid")
+        };
         let mut values = RecordSet::default();
         for &index in &sources {
             values.push_value(records.get_value(index).filter(|_| is_readable(index)));

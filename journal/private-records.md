@@ -1,0 +1,21 @@
+# Private records
+
+**Decision.** A key is private while the name that holds it has a private prefix of it and no outcome. The state is unchanged except for the prefixes in the lineage, and one map that counts the live names per prefix.
+Everything is decided at read time in `ledger-state/src/privacy.rs`, for a `Viewer`. Checkpoints, models and charges are as before, and executors are not involved.
+
+| Choice | Reason | Rejected |
+|---|---|---|
+| A private prefix locks nothing | A match lists its keys, and 40,000 matches can share `hand/`. | A prefix that implies ownership needs one subtree per match. |
+| It hides only what its delegation holds | Otherwise any writer of a prefix could hide other matches' records and past results. | Hiding everything under the prefix |
+| An absent, unheld key under a declared prefix is withheld too | Otherwise a read shows which keys a match has added. | |
+| A bearer token authenticates, on both protocols | Players have tokens already, HTTP has no connection state, and one connection serves several keys. | A signature of the connection's nonce |
+| An SDK with a key always sends its token | No second round trip, and no listing that is silently incomplete. | An anonymous request first |
+| An invalid token is anonymous | Public reads work with a withdrawn key. An expired one is refused, so that the SDK signs again. | |
+| A whole transaction is withheld from a block | A commit compresses many delegations together, and its signature covers all of them. | Redacting parts |
+| Models are for administrators while any record is private | A model's samples come from every delegation that its executor has had. | Training on public records only, which would compress private ones badly |
+| A guard needs the right to read | It needs no `write` permission and ignores locks, so it was an oracle for any principal. | |
+
+**Cost to public reads.** A node verifies a token once per connection, and for queries only while some record is private. Until then a read adds one test of a map's length.
+
+**Test.** `crates/cli/tests/system/private_records.rs` plants a secret in values and in keys, and searches every read interface as an anonymous reader, a player and another principal.
+It also requires that the owner or an administrator finds the secret on each of them, so the search cannot pass by being blind.
