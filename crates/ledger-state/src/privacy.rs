@@ -6,8 +6,8 @@
 
 use leasehold_protocol::{
     Access, Body, CommittedState, Continuation, DelegationInfo, DelegationNumber, End, Error,
-    KeyList, KeySet, Permission, Principal, PrincipalId, RecordIndex, Records, Token,
-    decode_operations,
+    KeyIdentity, KeyList, KeySet, KeyTable, Permission, Principal, PrincipalId, RecordIndex,
+    RecordSet, Records, Token, decode_operations,
 };
 
 use crate::State;
@@ -176,23 +176,32 @@ impl State {
         records
     }
 
-    /// Removes the withheld records from a checkpoint of `row`.
+    /// Removes the withheld records from a checkpoint of `row`. For a holder of one of its tokens,
+    /// the original keys remain and look absent, as they do on the executor.
     pub(crate) fn filter_checkpoint(
         &self,
         row: &Delegation,
         mut checkpoint: CommittedState,
         viewer: Viewer<'_>,
     ) -> CommittedState {
-        if self.is_restricted(row, viewer) {
-            let keys = (0..).zip(checkpoint.keys.get_keys().iter());
-            let hidden = keys.filter(|(_, key)| self.hides_held_key(row, key, viewer));
-            let hidden: Vec<RecordIndex> = hidden.map(|(index, _)| index).collect();
-            let (keys, sources) =
-                checkpoint.keys.change_keys(&hidden, &[]).expect("a subset of keys is valid");
-            let values = sources.iter().map(|&index| checkpoint.records.get_value(index));
-            checkpoint.records = leasehold_protocol::RecordSet::copy_values(values).into();
-            checkpoint.keys = keys;
+        if !self.is_restricted(row, viewer) {
+            return checkpoint;
         }
+        let table = &checkpoint.keys;
+        let is_player =
+            matches!(viewer, Viewer::Holder { origin, .. } if origin == row.assignment.origin);
+        let is_hidden = |index| self.hides_held_key(row, table.get_keys().get_key(index), viewer);
+        let is_omitted = |&index: &RecordIndex| {
+            is_hidden(index)
+                && !(is_player && matches!(table.get_identity(index), KeyIdentity::Original(_)))
+        };
+        let omitted = Vec::from_iter((0..table.get_keys().len() as RecordIndex).filter(is_omitted));
+        let (keys, sources) = table.change_keys(&omitted, &[]).expect("a subset of keys is valid");
+        let values = (sources.iter())
+            .map(|&index| checkpoint.records.get_value(index).filter(|_| !is_hidden(index)));
+        checkpoint.records = RecordSet::copy_values(values).into();
+        // A changed table still has all of its original keys.
+        checkpoint.keys = if is_player { keys } else { KeyTable::new(keys.get_keys().clone()) };
         checkpoint
     }
 

@@ -114,7 +114,7 @@ impl Reader {
             for Base64(raw) in block.transactions.into_iter().filter_map(|it| it.raw) {
                 search("raw transaction", &raw);
                 // These are compressed, and every delegation of the test has the secret.
-                match SignedTransaction::decode(raw.into())?.transaction.body {
+                match SignedTransaction::decode(raw)?.transaction.body {
                     Body::Commit(commit) if !commit.checkpoints.is_empty() => {
                         search("raw commit", SECRET.as_bytes())
                     }
@@ -177,6 +177,10 @@ async fn check_readers(
         let flags = Vec::from_iter(records.iter().map(|record| record.is_private));
         assert_eq!(flags, [true, token != Some(&player_token), false]);
         assert_eq!(records.get_record(HIDDEN).unwrap().version, None);
+        let query = Query::Checkpoint(game.get_number());
+        let checkpoint = encode_value(&reader.client.query(query, ReadOptions::default()).await?.1);
+        let has_key = checkpoint.windows(3).any(|window| window == b"bob");
+        assert_eq!(has_key, token == Some(&player_token));
     }
     let player = Reader::new(profile, None)?.client.join(&player_token).await?;
     let state = player.read().await?;
