@@ -23,6 +23,9 @@ const DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// at least reports it while the leadership rotates.
 const DISPUTE_REPORT_DURATION: Duration = Duration::from_secs(10);
 
+/// Two elections among the other voters fit in this time.
+const DIVERGED_CAMPAIGN_DELAY: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(crate) struct Agreement {
     /// `None` until the application has handled an entry since its state was loaded.
@@ -34,6 +37,8 @@ pub(crate) struct Agreement {
     /// The last `Event::Disputed`.
     is_disputed: bool,
     is_diverged: bool,
+    /// When this node last had a leader or a correct state.
+    leaderless_since: Time,
     next_fetch_time: Time,
     fetch_count: usize,
 }
@@ -41,6 +46,12 @@ pub(crate) struct Agreement {
 impl Agreement {
     pub(crate) fn is_diverged(&self) -> bool {
         self.is_diverged
+    }
+
+    /// A divergent voter campaigns last. Its log may be the only one that restarted voters accept,
+    /// and they serve the snapshot for its repair only after a leader has sent them that log.
+    pub(crate) fn permits_campaign(&self, local: &LocalNode) -> bool {
+        !self.is_diverged || local.now - self.leaderless_since >= DIVERGED_CAMPAIGN_DELAY
     }
 
     fn get_agreed_position(&self) -> LogPosition {
@@ -113,6 +124,12 @@ impl Agreement {
 
     /// Repeats a report that has had no answer, and announces the start and the end of a dispute.
     pub(crate) fn tick_agreement(&mut self, local: &mut LocalNode, peers: &mut Peers) {
+        if !self.is_diverged || local.get_leader().is_some() {
+            self.leaderless_since = local.now;
+        }
+        if self.is_diverged && local.is_leader() {
+            peers.start_transfer(local, None);
+        }
         if self.execution.is_some_and(|it| it.position > self.get_agreed_position()) {
             self.send_report(local);
         }

@@ -305,6 +305,10 @@ impl Consensus {
                 return false;
             }
         };
+        // The application has ignored any election that this node won while it was divergent.
+        if self.agreement.is_diverged() && self.local.raft.state != StateRole::Follower {
+            self.local.raft.become_follower(self.local.raft.term, raft::INVALID_ID);
+        }
         self.agreement.record_restore(&self.local);
         self.delivery.deliver_restore(&mut self.local, position);
         self.emit_actions();
@@ -325,8 +329,8 @@ impl Consensus {
         position
     }
 
-    /// Reports that the application's state is wrong. This node hands its leadership over, and does
-    /// not campaign until an `Action::Restore`. It still stores entries and votes.
+    /// Reports that the application's state is wrong. This node hands its leadership over, and
+    /// campaigns last until an `Action::Restore`. It still stores entries and votes.
     pub fn handle_divergence(&mut self, now: Time) {
         let local = &mut self.local;
         local.now = now;
@@ -396,7 +400,7 @@ impl Consensus {
     fn can_campaign(&self) -> bool {
         is_voter(self.local.config.node)
             && self.recovery.is_complete()
-            && !self.agreement.is_diverged()
+            && self.agreement.permits_campaign(&self.local)
             && self.delivery.count_application_lag(&self.local) <= MAX_CAMPAIGN_LAG_ENTRIES
     }
 

@@ -96,3 +96,19 @@ fn divergent_voter_hands_over_and_votes_and_leads_again_only_after_a_restore() {
     assert!(cluster.get_consensus(leader).transfer_leadership(now, Some(divergent)));
     cluster.wait_for_leader(&[divergent]);
 }
+
+#[test]
+fn divergent_voter_replicates_the_log_that_all_restarted_voters_wait_for() {
+    let mut cluster = Cluster::start();
+    let [divergent, others @ ..] = cluster.sort_voters();
+    cluster.isolated = vec![divergent];
+    cluster.propose(divergent, "only in one log");
+    let now = cluster.now;
+    cluster.get_consensus(divergent).handle_divergence(now);
+    others.into_iter().for_each(|node| cluster.stop_node(node));
+    cluster.run_for_seconds(2);
+    cluster.isolated.clear();
+    others.into_iter().for_each(|node| cluster.restart_node(node));
+    cluster.run_for_seconds(6);
+    assert!(cluster.find_leader(&others).is_some());
+}
