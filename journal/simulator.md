@@ -258,3 +258,59 @@ queue behind it. The executor replaces the connection after 1.6 s, and is paused
 they keep renewals from the ledger for 4.4 s, and the lease expires. A longer validity for empty renewals did not help. Now a renewal that has more than
 2 KiB ahead of it is also sent to a second voter, which forwards it, and one such link is kept open: in that run two of the four had closed unnoticed. A second
 connection to the leader would double its connections. The check is unchanged.
+
+## A cluster per seed
+
+On `a5ade5c`, 100,000 runs passed while the ledger could fork and a one-way partition broke P6. Every run had three executors, no program, no quota and
+no invalid request, and a stuck drain was killed. Now each seed draws the cluster, and the checks after the faults have two phases. In the first, owners extend
+their matches. Otherwise a timeout would end every drain and remove every unprotected group, and the requirement would be met without the recovery.
+
+| Choice | Why |
+|---|---|
+| Each role has a fixed range of process indexes | A trace reads the same in every run, and absent processes are simply never started. |
+| A quarter of the runs have 9 or more executors | Placement uses affinity only from nine on, and the fork needed that. Uniform counts would cost about twice as much (estimated). |
+| One compiled module for all runs | The three programs differ only in a custom section. A record holds their parameters. |
+| Each run ends by draining every idle executor | A leaked load showed in 6 of 200 runs this way, and in 1 through the drains that were faults. |
+| P6 counts the faults of the pair | The old check asked only whether the standby was still attached, and an executor that receives nothing had removed it first. |
+
+A run cost 1.25 core-seconds before (24 runs on a busy 32-core machine), and 1.56 now (99,000 runs on 8-core virtual machines). The profile is flat, with signatures at about 15%.
+Before their fixes, the first 200 seeds found the fork 3 times, the lost standby twice and the stuck drain 7 times. With programs and join fees, 95 of the next 200 runs
+ended a healthy match or stranded a fee.
+
+### The exemptions, reviewed
+
+| Exemption | Result |
+|---|---|
+| P2 was skipped for an account that joined in the same block | The checker now decodes the block. A write to a locked key needs an earlier checkpoint of that block that released or declined it. |
+| A rollback on a successor compared only the keys that it had (`3fd3753`), and nothing if the ledger was ahead | The state must equal the checkpoint at some height. Only the keys of additions that the executor has not applied may differ. The first replacement lacked that clause, and failed 4 of 100,000 correct runs. |
+| A drained standby's exit exempted its whole lease from P5 | It exempts only delegations that were promoted to it afterwards and applied nothing. |
+| Any group change of a lease excused a revert beside a live standby | Only a change of that group does. |
+
+### What the sweeps found
+
+| Finding | Runs | Resolution |
+|---|---|---|
+| A closing handle reported a checkpoint that preceded a later addition of keys | 6 of 32,000 | It asks again unless the answer is from the delegation's end or later. |
+| A new stall waited for the probe backoff of an earlier one, so the executor revoked a match whose writer could reach it | 2 of 32,000 | The backoff ends with the stall. |
+| A divergent leader that reached only two followers kept the chain waiting | 3 of 32,000 | The leadership rotates during a dispute. |
+| A standby that heard nothing from the ledger took over at a client's request, and expired | 1 of 32,000 | That request also needs an answered ping. |
+| The three candidates of a group were all too small, so it was never protected | 2 of 32,000 | The ledger adds the largest other lease, and one that rotates with the epoch. |
+| An expiry stored a group again that one of its promotions had ended. A later member was never loaded, and never ended. | 4 of 100,000 | The expiry skips ended groups. |
+| A divergent voter had the longest log while all others restarted. They waited for its log, and it for their snapshot, for good. | 2 of 100,000 | It campaigns after 3 s without a leader, replicates, and hands over. |
+| The simulator's own stale commits filled a link of 8 kB/s, and the lease expired | 1 of 100,000 | A bug of the simulator, inferred from the trace. It sends none while a link is limited. |
+| A checkpoint of an earlier term was refused for its base, not as stale | 2 of 14,000 | A bug of a new check. The check now also fails if such a checkpoint is accepted. |
+| **Open:** P4 took 15.04 s where 15 s are allowed | 1 of 100,000 | Under 20% loss, two voters lost their disks, and heartbeats of the dead leader that the network had delayed by seconds kept resetting the election timers. The check is unchanged. |
+
+The last row is seed 6057966 on `28b7ac2`. Not tried: ignoring a process whose successor has already polled.
+
+### The five standby rules that only scripted tests had caught
+
+A loss through any of them needs three or four faults in order, so the simulator now checks the rule's own invariant.
+
+| Patch | Check |
+|---|---|
+| `acknowledgement-after-promote` | No acknowledgement follows the stream's `Promote`. |
+| `read-without-round-trip` | A deposed primary answers no read that began after the promotion. Idle writers were also needed. |
+| `revocation-not-in-promotion` | An executor without a fault returns a revoked delegation within 10 blocks. |
+| `base-not-from-ledger` | The ledger refuses a checkpoint only as stale. |
+| `checkpoint-of-earlier-term` | No accepted checkpoint was made before its delegation left the lease. Planned switches made the case frequent enough: seed 671. |
