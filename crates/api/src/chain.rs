@@ -54,6 +54,7 @@ pub struct Block {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockTransaction {
+    /// Null for a `bundle`, whose parts have their own IDs.
     pub id: Option<String>,
     #[schema(example = "commit")]
     pub kind: String,
@@ -63,7 +64,8 @@ pub struct BlockTransaction {
     pub items: u32,
     pub delegations: u32,
     pub write_count: u32,
-    /// The whole encoding, signature included.
+    /// The whole encoding, signature included. That of a `bundle` has the commits of several
+    /// executors, each after its length as a varint.
     pub raw: Option<Base64>,
     /// It involves private records that the caller may not read, so `id` and `raw` are null.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -13,7 +13,8 @@ use leasehold_client::Client;
 use leasehold_net::Connector;
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
-    Body, Expiry, LeaseId, SignedTransaction, UnreachableReport, UnreachableRevoke,
+    BUNDLE_KIND_NAME, Body, Commit, Expiry, LeaseId, SignedTransaction, UnreachableReport,
+    UnreachableRevoke, decode_bundle,
 };
 use leasehold_rpc::limit_duration;
 use serde::Deserialize;
@@ -194,23 +195,17 @@ impl Audit<'_> {
         let window = &self.run.plan.timeline.window;
         let is_measured = (to_seconds(window.start)..to_seconds(window.end)).contains(&sealed_s);
         let mut transactions = Vec::new();
-        for transaction @ BlockTransaction { write_count, raw, .. } in &block.transactions {
-            let Some(raw) = raw else {
+        for transaction in &block.transactions {
+            let Some(raw) = &transaction.raw else {
                 transactions.push(self.count_private_transaction(transaction, is_measured));
                 continue;
             };
-            let signed = SignedTransaction::decode(BASE64_STANDARD.decode(raw)?.into())?;
-            let (key_count, delegation_count) = count_named_items(&signed.transaction.body);
-            let bytes = signed.encoding.len() as u64;
-            let audited = AuditedTransaction {
-                bytes,
-                key_count,
-                delegation_count,
-                charged_writes: *write_count,
-            };
-            self.follow_groups(&signed.transaction.body, is_measured.then_some(sealed_s));
+            let (bodies, audited) = decode_transaction(transaction, raw)?;
+            for body in &bodies {
+                self.follow_groups(body, is_measured.then_some(sealed_s));
+            }
             if is_measured {
-                self.count_transaction(&signed.transaction.body, &audited);
+                self.count_transaction(&bodies, &audited);
             }
             transactions.push(audited);
         }
@@ -258,15 +253,19 @@ impl Audit<'_> {
         }));
     }
 
-    fn count_transaction(&mut self, body: &Body, audited: &AuditedTransaction) {
+    /// `bodies` has one body, or the commits of a bundle.
+    fn count_transaction(&mut self, bodies: &[Body], audited: &AuditedTransaction) {
         let write_count = self.limits.compute_cost(audited);
-        let mut class = body.get_kind().get_name();
-        if let Body::Commit(commit) = body {
-            let checkpoint_bytes = encode_value(&commit.checkpoints).len() as u64;
-            self.totals.commit_overhead_bytes +=
-                write_count * self.limits.max_write_bytes - checkpoint_bytes;
-            self.totals.checkpoint_count += commit.checkpoints.len() as u64;
-            class = if commit.checkpoints.is_empty() { "empty_renewal" } else { "checkpoint" };
+        let mut class = bodies[0].get_kind().get_name();
+        if let Body::Commit(_) = bodies[0] {
+            self.totals.commit_overhead_bytes += write_count * self.limits.max_write_bytes;
+            class = if audited.delegation_count == 0 { "empty_renewal" } else { "checkpoint" };
+        }
+        for body in bodies {
+            if let Body::Commit(Commit { checkpoints, .. }) = body {
+                self.totals.commit_overhead_bytes -= encode_value(checkpoints).len() as u64;
+                self.totals.checkpoint_count += checkpoints.len() as u64;
+            }
         }
         self.totals.byte_count += audited.bytes;
         *self.totals.writes_by_class.entry(class.to_owned()).or_default() += write_count;
@@ -336,6 +335,30 @@ impl Nodes<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns the bodies of the transaction's parts, and what its raw bytes are to be charged for.
+fn decode_transaction(
+    transaction: &BlockTransaction,
+    raw: &str,
+) -> Result<(Vec<Body>, AuditedTransaction)> {
+    let raw = BASE64_STANDARD.decode(raw)?.into();
+    let is_bundle = transaction.kind == BUNDLE_KIND_NAME;
+    let parts = if is_bundle { decode_bundle(&raw)? } else { vec![raw.clone()] };
+    ensure!(!parts.is_empty(), "a bundle has no parts");
+    let (bytes, charged_writes) = (raw.len() as u64, transaction.write_count);
+    let mut audited = AuditedTransaction { bytes, charged_writes, ..Default::default() };
+    let mut bodies = Vec::new();
+    for part in parts {
+        let body = SignedTransaction::decode(part)?.transaction.body;
+        ensure!(!is_bundle || matches!(body, Body::Commit(_)), "a part of a bundle is no commit");
+        let (key_count, delegation_count) = count_named_items(&body);
+        // A part without a checkpoint names its lease.
+        audited.key_count += key_count + u64::from(is_bundle && delegation_count == 0);
+        audited.delegation_count += delegation_count;
+        bodies.push(body);
+    }
+    Ok((bodies, audited))
 }
 
 /// Counts the distinct keys and delegation numbers, independently of the ledger's own count.

@@ -14,19 +14,21 @@ pub enum Class {
     /// Final and explicit checkpoints.
     Urgent,
     Resume,
+    /// Added keys. A player of a running match must not wait behind a burst of new matches.
+    Join,
     Delegate,
-    /// Periodic checkpoints, including those that fill a renewal.
     Periodic,
     Direct,
 }
 
 impl Class {
     pub const COUNT: usize = Self::ALL.len();
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Lease,
         Self::Control,
         Self::Urgent,
         Self::Resume,
+        Self::Join,
         Self::Delegate,
         Self::Periodic,
         Self::Direct,
@@ -40,7 +42,8 @@ impl Class {
             Kind::Commit if footprint.delegations > 0 => Self::Periodic,
             Kind::Commit | Kind::Expire | Kind::Reconfigure => Self::Lease,
             Kind::Resume | Kind::Reassign => Self::Resume,
-            Kind::Delegate | Kind::AddKeys => Self::Delegate,
+            Kind::AddKeys => Self::Join,
+            Kind::Delegate => Self::Delegate,
             Kind::Write | Kind::DeployProgram | Kind::RemoveProgram => Self::Direct,
             Kind::Extend
             | Kind::Revoke
@@ -62,6 +65,7 @@ impl Class {
             Self::Control => "control",
             Self::Urgent => "urgent",
             Self::Resume => "resume",
+            Self::Join => "join",
             Self::Delegate => "delegate",
             Self::Periodic => "periodic",
             Self::Direct => "direct",
@@ -75,6 +79,7 @@ impl Class {
             Self::Control => 3,
             Self::Urgent => 7,
             Self::Resume => 5,
+            Self::Join => 5,
             Self::Delegate => 10,
             Self::Periodic => 30,
             Self::Direct => 15,

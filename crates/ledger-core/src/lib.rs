@@ -23,4 +23,4 @@ pub use message::{Command, ConnectionId, Output, Requester};
 pub use sequencer::Sequencer;
 pub use session::{ReadBatchId, Session, Tokens, Transfers};
 pub use validation::Validation;
-pub use view::{BlockRecord, TransactionRecord, View};
+pub use view::{BlockRecord, ChargedTransaction, TransactionRecord, View};

@@ -8,8 +8,8 @@ use leasehold_consensus::{LogPosition, Term};
 use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::{
-    Agreement, Block, Error, Footprint, Height, NodeIndex, NodeRole, NodeStatus, TransactionId,
-    TransactionKind,
+    Agreement, BUNDLE_KIND_NAME, Block, Error, Footprint, Height, NodeIndex, NodeRole, NodeStatus,
+    PartCharge, TransactionId, TransactionKind, encode_bundle,
 };
 
 use crate::Class;
@@ -21,6 +21,7 @@ pub struct BlockRecord {
     pub write_count: u32,
     /// Indexed like `Class::ALL`.
     pub class_writes: [u32; Class::COUNT],
+    /// Has each part of a bundle.
     pub transactions: Vec<TransactionRecord>,
     pub effects: BlockEffects,
 }
@@ -30,8 +31,40 @@ pub struct TransactionRecord {
     pub id: TransactionId,
     pub kind: TransactionKind,
     pub footprint: Footprint,
-    pub write_count: u32,
+    pub charge: PartCharge,
     pub encoding: Bytes,
+}
+
+/// A transaction as the budget counts it: one signed transaction, or a bundle of several.
+pub struct ChargedTransaction<'a>(pub &'a [TransactionRecord]);
+
+impl ChargedTransaction<'_> {
+    /// A bundle has only the IDs of its parts.
+    pub fn get_id(&self) -> Option<TransactionId> {
+        if let [single] = self.0 { Some(single.id) } else { None }
+    }
+
+    pub fn get_kind_name(&self) -> &'static str {
+        if let [single] = self.0 { single.kind.get_name() } else { BUNDLE_KIND_NAME }
+    }
+
+    pub fn compute_footprint(&self) -> Footprint {
+        match self.0 {
+            [single] => single.footprint,
+            parts => parts.iter().fold(Footprint::default(), |sum, it| sum.add_part(it.footprint)),
+        }
+    }
+
+    pub fn count_writes(&self) -> u32 {
+        self.0.iter().map(|part| part.charge.write_count).sum()
+    }
+
+    pub fn encode(&self) -> Bytes {
+        match self.0 {
+            [single] => single.encoding.clone(),
+            parts => encode_bundle(parts.iter().map(|part| &part.encoding)),
+        }
+    }
 }
 
 impl BlockRecord {
@@ -40,9 +73,9 @@ impl BlockRecord {
         let transactions = (effects.get_transactions().iter().zip(block.transactions))
             .map(|(included, encoding)| {
                 let (kind, footprint) = (included.kind, included.footprint);
-                let write_count = included.write_count;
-                class_writes[Class::classify(kind, footprint) as usize] += write_count;
-                TransactionRecord { id: included.id, kind, footprint, write_count, encoding }
+                let charge = included.charge;
+                class_writes[Class::classify(kind, footprint) as usize] += charge.write_count;
+                TransactionRecord { id: included.id, kind, footprint, charge, encoding }
             })
             .collect();
         Self {
@@ -53,6 +86,10 @@ impl BlockRecord {
             transactions,
             effects,
         }
+    }
+
+    pub fn iterate_charged(&self) -> impl Iterator<Item = ChargedTransaction<'_>> {
+        self.transactions.chunk_by(|_, next| next.charge.continues_bundle).map(ChargedTransaction)
     }
 }
 

@@ -20,12 +20,11 @@ impl State {
         self.check_request(&signed.transaction)
     }
 
-    /// Returns the transaction's cost in writes.
     pub(crate) fn check_envelope(
         &self,
         signed: &SignedTransaction,
         height: Height,
-    ) -> Result<u32, Error> {
+    ) -> Result<(), Error> {
         let Transaction { chain_id, valid_until_height, .. } = signed.transaction;
         if chain_id != self.get_chain_id() {
             return Err(Error::Unauthorized(format!(
@@ -45,8 +44,7 @@ impl State {
         let budget = &self.get_parameters().budget;
         let write_count = budget.count_writes(signed.get_footprint());
         let limit = budget.get_max_transaction_writes();
-        check_limit("the transaction's cost in writes", write_count as usize, limit as usize)?;
-        Ok(write_count)
+        check_limit("the transaction's cost in writes", write_count as usize, limit as usize)
     }
 
     pub(crate) fn check_request(&self, transaction: &Transaction) -> Result<PrincipalId, Error> {

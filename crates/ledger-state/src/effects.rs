@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use leasehold_protocol::{
     Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, Height, KeyList, LeaseEvent,
-    LeaseId, LeaseInfo, Receipt, RecordIndex, TransactionId, TransactionKind, WatchBlock,
-    WatchFilter,
+    LeaseId, LeaseInfo, PartCharge, Receipt, RecordIndex, TransactionId, TransactionKind,
+    WatchBlock, WatchFilter,
 };
 
 use crate::delegation::Delegation;
@@ -30,7 +30,7 @@ pub struct IncludedTransaction {
     pub id: TransactionId,
     pub kind: TransactionKind,
     pub footprint: Footprint,
-    pub write_count: u32,
+    pub charge: PartCharge,
     pub receipt: Receipt,
 }
 
@@ -144,7 +144,7 @@ impl BlockEffects {
     }
 
     pub fn get_write_count(&self) -> u32 {
-        self.log.transactions.iter().map(|transaction| transaction.write_count).sum()
+        self.log.transactions.iter().map(|transaction| transaction.charge.write_count).sum()
     }
 
     pub fn get_reverts(&self) -> &[Revert] {

@@ -5,6 +5,7 @@
 
 mod block;
 mod budget;
+mod bundle;
 mod checkpoint;
 mod delegation;
 mod error;
@@ -40,6 +41,7 @@ mod write_credit;
 
 pub use block::*;
 pub use budget::*;
+pub use bundle::*;
 pub use checkpoint::*;
 pub use delegation::*;
 pub use error::*;

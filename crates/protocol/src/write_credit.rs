@@ -103,7 +103,7 @@ pub struct DemandBucket {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteCredit {
     pub height: Height,
-    /// Includes the write of a renewal, if one is due.
+    /// Each commit counts with its cost outside a bundle. A renewal needs no credit.
     pub write_count: u32,
     /// The part of `write_count` that small checkpoints get only if large ones leave it.
     pub large_write_count: u32,

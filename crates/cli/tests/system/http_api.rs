@@ -73,9 +73,13 @@ fn serves_records_delegations_and_blocks_on_every_node() {
                     .find(|entry| entry["delegations"] == 1)
                     .unwrap();
                 let raw: Base64 = serde_json::from_value(commit["raw"].clone())?;
+                // Another executor's renewal may be in the same block.
+                let is_single =
+                    leasehold_protocol::SignedTransaction::decode(raw.0.clone()).is_ok();
+                let kind = if is_single { "commit" } else { "bundle" };
                 assert_eq!(
                     (&commit["kind"], &commit["bytes"]),
-                    (&json!("commit"), &json!(raw.0.len()))
+                    (&json!(kind), &json!(raw.0.len()))
                 );
                 assert_eq!(http.get_metric("leasehold_ledger_active_delegations")?, 1.0);
                 let status = http.get_json("/v1/status")?;

@@ -246,15 +246,9 @@ impl Engine {
         {
             checkpointer.commits.resend_commits(context.voters, false, now);
             checkpointer.maintain_model(&mut context);
-            let has_demand = checkpointer.report_demand(&mut context);
+            checkpointer.report_demand(&mut context);
             let pending_reference = checkpointer.commits.get_pending_reference(height);
-            self.lease.schedule_renewal(
-                height,
-                pending_reference,
-                has_demand,
-                &self.voters.loader,
-                now,
-            );
+            self.lease.schedule_renewal(height, pending_reference, &self.voters.loader, now);
             self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
             self.maintain_lease(now);
             self.revoke_unreachable(height, now);

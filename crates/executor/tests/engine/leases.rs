@@ -47,7 +47,12 @@ fn renews_an_idle_lease_every_third_block_without_credit() {
     assert_eq!(heights.len(), 20);
     assert!(heights.windows(2).all(|pair| pair[1] - pair[0] == RENEWAL_BLOCKS));
     assert_eq!(fixture.apply(&mut writer, &encode_put(0, b"b")), Ok(Sequence(2)));
-    fixture.run_blocks(RENEWAL_BLOCKS + 1);
+    // A due checkpoint neither delays a renewal nor enters it, where it would evade the shares.
+    fixture.run_blocks(2 * RENEWAL_BLOCKS);
+    assert_eq!(fixture.sent_commits[first..].len(), 22);
+    assert_eq!(fixture.get_info(assignment).committed_sequence, 1);
+    fixture.credit = 1;
+    fixture.run_blocks(2);
     assert_eq!(fixture.get_info(assignment).committed_sequence, 2);
 }
 

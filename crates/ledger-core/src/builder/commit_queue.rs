@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::{Error, LeaseId, SignedTransaction};
+use leasehold_protocol::{Bundler, Error, LeaseId, Part, SignedTransaction};
 
 use super::Allowance;
 
@@ -26,6 +26,8 @@ pub(super) enum CommitKind {
 
 pub(super) struct QueuedCommit {
     pub lease: LeaseId,
+    pub part: Part,
+    /// The cost outside a bundle, which is what credits count.
     pub write_count: u32,
     pub kind: CommitKind,
     pub transaction: SignedTransaction,
@@ -82,17 +84,20 @@ impl CommitQueue {
     }
 
     /// Removes, in arrival order, the commits that `allowance` permits and `select` accepts.
+    /// `bundler` is that of the block that they will continue.
     pub fn take_commits(
         &mut self,
+        bundler: &Bundler,
         mut allowance: Allowance,
         mut select: impl FnMut(&QueuedCommit) -> bool,
     ) -> Vec<QueuedCommit> {
+        let mut bundler = bundler.clone();
         let taken: Vec<_> = (self.commits)
             .extract_if(.., |commit| {
-                let fits = commit.write_count <= allowance.write_count;
+                let fits = bundler.compute_charge(commit.part).write_count <= allowance.write_count;
                 let is_taken = fits && select(commit);
                 if is_taken {
-                    allowance.write_count -= commit.write_count;
+                    allowance.write_count -= bundler.push_part(commit.part).write_count;
                 } else if !fits && !allowance.may_skip {
                     allowance.write_count = 0;
                 }

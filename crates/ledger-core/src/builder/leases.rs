@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
-use leasehold_protocol::{Body, Expiry, Height, LeaseId};
+use leasehold_protocol::{Body, Expiry, Footprint, Height, LeaseId};
 
 use super::{Allowance, Builder, CommitKind, OpenBlock};
 
@@ -14,13 +14,17 @@ const REASSIGNMENT_PERCENT: u32 = 75;
 const SEAL_RESERVE_DIVISOR: u32 = 16;
 /// Bounds how long one step can delay the seal, and the followers' start on the same commits.
 const EARLY_BATCH_WRITES: u32 = 64;
+/// That of a usual commit without checkpoints.
+const RENEWAL_FOOTPRINT: Footprint = Footprint { bytes: 128, items: 0, delegations: 0 };
 
 impl Builder {
     /// Matches are paused until a promotion or a detachment commits, so it waits for no credit.
     pub(super) fn apply_reconfigurations(&mut self, block: &mut OpenBlock) {
-        let commits = self.commits.take_commits(block.allow_free_writes(), |commit| {
-            commit.kind == CommitKind::Reconfiguration
-        });
+        let commits = self.commits.take_commits(
+            block.pending.get_bundler(),
+            block.allow_free_writes(),
+            |commit| commit.kind == CommitKind::Reconfiguration,
+        );
         block.apply_commits(&commits);
     }
 
@@ -35,44 +39,43 @@ impl Builder {
         block.reassigned_writes += remaining_writes - block.pending.get_remaining_writes();
     }
 
-    /// Applies the newest queued renewal of each lease, earliest expiry first. Returns the leases.
-    pub(super) fn apply_renewals(&mut self, block: &mut OpenBlock) -> BTreeSet<LeaseId> {
+    /// Applies the newest queued renewal of each lease, earliest expiry first. Returns the writes used.
+    pub(super) fn apply_renewals(&mut self, block: &mut OpenBlock) -> u32 {
         let state = block.pending.get_state();
         let mut renewals = BTreeMap::new();
         for commit in self.commits.iterate_commits() {
             if commit.kind == CommitKind::Renewal && !block.renewed_leases.contains(&commit.lease) {
                 let expiry = state.find_lease(commit.lease).map(|lease| lease.info.expiry_height);
-                renewals.insert(
-                    (expiry.unwrap_or(Height(u64::MAX)), commit.lease),
-                    commit.transaction.id,
-                );
+                renewals.insert((expiry.unwrap_or(Height(u64::MAX)), commit.lease), commit);
             }
         }
-        let allowance = block.allow_free_writes();
-        let ids: BTreeSet<_> =
-            renewals.into_values().take(allowance.write_count as usize).collect();
-        let commits =
-            self.commits.take_commits(allowance, |commit| ids.contains(&commit.transaction.id));
-        block.apply_commits(&commits);
+        let (mut bundler, mut ids) = (block.pending.get_bundler().clone(), BTreeSet::new());
+        let (mut write_count, allowance) = (0, block.allow_free_writes());
+        for commit in renewals.into_values() {
+            write_count += bundler.push_part(commit.part).write_count;
+            ids.extend((write_count <= allowance.write_count).then_some(commit.transaction.id));
+        }
+        let commits = self.commits.take_commits(block.pending.get_bundler(), allowance, |commit| {
+            ids.contains(&commit.transaction.id)
+        });
+        let used_writes = block.apply_commits(&commits);
         // A renewal that failed, such as one past its validity, leaves room for a later one.
         let results = &block.outcomes[block.outcomes.len() - commits.len()..];
-        let leases: BTreeSet<_> = (commits.iter().zip(results))
-            .filter_map(|(commit, (_, result))| result.is_ok().then_some(commit.lease))
-            .collect();
-        block.renewed_leases.extend(&leases);
-        leases
+        let renewed = commits.iter().zip(results).filter(|(_, (_, result))| result.is_ok());
+        block.renewed_leases.extend(renewed.map(|(commit, _)| commit.lease));
+        used_writes
     }
 
-    /// Sets one write aside for each responsive lease that must renew in this block.
+    /// Sets aside a bundle for the responsive leases whose due renewal has not arrived yet.
     pub(super) fn reserve_renewals(&mut self, block: &mut OpenBlock) -> u32 {
         let height = block.pending.get_height();
-        let mut due: Vec<_> = (block.pending.get_state().iterate_leases())
-            .filter(|lease| lease.info.renewal_height + RENEWAL_BLOCKS <= height)
-            .map(|lease| (lease.info.expiry_height, lease.info.id))
-            .collect();
-        due.sort_unstable();
-        let leases = due.into_iter().map(|(_, lease)| lease);
-        let write_count = self.credits.grant_renewals(leases, block.get_free_writes());
+        let due = block.pending.get_state().iterate_leases().filter(|lease| {
+            lease.info.renewal_height + RENEWAL_BLOCKS <= height
+                && self.credits.has_account(lease.info.id)
+        });
+        let bundle = due.fold(Footprint::default(), |bundle, _| bundle.add_part(RENEWAL_FOOTPRINT));
+        let limit = if bundle.items == 0 { 0 } else { block.get_free_writes() };
+        let write_count = self.parameters.budget.count_writes(bundle).min(limit);
         block.reserved_writes += write_count;
         write_count
     }
@@ -93,9 +96,10 @@ impl Builder {
             if kind == CommitKind::Checkpoints {
                 allowance.write_count = allowance.write_count.saturating_sub(overdue.len() as u32);
             }
-            let commits = self.commits.take_commits(allowance, |commit| {
-                commit.kind == kind && overdue.contains(&commit.lease)
-            });
+            let commits =
+                self.commits.take_commits(block.pending.get_bundler(), allowance, |commit| {
+                    commit.kind == kind && overdue.contains(&commit.lease)
+                });
             block.apply_commits(&commits);
         }
         let expiries = block.pending.list_due_expiries(grace_blocks);
@@ -121,7 +125,7 @@ impl Builder {
         allowance: Allowance,
         is_selected: impl Fn(CommitKind) -> bool,
     ) -> bool {
-        let commits = self.commits.take_commits(allowance, |commit| {
+        let commits = self.commits.take_commits(block.pending.get_bundler(), allowance, |commit| {
             let spent = block.spent_credits.entry(commit.lease).or_default();
             let is_taken = is_selected(commit.kind)
                 && *spent + commit.write_count <= self.credits.get_reserved_credit(commit.lease);

@@ -19,7 +19,7 @@ use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
 use leasehold_protocol::limits::{BLOCK_TIME, LEADER_GRACE_BLOCKS};
 use leasehold_protocol::{
-    Block, Body, Demand, Error, LeaseId, Parameters, PrincipalId, Receipt, SignedTransaction,
+    Block, Body, Demand, Error, LeaseId, Parameters, Part, PrincipalId, Receipt, SignedTransaction,
     StateHash, Time, TransactionId,
 };
 pub(crate) use write_credits::Allotment;
@@ -70,6 +70,9 @@ pub(crate) struct OpenBlock {
     takes_early_commits: bool,
     modeled_checkpoint_count: usize,
     commit_bytes: usize,
+    /// The commits with checkpoints, and how many writes bundles have saved on them.
+    commit_count: u32,
+    saved_writes: u32,
     previewed_count: usize,
     reassigned_writes: u32,
     queued_writes: PerClass<u32>,
@@ -108,8 +111,17 @@ impl OpenBlock {
             }
         }
         let results = self.pending.apply_transactions(&transactions);
-        self.outcomes.extend(transactions.iter().map(|transaction| transaction.id).zip(results));
-        remaining_writes - self.pending.get_remaining_writes()
+        let used_writes = remaining_writes - self.pending.get_remaining_writes();
+        let mut unbundled_writes = 0;
+        for (commit, result) in commits.iter().zip(results) {
+            if result.is_ok() && commit.kind == CommitKind::Checkpoints {
+                self.commit_count += 1;
+                unbundled_writes += commit.write_count;
+            }
+            self.outcomes.push((commit.transaction.id, result));
+        }
+        self.saved_writes += unbundled_writes.saturating_sub(used_writes);
+        used_writes
     }
 }
 
@@ -136,7 +148,7 @@ pub(crate) struct Builder {
 impl Builder {
     pub fn new(parameters: Parameters) -> Self {
         let block_writes = parameters.budget.get_block_writes();
-        let classes = [Class::Control, Class::Resume, Class::Delegate, Class::Direct];
+        let classes = [Class::Control, Class::Resume, Class::Join, Class::Delegate, Class::Direct];
         Self {
             parameters,
             queues: classes.map(|class| (class, FairQueue::new(block_writes))).into(),
@@ -200,7 +212,8 @@ impl Builder {
         transaction: SignedTransaction,
         is_renewal: bool,
     ) -> Result<(), Error> {
-        let write_count = self.parameters.budget.count_writes(transaction.get_footprint());
+        let part = Part::from(&transaction);
+        let write_count = self.parameters.budget.count_writes(part.footprint);
         let kind = match transaction.transaction.body {
             Body::Reconfigure { .. } => CommitKind::Reconfiguration,
             _ if is_renewal && write_count == 1 => CommitKind::Renewal,
@@ -209,7 +222,7 @@ impl Builder {
         if kind != CommitKind::Reconfiguration {
             self.credits.record_commit(lease);
         }
-        self.commits.push_commit(QueuedCommit { lease, write_count, kind, transaction })
+        self.commits.push_commit(QueuedCommit { lease, part, write_count, kind, transaction })
     }
 
     pub fn record_demand(
@@ -239,6 +252,8 @@ impl Builder {
             takes_early_commits: expiry_count == 0,
             modeled_checkpoint_count: 0,
             commit_bytes: 0,
+            commit_count: 0,
+            saved_writes: 0,
             previewed_count: 0,
             reassigned_writes: 0,
             queued_writes: PerClass::default(),
@@ -246,8 +261,7 @@ impl Builder {
         self.queues.values_mut().for_each(FairQueue::reset_failures);
         self.credits.begin_block(now, |lease| state.find_lease(lease).is_some());
         self.apply_reconfigurations(&mut block);
-        let renewal_writes =
-            self.apply_renewals(&mut block).len() as u32 + self.reserve_renewals(&mut block);
+        let renewal_writes = self.apply_renewals(&mut block) + self.reserve_renewals(&mut block);
         self.apply_reassignments(&mut block);
         let late_writes = self.commits.get_write_count().saturating_sub(self.backlog_writes);
         self.add_guaranteed_shares(renewal_writes);
@@ -273,11 +287,8 @@ impl Builder {
         (block.reserved_writes, block.grants_credits) = (0, false);
         self.apply_expiries(&mut block);
         self.apply_reconfigurations(&mut block);
-        let renewed_leases = self.apply_renewals(&mut block);
+        self.apply_renewals(&mut block);
         self.apply_reassignments(&mut block);
-        for lease in renewed_leases {
-            *block.spent_credits.entry(lease).or_default() += 1;
-        }
         let allowance = block.allow_free_writes();
         self.apply_credited_commits(&mut block, allowance, |_| true);
         self.serve_guaranteed_shares(now, &mut block);
@@ -291,6 +302,7 @@ impl Builder {
                 self.deficits[*class] = 0;
             }
         }
+        self.credits.record_savings(block.saved_writes, block.commit_count);
         self.sealed_block_count += 1;
         self.backlog_writes = self.commits.get_write_count();
         let (unused_writes, backlog_writes) = (block.get_free_writes(), self.backlog_writes);

@@ -10,8 +10,8 @@ use super::{Allowance, Builder, OPEN_DURATION, OpenBlock};
 use crate::Class;
 
 impl Builder {
-    /// Renewals carry periodic checkpoints, so they count toward that share. A quarter of it
-    /// remains in any case, or a checkpoint larger than a renewal could starve.
+    /// Renewals count toward the periodic share. A quarter of it remains in any case, or
+    /// checkpoints could starve.
     pub(super) fn add_guaranteed_shares(&mut self, renewal_writes: u32) {
         let max_writes = self.parameters.budget.get_max_transaction_writes();
         for class in Class::ALL {
@@ -77,7 +77,10 @@ impl Builder {
             Class::Lease => 0,
             Class::Urgent => self.grant_credits(now, block, Purpose::Urgent, allowance),
             Class::Periodic => {
-                let used = block.apply_commits(&self.commits.take_commits(allowance, |_| true));
+                let bundler = block.pending.get_bundler();
+                let commits = self.commits.take_commits(bundler, allowance, |_| true);
+                // A commit that fails can move the end of a bundle, and so add a write.
+                let used = block.apply_commits(&commits).min(allowance.write_count);
                 if self.commits.get_write_count() > 0 && !allowance.may_skip {
                     return used;
                 }

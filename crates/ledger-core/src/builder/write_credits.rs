@@ -15,6 +15,10 @@ const REPORT_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(3);
 const MILLIWRITES: u64 = 1000;
 /// Bounds how far one size class gets ahead of the other. It exceeds the largest checkpoint.
 const MAX_BALANCE_WRITES: i64 = 256;
+/// The first executors of a block are expected to save nothing. That is the margin for the variance
+/// of the savings, since a block that overflows delays a whole commit.
+const UNDISCOUNTED_EXECUTORS: usize = 16;
+const MAX_SAVED_MILLIWRITES: u64 = 900;
 
 /// The reported checkpoints of one executor and size class, and the credit for them.
 #[derive(Default)]
@@ -64,6 +68,8 @@ pub(super) struct WriteCredits {
     /// For each `Purpose`, the writes recently granted to small checkpoints less those granted to
     /// large ones. Small ones go first while it is negative, so they always get half if they need it.
     balances: [i64; 2],
+    /// A moving average of the part of a commit's last write that a bundle gives to other commits.
+    saved_milliwrites: u64,
     /// The cost of one checkpoint of every changing delegation, as of the last `begin_block`.
     round_milliwrites: u64,
 }
@@ -151,22 +157,23 @@ impl WriteCredits {
         self.round_milliwrites = costs.fold(0, u64::saturating_add);
     }
 
-    /// Grants one write to each lease that must renew, up to `limit`. Returns the writes granted.
-    pub fn grant_renewals(&mut self, leases: impl Iterator<Item = LeaseId>, limit: u32) -> u32 {
-        let mut granted = 0;
-        for lease in leases {
-            if let Some(account) = self.accounts.get_mut(&lease).filter(|_| granted < limit) {
-                let line = &mut account.lines.small;
-                (line.credit, line.covers_first_checkpoint) =
-                    (1, line.backlog.min_write_count <= 1);
-                granted += 1;
-            }
+    pub fn has_account(&self, lease: LeaseId) -> bool {
+        self.accounts.contains_key(&lease)
+    }
+
+    /// Records that bundles saved `saved_writes` on the `commit_count` commits of a block.
+    pub fn record_savings(&mut self, saved_writes: u32, commit_count: u32) {
+        if let Some(sample) =
+            (u64::from(saved_writes) * MILLIWRITES).checked_div(commit_count.into())
+        {
+            let average = (3 * self.saved_milliwrites + sample) / 4;
+            self.saved_milliwrites = average.min(MAX_SAVED_MILLIWRITES);
         }
-        granted
     }
 
     /// Grants writes one at a time to the executor with the most pressing work: revoked
-    /// delegations, or the greatest weighted age. Returns the writes granted.
+    /// delegations, or the greatest weighted age. Returns the writes that their commits are
+    /// expected to use, which bundles make fewer than the credits.
     pub fn grant_demand(&mut self, now: Time, purpose: Purpose, allowance: Allowance) -> u32 {
         let mut accounts: Vec<&mut Account> = self.accounts.values_mut().collect();
         let rank = |class, index: usize, account: &Account| {
@@ -179,15 +186,22 @@ impl WriteCredits {
                 .extend(accounts.iter().enumerate().filter_map(|(i, it)| rank(class, i, it)));
         }
         let (balance, mut granted) = (&mut self.balances[purpose as usize], 0);
-        while granted < allowance.write_count {
+        let limit = u64::from(allowance.write_count) * MILLIWRITES;
+        let mut credited_count = accounts.iter().filter(|it| it.get_credit() > 0).count();
+        while granted < limit {
             let is_small_owed = *balance < 0 && !heaps.small.is_empty();
             let is_small_next = is_small_owed || heaps.small.peek() > heaps.large.peek();
             let class = if is_small_next { SizeClass::Small } else { SizeClass::Large };
             let Some((_, _, index)) = heaps[class].pop() else { break };
+            let is_first_grant = accounts[index].get_credit() == 0;
             let line = &mut accounts[index].lines[class];
             let write_count = line.get_next_grant();
-            if write_count <= allowance.write_count - granted {
-                granted += write_count;
+            let is_discounted = is_first_grant && credited_count >= UNDISCOUNTED_EXECUTORS;
+            let discount = if is_discounted { self.saved_milliwrites } else { 0 };
+            let cost = u64::from(write_count) * MILLIWRITES - discount;
+            if cost <= limit - granted {
+                granted += cost;
+                credited_count += usize::from(is_first_grant);
                 line.credit += write_count;
                 line.covers_first_checkpoint = true;
                 heaps[class].extend(rank(class, index, accounts[index]));
@@ -197,7 +211,7 @@ impl WriteCredits {
                 break;
             }
         }
-        granted
+        granted.div_ceil(MILLIWRITES) as u32
     }
 
     /// Grants up to `write_count` writes beyond the block's room, to periodic work.
@@ -331,6 +345,17 @@ mod tests {
         let [small, large] = share_blocks(400, 100_000, 200_000);
         assert!(small + large == 80_000 && small.abs_diff(large) < 800, "{small} and {large}");
         assert_eq!(share_blocks(200_000, 100_000, 400), [80_000, 0]);
+    }
+
+    #[test]
+    fn credits_more_executors_than_writes_once_bundles_save_their_remainders() {
+        let count_credits = |executor_count: u64, demand_writes: u64| {
+            let mut credits = WriteCredits::default();
+            (0..30).for_each(|_| credits.record_savings(50, 100));
+            (0..executor_count).for_each(|it| report(&mut credits, it, 1, &[(400, demand_writes)]));
+            plan_block(&mut credits, 100, true).iter().map(|(_, credit)| credit).sum::<u32>()
+        };
+        assert_eq!([count_credits(1000, 1), count_credits(8, 100)], [182, 100]);
     }
 
     #[test]

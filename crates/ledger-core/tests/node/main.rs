@@ -1,6 +1,7 @@
 //! Tests of one node, whose consensus, clients and clock are scripted.
 
 mod agreement;
+mod bundles;
 mod fixture;
 mod leases;
 mod scheduling;

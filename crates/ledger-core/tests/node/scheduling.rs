@@ -2,7 +2,9 @@
 
 use leasehold_ledger_core::Class;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Backlog, Body, Demand, DemandBucket, KeyList, Operation, PerSize};
+use leasehold_protocol::{
+    AddKeys, Backlog, Body, Demand, DemandBucket, Effect, KeyList, Operation, PerSize,
+};
 
 use crate::fixture::*;
 
@@ -127,6 +129,28 @@ fn serves_urgent_checkpoints_before_new_delegations() {
         .for_each(|index| node.submit_body(ALICE, create_delegate(&index.to_string())));
     node.open_block();
     assert_eq!(take_credit(&mut node), 90);
+}
+
+#[test]
+fn serves_a_join_in_the_next_block_during_the_same_owners_burst_of_new_delegations() {
+    let mut node = Node::start_leading();
+    node.register_lease();
+    node.submit_body(ALICE, create_delegate("running"));
+    let result = node.run_block().effects.get_transactions()[0].receipt.result.clone();
+    let Ok(Effect::Delegated { assignment, .. }) = result else { panic!("got {result:?}") };
+    (0..2 * BLOCK_WRITES)
+        .for_each(|index| node.submit_body(ALICE, create_delegate(&index.to_string())));
+    let addition = AddKeys {
+        delegation: assignment.number,
+        keys: KeyList::new(["player"]).unwrap(),
+        unlocked_keys: KeyList::default(),
+        operations: Default::default(),
+        refunds: Default::default(),
+        request_id: String::new(),
+    };
+    node.submit_body(ALICE, Body::AddKeys(addition));
+    let class_writes = node.run_block().class_writes;
+    assert_eq!([Class::Join, Class::Delegate].map(|class| class_writes[class as usize]), [1, 99]);
 }
 
 #[test]

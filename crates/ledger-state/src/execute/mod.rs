@@ -36,7 +36,7 @@ mod write;
 use std::collections::BTreeSet;
 
 use leasehold_protocol::{
-    Block, BlockVersion, Body, Effect, Error, Height, LeaseId, PrincipalId, Receipt,
+    Block, BlockVersion, Body, Bundler, Effect, Error, Height, LeaseId, Part, PrincipalId, Receipt,
     SignedTransaction,
 };
 
@@ -58,6 +58,7 @@ pub struct PendingBlock {
     state: State,
     block: Block,
     remaining_writes: u32,
+    bundler: Bundler,
     log: EffectLog,
     /// Built on demand, even for a refused transaction, so it must be a function of the leases.
     ranking: Option<LeaseRanking>,
@@ -118,6 +119,7 @@ impl PendingBlock {
             },
             payment_quota: state.get_payment_quota(),
             prefix_key_count: 0,
+            bundler: Bundler::new(state.get_parameters().budget),
             state,
             remaining_writes,
             log: EffectLog::default(),
@@ -152,6 +154,11 @@ impl PendingBlock {
 
     pub fn get_remaining_writes(&self) -> u32 {
         self.remaining_writes
+    }
+
+    /// Returns what determines the charges of the next transactions.
+    pub fn get_bundler(&self) -> &Bundler {
+        &self.bundler
     }
 
     /// Adds a transaction to the block. After an error, the block is unchanged. So it is after a
@@ -210,7 +217,8 @@ impl PendingBlock {
         if let Some(receipt) = self.state.find_receipt(&signed.id) {
             return Ok(receipt);
         }
-        let write_count = self.state.check_envelope(signed, self.get_height())?;
+        self.state.check_envelope(signed, self.get_height())?;
+        let write_count = self.bundler.compute_charge(self.create_part(signed)).write_count;
         if write_count > self.remaining_writes {
             return Err(create_overload_error(format!(
                 "the transaction costs {write_count} writes, and the block has {} left",
@@ -231,16 +239,22 @@ impl PendingBlock {
         Ok(receipt)
     }
 
+    /// Blocks before version 4 have no bundles.
+    fn create_part(&self, signed: &SignedTransaction) -> Part {
+        let part = Part::from(signed);
+        Part { lease: part.lease.filter(|_| self.state.uses_rules_of(BlockVersion::Four)), ..part }
+    }
+
     fn charge_transaction(&mut self, signed: &SignedTransaction, receipt: Receipt) {
-        let footprint = signed.get_footprint();
-        let write_count = self.state.get_parameters().budget.count_writes(footprint);
-        self.remaining_writes = self.remaining_writes.saturating_sub(write_count);
+        let part = self.create_part(signed);
+        let charge = self.bundler.push_part(part);
+        self.remaining_writes = self.remaining_writes.saturating_sub(charge.write_count);
         self.block.transactions.push(signed.encoding.clone());
         self.log.transactions.push(IncludedTransaction {
             id: signed.id,
             kind: signed.transaction.body.get_kind(),
-            footprint,
-            write_count,
+            footprint: part.footprint,
+            charge,
             receipt,
         });
     }

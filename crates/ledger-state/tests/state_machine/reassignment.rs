@@ -38,7 +38,7 @@ fn starts_the_successors_in_the_reverting_block_for_the_cost_of_one_batch() {
     }
     assert_eq!(ledger.get_end(plain).2, Continuation::Resumable);
     let last = ledger.get_effects().get_transactions().last().unwrap();
-    assert_eq!((last.kind, last.write_count), (TransactionKind::Reassign, 10));
+    assert_eq!((last.kind, last.charge.write_count), (TransactionKind::Reassign, 10));
 }
 
 #[test]

@@ -6,7 +6,8 @@ use leasehold_api::{
 };
 use leasehold_ledger_core::TransactionRecord;
 use leasehold_protocol::{
-    self as protocol, Answer, Error, Height, PublicKey, SignedTransaction, TransactionKind,
+    self as protocol, Answer, Error, Footprint, Height, PublicKey, SignedTransaction,
+    TransactionKind,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -44,17 +45,20 @@ pub(super) async fn get_block(server: Caller, Path(height): Path<Height>) -> Api
             && SignedTransaction::decode(transaction.encoding.clone())
                 .is_ok_and(|signed| state.hides_transaction(&signed.transaction.body, viewer))
     };
-    let transactions = record.transactions.iter().map(|it| (it, is_private(it)));
-    let transactions = transactions.map(|(transaction, private)| api::BlockTransaction {
-        // The ID is a hash, which would confirm a guess.
-        id: (!private).then(|| transaction.id.to_string()),
-        kind: transaction.kind.get_name().to_owned(),
-        bytes: transaction.footprint.bytes,
-        items: transaction.footprint.items,
-        delegations: transaction.footprint.delegations,
-        write_count: transaction.write_count,
-        raw: (!private).then(|| api::Base64(transaction.encoding.clone())),
-        private,
+    let transactions = record.iterate_charged().map(|transaction| {
+        let private = transaction.0.iter().any(is_private);
+        let Footprint { bytes, items, delegations } = transaction.compute_footprint();
+        api::BlockTransaction {
+            // The ID is a hash, which would confirm a guess.
+            id: transaction.get_id().filter(|_| !private).map(|id| id.to_string()),
+            kind: transaction.get_kind_name().to_owned(),
+            bytes,
+            items,
+            delegations,
+            write_count: transaction.count_writes(),
+            raw: (!private).then(|| api::Base64(transaction.encode())),
+            private,
+        }
     });
     server.respond_with(&api::Block {
         height: height.0,

@@ -24,7 +24,8 @@ use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{
-    Answer, DelegationInfo, DelegationNumber, Height, Query, Time, WatchBlock, WatchFilter,
+    Answer, DelegationInfo, DelegationNumber, Footprint, Height, Query, Time, WatchBlock,
+    WatchFilter,
 };
 pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
 pub use scratch::{Scratch, get_scratch_prefix};
@@ -123,8 +124,18 @@ impl Checker {
 
     fn check_budget(&self, block: &BlockRecord) {
         let budget = self.genesis.get_parameters().budget;
-        let write_count: u32 =
-            block.transactions.iter().map(|record| budget.count_writes(record.footprint)).sum();
+        let mut write_count = 0;
+        for transaction in block.iterate_charged() {
+            let min_items = u32::from(transaction.0.len() > 1);
+            let footprints = transaction.0.iter().map(|part| part.footprint);
+            let cost = budget.count_writes(Footprint {
+                bytes: transaction.encode().len() as u32,
+                items: footprints.clone().map(|part| part.items.max(min_items)).sum(),
+                delegations: footprints.map(|part| part.delegations).sum(),
+            });
+            assert_eq!(transaction.count_writes(), cost, "budget: in block {}", block.height);
+            write_count += cost;
+        }
         assert!(
             write_count <= budget.get_block_writes(),
             "budget: block {} has {write_count} writes",

@@ -179,8 +179,7 @@ impl Checkpointer {
         }
     }
 
-    /// Returns whether any checkpoint is due.
-    pub fn report_demand(&mut self, context: &mut CommitContext<'_>) -> bool {
+    pub fn report_demand(&mut self, context: &mut CommitContext<'_>) {
         self.next_demand_at = context.now + DEMAND_PERIOD;
         let budget = context.delegations.get_budget();
         let mut demand = context.delegations.schedule.compute_demand(context.now, |milliwrites| {
@@ -193,7 +192,6 @@ impl Checkpointer {
             self.min_write_count += backlog.min_write_count;
         }
         context.voters.send_to_leader(LedgerRequest::Demand(demand));
-        self.min_write_count > 0
     }
 
     pub fn accept_credit(&mut self, context: &mut CommitContext<'_>, credit: WriteCredit) {
@@ -203,9 +201,7 @@ impl Checkpointer {
         if let Some(plan) = self.plan.take() {
             self.finish_plan(context, plan);
         }
-        let has_renewal = self.commits.has_renewal(credit.height);
-        let write_count = credit.write_count.saturating_sub(has_renewal.into());
-        let write_count = write_count.min(context.count_uplink_writes(self.min_write_count));
+        let write_count = credit.write_count.min(context.count_uplink_writes(self.min_write_count));
         let deadline = context.now + Duration::from_micros(credit.deadline_in_us.into())
             - context.voters.get_leader_round_trip();
         let margin = self.update_margin();
@@ -252,15 +248,11 @@ impl Checkpointer {
         START_MARGIN + self.extra_margin
     }
 
-    /// Sends the commit of one write that needs no credit, with the due checkpoints that fit.
+    /// Sends the commit without checkpoints, which needs no credit because the leader bundles it.
     pub fn send_renewal(&mut self, context: &mut CommitContext<'_>) {
         // It may be too late for the next block, so it counts as pending for one more.
         let mut plan = Plan { is_renewal: true, ..Plan::new(context.height + 2, 1, context.now) };
-        let max_bytes = context.delegations.get_budget().max_write_bytes as usize;
-        if context.voters.uplink.is_within_delay(max_bytes, context.now) {
-            self.run_slice(context, &mut plan);
-        }
-        if plan.packer.is_empty() && self.commits.upload.is_stalled() {
+        if self.commits.upload.is_stalled() {
             return tracing::warn!(
                 "not renewing the lease, because checkpoints do not reach the ledger"
             );
@@ -335,9 +327,8 @@ impl Checkpointer {
         let number = delegation.machine.get_number();
         let gate = delegation.get_gate().map(|gate| &context.gates[gate.into()]);
         let barrier = gate.and_then(Gate::find_barrier);
-        // A renewal waits for no standby, and no commit waits for one that has stalled.
-        let is_blocked =
-            barrier.is_some() && (plan.is_renewal || gate.is_some_and(|gate| gate.is_stalled));
+        // No commit waits for a standby that has stalled.
+        let is_blocked = barrier.is_some() && gate.is_some_and(|gate| gate.is_stalled);
         if is_blocked || !self.commits.upload.permits_checkpoint(number) {
             return 0;
         }
@@ -352,7 +343,7 @@ impl Checkpointer {
         }
         let size = CheckpointSize::new(&checkpoint);
         context.delegations.schedule.set_cost(index, size.count_milliwrites(&budget));
-        if !plan.is_renewal && plan.packer.is_oversized_with(&budget, size) {
+        if plan.packer.is_oversized_with(&budget, size) {
             self.seal_commit(context, plan);
         }
         if plan.packer.count_writes_with(&budget, size) > plan.get_step_writes() {

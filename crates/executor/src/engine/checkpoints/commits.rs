@@ -103,11 +103,6 @@ impl Commits {
         timely.map(|commit| commit.renewal.reference_height).max()
     }
 
-    /// Whether a renewal was sent for the block at `height`.
-    pub fn has_renewal(&self, height: Height) -> bool {
-        self.iter().any(|commit| commit.is_renewal && commit.renewal.reference_height + 1 == height)
-    }
-
     pub fn take_missed_deadline(&mut self) -> bool {
         std::mem::take(&mut self.has_missed_deadline)
     }

@@ -16,8 +16,6 @@ use crate::engine::EngineConfig;
 
 /// A block time on this clock if it runs 1% slow and the leader's 1% fast, less a margin.
 const SAFE_BLOCK_TIME: Duration = Duration::from_micros(BLOCK_TIME.as_micros() as u64 * 975 / 1000);
-/// How long after a block a due renewal waits for a credit, so that one commit can serve both.
-const CREDIT_TIMEOUT: Duration = Duration::from_millis(260);
 /// A higher intake limit should arrive just before the leader executes the queued transactions.
 const INTAKE_UPDATE_DELAY: Duration = Duration::from_millis(120);
 /// A promotion that is requested this far ahead of the expiry precedes the primary's self-fence.
@@ -202,7 +200,6 @@ impl LeaseKeeper {
         &mut self,
         height: Height,
         pending_reference: Option<Height>,
-        has_demand: bool,
         loader: &Loader,
         now: Time,
     ) {
@@ -211,7 +208,6 @@ impl LeaseKeeper {
             _ if self.is_draining && !lease.is_drain_committed => Time::ZERO,
             ..=RENEWAL_BLOCKS if loader.is_intake_low() => now + INTAKE_UPDATE_DELAY,
             ..RENEWAL_BLOCKS => Time::MAX,
-            RENEWAL_BLOCKS if has_demand => now + CREDIT_TIMEOUT,
             _ => Time::ZERO,
         };
     }

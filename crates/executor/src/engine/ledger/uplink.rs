@@ -54,18 +54,7 @@ impl Uplink {
         self.window.get_backlog_bytes() > MIN_WINDOW_BYTES
     }
 
-    /// Whether a renewal of `byte_count` bytes would arrive within about a block. Otherwise full
-    /// renewals would be sent faster than they leave.
-    pub fn is_within_delay(&self, byte_count: usize, now: Time) -> bool {
-        let min_bytes_per_s = byte_count as f64 / BLOCK_TIME.as_secs_f64();
-        !self.window.is_late(now)
-            && !self.has_bulk_data()
-            && (self.queue.is_empty() || byte_count <= self.window.get_window_bytes())
-            && self.window.get_limiting_bytes_per_s().is_none_or(|rate| rate >= min_bytes_per_s)
-    }
-
-    /// Returns the request for a renewal that overtakes the queue. Any other commit is queued, and
-    /// so is a renewal that was filled before the link became slow.
+    /// Returns the request for a renewal that overtakes the queue. Any other commit is queued.
     pub fn push_commit(
         &mut self,
         id: RequestId,
