@@ -18,8 +18,10 @@ use leasehold_protocol::{Error, NodeIndex, Time, TransactionId, WriteCredit};
 use crate::builder::{Allotment, Builder, OPEN_DURATION, OpenBlock, Outcome};
 use crate::{BlockRecord, Command, Output, PerClass, Requester};
 
-/// After a slow commit, the time for the executors to report their demand.
-const REPORT_DURATION: Duration = Duration::from_millis(20);
+/// After a commit, the least time for the executors to report their demand.
+const MIN_REPORT_DURATION: Duration = Duration::from_millis(20);
+/// An executor that has had thousands of checkpoints committed takes longer.
+const MAX_REPORT_DURATION: Duration = Duration::from_millis(80);
 /// After a slow commit, the seal waits until the executors have had their credits for this long.
 const MIN_CREDIT_DURATION: Duration = Duration::from_millis(50);
 /// The part of a credit's time that covers decoding, signature checks and scheduling delays.
@@ -37,7 +39,7 @@ pub enum Step {
 }
 
 enum Phase {
-    /// All blocks have committed, and the next one opens at this time.
+    /// All blocks were published at this time.
     Idle(Time),
     /// The credits are sent in a step of their own, because opening takes time, which their
     /// deadlines must not include.
@@ -76,7 +78,7 @@ impl Leader {
         Self {
             term,
             builder: Builder::new(*state.get_parameters()),
-            phase: Phase::Idle(seal_time - OPEN_DURATION),
+            phase: Phase::Idle(now),
             seal_time,
             has_new_commits: false,
             waiters: BTreeMap::new(),
@@ -89,7 +91,7 @@ impl Leader {
 
     pub fn get_deadline(&self) -> Option<Time> {
         match self.phase {
-            Phase::Idle(open_time) => Some(open_time),
+            Phase::Idle(publication_time) => Some(self.compute_open_time(publication_time)),
             Phase::Crediting(..) => Some(Time::ZERO),
             Phase::Open(_) if self.has_new_commits => Some(Time::ZERO),
             Phase::Open(_) => Some(self.seal_time),
@@ -145,7 +147,7 @@ impl Leader {
         let step;
         (step, self.phase) = match mem::replace(&mut self.phase, Phase::Idle(now)) {
             Phase::Idle(_) => {
-                let (block, credits) = self.builder.open_block(now, state);
+                let (block, credits) = self.builder.open_block(now, self.seal_time, state);
                 (Step::Open, Phase::Crediting(block, credits))
             }
             Phase::Crediting(block, credits) => {
@@ -196,8 +198,7 @@ impl Leader {
             && block.height <= state.get_height()
         {
             let outcomes = mem::take(outcomes);
-            let reported_at = self.delay_step(now, REPORT_DURATION);
-            self.phase = Phase::Idle((self.seal_time - OPEN_DURATION).max(reported_at));
+            self.phase = Phase::Idle(now);
             self.release_outcomes(outcomes, outputs);
         }
     }
@@ -213,6 +214,16 @@ impl Leader {
         for waiter in self.waiters.into_values().flatten() {
             outputs.push_back(refuse_request(waiter.requester, Error::NotLeader { leader }));
         }
+    }
+
+    /// A block opens once the demand is known, and early enough for the slowest executor to encode
+    /// its credit. Opening earlier would leave less room for the transactions that arrive meanwhile.
+    fn compute_open_time(&self, publication_time: Time) -> Time {
+        let (open_duration, report_duration) = match self.builder.get_lead_time() {
+            Some(lead_time) => (OPEN_DURATION.max(lead_time + CREDIT_MARGIN), MIN_REPORT_DURATION),
+            None => (OPEN_DURATION, MAX_REPORT_DURATION),
+        };
+        (self.seal_time - open_duration).max(self.delay_step(publication_time, report_duration))
     }
 
     /// Waiting for the executors only delays the block if their answers miss it anyway.

@@ -12,9 +12,9 @@ pub const PARALLEL_MIN_BYTES: usize = 64 * 1024;
 const MAX_THREADS: usize = 3;
 
 /// From this much input on, the steps would outlast the commit delay on `MAX_THREADS`. A block of
-/// plain checkpoints stays below it, and so does each part in which a leader executes modeled ones.
-/// A node that gets 5,000 of those at once has fallen behind.
-const WIDE_MIN_BYTES: usize = 20 * 1024 * 1024;
+/// plain checkpoints stays below it, and so does one commit of modeled ones. A leader executes
+/// 3,000 of those at once only if it has fallen behind.
+const WIDE_MIN_BYTES: usize = 12 * 1024 * 1024;
 const MAX_WIDE_THREADS: usize = 8;
 
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| create_pool("execute", MAX_THREADS, || {}));

@@ -58,6 +58,8 @@ pub struct Demand {
     pub backlogs: PerSize<Backlog>,
     /// One checkpoint of every delegation that is changing, for admission control.
     pub round_milliwrites: u64,
+    /// How long before its deadline the executor needs a credit like its last, to encode it.
+    pub lead_time_ms: u16,
 }
 
 /// The due checkpoints of one size class.

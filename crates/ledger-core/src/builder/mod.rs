@@ -28,7 +28,7 @@ use write_credits::WriteCredits;
 use crate::preview::Preview;
 use crate::{BlockRecord, Class, ConnectionId, PerClass};
 
-/// The time from opening a block until its seal. It covers the execution of the queued
+/// The usual time from opening a block until its seal. It covers the execution of the queued
 /// transactions, a round trip between sites, and the encoding of a whole block by one executor.
 pub(crate) const OPEN_DURATION: Duration = Duration::from_millis(160);
 /// Previews send a block's bytes a second time. That pays only if they are slow to execute: if
@@ -169,6 +169,10 @@ impl Builder {
         writes
     }
 
+    pub fn get_lead_time(&self) -> Option<Duration> {
+        self.credits.get_lead_time()
+    }
+
     /// Whether the commits that missed recent seals filled more than half of each block.
     pub fn are_commits_late(&self) -> bool {
         self.average_late_writes * 2.0 > f64::from(self.parameters.budget.get_block_writes())
@@ -240,7 +244,12 @@ impl Builder {
     }
 
     /// Starts the block after `state`. Also returns the executors' credits.
-    pub fn open_block(&mut self, now: Time, state: &State) -> (OpenBlock, Vec<Allotment>) {
+    pub fn open_block(
+        &mut self,
+        now: Time,
+        seal_time: Time,
+        state: &State,
+    ) -> (OpenBlock, Vec<Allotment>) {
         let expiry_count = state.list_due_expiries(self.get_grace_blocks()).len() as u32;
         let mut block = OpenBlock {
             pending: state.begin_block(),
@@ -266,7 +275,7 @@ impl Builder {
         let late_writes = self.commits.get_write_count().saturating_sub(self.backlog_writes);
         self.add_guaranteed_shares(renewal_writes);
         self.serve_guaranteed_shares(now, &mut block);
-        self.reserve_expected_arrivals(&mut block);
+        self.reserve_expected_arrivals(&mut block, seal_time - now);
         self.serve_surplus(now, &mut block);
         self.trim_deficits(now);
         self.overcommit_credits(now, &block, late_writes);

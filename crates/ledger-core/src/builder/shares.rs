@@ -1,6 +1,7 @@
 //! Divides a block between the classes: guaranteed shares with deficits, then the surplus.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use leasehold_protocol::Time;
 use leasehold_protocol::limits::BLOCK_TIME;
@@ -45,12 +46,17 @@ impl Builder {
     }
 
     /// Keeps the credits from taking the writes that a class within its share is expected to need
-    /// before the seal. Half of the mean is almost always used, so it wastes nothing. The other
-    /// arrivals wait one block, and are the latest ones.
-    pub(super) fn reserve_expected_arrivals(&mut self, block: &mut OpenBlock) {
+    /// before the seal. It leaves out the arrivals of the last half of `OPEN_DURATION`, so it is
+    /// almost always used, and wastes nothing. Those arrivals may wait one block.
+    pub(super) fn reserve_expected_arrivals(
+        &mut self,
+        block: &mut OpenBlock,
+        open_duration: Duration,
+    ) {
+        let duration = open_duration.max(OPEN_DURATION) - OPEN_DURATION / 2;
         for (class, _) in self.queues.iter().filter(|(_, queue)| queue.get_write_count() == 0) {
-            let expected = self.average_writes[*class] * OPEN_DURATION.div_duration_f64(BLOCK_TIME);
-            let write_count = (expected as u32 / 2).min(self.deficits[*class]);
+            let expected = self.average_writes[*class] * duration.div_duration_f64(BLOCK_TIME);
+            let write_count = (expected as u32).min(self.deficits[*class]);
             block.reserved_writes += write_count.min(block.get_free_writes());
         }
     }

@@ -1,7 +1,7 @@
 //! Divides writes between executors according to their reported demand.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use leasehold_protocol::limits::BLOCK_TIME;
@@ -72,6 +72,11 @@ pub(super) struct WriteCredits {
     saved_milliwrites: u64,
     /// The cost of one checkpoint of every changing delegation, as of the last `begin_block`.
     round_milliwrites: u64,
+    /// The executors that had credit for their demand in the last block, and have not reported
+    /// since they processed it. Their demand is unknown, since their last report is used up.
+    unreported_leases: BTreeSet<LeaseId>,
+    /// The greatest that was reported since the last `begin_block`.
+    lead_time: Duration,
 }
 
 impl Line {
@@ -125,6 +130,10 @@ impl WriteCredits {
         let account = self.accounts.entry(lease).or_default();
         (account.connection, account.report_time) = (connection, now);
         account.round_milliwrites = demand.round_milliwrites;
+        if demand.height >= account.credited_height {
+            self.unreported_leases.remove(&lease);
+        }
+        self.lead_time = self.lead_time.max(Duration::from_millis(demand.lead_time_ms.into()));
         for class in SizeClass::ALL {
             let line = &mut account.lines[class];
             line.backlog = std::mem::take(&mut demand.backlogs[class]);
@@ -141,11 +150,19 @@ impl WriteCredits {
     pub fn remove_account(&mut self, lease: LeaseId, connection: ConnectionId) {
         if self.accounts.get(&lease).is_some_and(|account| account.connection == connection) {
             self.accounts.remove(&lease);
+            self.unreported_leases.remove(&lease);
         }
+    }
+
+    /// Returns how long the slowest executor needs for its credit, or `None` while a report is due.
+    pub fn get_lead_time(&self) -> Option<Duration> {
+        self.unreported_leases.is_empty().then_some(self.lead_time)
     }
 
     /// Withdraws the previous block's credits, and forgets silent executors and ended leases.
     pub fn begin_block(&mut self, now: Time, is_live: impl Fn(LeaseId) -> bool) {
+        self.unreported_leases.clear();
+        self.lead_time = Duration::ZERO;
         self.accounts.retain(|lease, account| {
             account.overcommitted = 0;
             for line in [&mut account.lines.small, &mut account.lines.large] {
@@ -235,10 +252,11 @@ impl WriteCredits {
         let account_count = self.accounts.len() as u64;
         let spare_writes = u64::from(spare_writes);
         let mut allotments = Vec::new();
-        for (index, account) in self.accounts.values_mut().enumerate() {
+        for (index, (&lease, account)) in self.accounts.iter_mut().enumerate() {
             let PerSize { small, large } = &mut account.lines;
             if [&small, &large].iter().any(|line| line.credit > 0 && !line.backlog.is_empty()) {
                 (account.credited_height, account.has_unused_credit) = (height, true);
+                self.unreported_leases.insert(lease);
             }
             // The remainder rotates, because there may be more executors than spare writes.
             let position = (index as u64 + height.0.wrapping_mul(spare_writes)) % account_count;

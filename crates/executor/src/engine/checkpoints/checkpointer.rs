@@ -145,6 +145,8 @@ pub(in crate::engine) struct Checkpointer {
     pub modeler: Modeler,
     /// The elapsed time per write of recent plans, transactions in between included.
     time_per_write: Option<Duration>,
+    /// The time that was planned for the last credit, without `extra_margin`.
+    lead_time: Duration,
     /// Is added to `START_MARGIN`.
     extra_margin: Duration,
     next_demand_at: Time,
@@ -186,6 +188,7 @@ impl Checkpointer {
             count_minimum_writes(&budget, milliwrites).min(budget.get_max_transaction_writes())
         });
         demand.height = context.height;
+        demand.lead_time_ms = self.lead_time.min(BLOCK_TIME).as_millis() as u16;
         self.min_write_count = 0;
         for backlog in [&mut demand.backlogs.small, &mut demand.backlogs.large] {
             backlog.limit_writes(context.count_uplink_writes(backlog.min_write_count));
@@ -205,10 +208,10 @@ impl Checkpointer {
         let deadline = context.now + Duration::from_micros(credit.deadline_in_us.into())
             - context.voters.get_leader_round_trip();
         let margin = self.update_margin();
-        let start_at = match self.time_per_write {
-            Some(time_per_write) => deadline - margin - time_per_write * write_count * 3 / 2,
-            None => context.now,
-        };
+        let duration =
+            self.time_per_write.map(|time_per_write| time_per_write * write_count * 3 / 2);
+        let start_at = duration.map_or(context.now, |duration| deadline - margin - duration);
+        self.lead_time = START_MARGIN + duration.unwrap_or_default();
         let plan = Plan {
             large_write_count: credit.large_write_count,
             ..Plan::new(credit.height, write_count, start_at)
