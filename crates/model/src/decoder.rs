@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use leasehold_protocol::limits::{MAX_DELEGATION_BYTES, MAX_RECORD_BYTES};
+use leasehold_protocol::prefetch::prefetch_range;
 use leasehold_protocol::{Error, RecordIndex, RecordSet};
 
 use crate::alphabet::UNCHANGED;
@@ -12,6 +13,9 @@ use crate::features::{Features, Position};
 use crate::model::{FieldCoder, Model, Template, status};
 use crate::range_coder::RangeDecoder;
 use crate::remainder::decode_records;
+
+/// The hardware's prefetcher keeps up with the rest of a larger buffer.
+const MAX_PREFETCH_BYTES: usize = 8 * 1024;
 
 thread_local! {
     /// With a buffer for one record. Nothing in them outlasts a delta.
@@ -43,6 +47,10 @@ impl Model {
         let mut decoder = RangeDecoder::new(delta);
         let mut position = Position::new(transaction_count);
         let mut records = RecordSet::with_capacity(base.len(), base.get_value_bytes());
+        // A ledger node last used both buffers at least a block ago, so neither is in any cache.
+        for (_, data) in [base.get_buffers(), records.get_buffers()] {
+            prefetch_range(data.as_ptr(), base.get_value_bytes().min(MAX_PREFETCH_BYTES));
+        }
         let (mut changed, mut remainder) = (Vec::with_capacity(base.len()), Vec::new());
         for (index, old) in (0..).zip(base.iter()) {
             let Base { template, status_tree, features, tokens } =
