@@ -21,12 +21,11 @@ use crate::engine::{Counters, EngineConfig};
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
 const VALIDITY_BLOCKS: u64 = 3;
-/// The record bytes that one call encodes, which take about 0.1 ms.
+/// The record bytes that one call encodes, which take about 0.1 ms, or 0.4 ms with a model. With
+/// shorter slices, the event loop's own work takes much of the time before the deadline.
 const SLICE_BYTES: usize = 48 * 1024;
 /// What a checkpoint counts toward a slice, besides its record bytes.
 const CHECKPOINT_BYTES: usize = 512;
-/// A record's byte counts this many times if a model encodes it.
-const MODELED_WORK_FACTOR: usize = 4;
 /// A step ends after this many encoded checkpoints did not fit.
 const MAX_OVERSIZED_CHECKPOINTS: u32 = 8;
 /// Covers scheduling delays between the planned start and the leader's receipt.
@@ -338,8 +337,7 @@ impl Checkpointer {
         let (mut checkpoint, state) =
             delegation.committed.encode_checkpoint(&delegation.machine, &mut self.modeler, &budget);
         checkpoint.program_status = delegation.to_program_status(context.delegations.clock);
-        let work_factor = if checkpoint.model.is_some() { MODELED_WORK_FACTOR } else { 1 };
-        let work_bytes = CHECKPOINT_BYTES + work_factor * delegation.get_value_bytes();
+        let work_bytes = CHECKPOINT_BYTES + delegation.get_value_bytes();
         context.counters.modeled_checkpoints += u64::from(checkpoint.model.is_some());
         if context.delegations.schedule.is_ending(index) {
             checkpoint.ending.get_or_insert(Ending::Moved);
