@@ -15,7 +15,7 @@ use super::packer::{CheckpointSize, Packer, count_minimum_writes};
 use crate::engine::clients::gate::{Gate, Gates};
 use crate::engine::ledger::lease::Renewal;
 use crate::engine::ledger::voters::Voters;
-use crate::engine::state::delegations::{DelegationIndex, Delegations};
+use crate::engine::state::delegations::Delegations;
 use crate::engine::state::schedule::{Candidate, Schedule};
 use crate::engine::{Counters, EngineConfig};
 
@@ -34,6 +34,10 @@ const START_MARGIN: Duration = Duration::from_millis(10);
 /// the commit lag. So the margin grows by a step with each miss, and halves in about 90 blocks.
 const MARGIN_STEP: Duration = Duration::from_millis(20);
 const MARGIN_DECAY_BLOCKS: u32 = 128;
+/// A smaller plan says little about the estimates, because its last write is partly empty.
+const MIN_CALIBRATION_WRITES: u32 = 16;
+/// Bounds the harm when the estimates of one plan were too high by chance.
+const MAX_OVERESTIMATE_PERCENT: u32 = 25;
 /// Separates reports of urgent work, each of which scans the schedule.
 const DEMAND_PERIOD: Duration = Duration::from_millis(40);
 
@@ -89,6 +93,8 @@ struct Plan {
     has_large_candidates: bool,
     started_at: Time,
     spent_write_count: u32,
+    /// What the schedule had estimated for the packed checkpoints.
+    estimated_milliwrites: u32,
     oversized_count: u32,
     packer: Packer,
 }
@@ -106,6 +112,7 @@ impl Plan {
             has_large_candidates: false,
             started_at: start_at,
             spent_write_count: 0,
+            estimated_milliwrites: 0,
             oversized_count: 0,
             packer: Packer::default(),
         }
@@ -144,6 +151,9 @@ pub(in crate::engine) struct Checkpointer {
     pub modeler: Modeler,
     /// The elapsed time per write of recent plans, transactions in between included.
     time_per_write: Option<Duration>,
+    /// The share of their estimate that recent plans did not need. An estimate is the last
+    /// checkpoint's cost if it had been alone, and that one may have covered two blocks.
+    overestimate_percent: u32,
     /// The time that was planned for the last credit, without `extra_margin`.
     lead_time: Duration,
     /// Is added to `START_MARGIN`.
@@ -188,6 +198,10 @@ impl Checkpointer {
         });
         demand.height = context.height;
         demand.lead_time_ms = self.lead_time.min(BLOCK_TIME).as_millis() as u16;
+        // Credit that this executor does not use is lost to the others.
+        for bucket in &mut demand.backlogs.small.periodic {
+            bucket.milliwrites -= bucket.milliwrites * u64::from(self.overestimate_percent) / 100;
+        }
         self.min_write_count = 0;
         for backlog in [&mut demand.backlogs.small, &mut demand.backlogs.large] {
             backlog.limit_writes(context.count_uplink_writes(backlog.min_write_count));
@@ -266,6 +280,12 @@ impl Checkpointer {
         if !plan.packer.is_empty() {
             self.seal_commit(context, &mut plan);
         }
+        if plan.spent_write_count >= MIN_CALIBRATION_WRITES {
+            let excess = plan.estimated_milliwrites.saturating_sub(plan.spent_write_count * 1000);
+            let percent = u64::from(excess) * 100 / u64::from(plan.estimated_milliwrites.max(1));
+            let percent = (percent as u32).min(MAX_OVERESTIMATE_PERCENT);
+            self.overestimate_percent = self.overestimate_percent.midpoint(percent);
+        }
         if plan.spent_write_count > 0 {
             // A missed block costs more than an early snapshot, so the estimate falls slowly.
             let (duration, unused_writes) = (context.now - plan.started_at, plan.write_count);
@@ -306,7 +326,7 @@ impl Checkpointer {
                 .inspect(|delegation| delegation.prefetch_checkpoint_pages());
             let free_milliwrites = plan.packer.get_free_milliwrites(&budget, write_count);
             if candidate.milliwrites <= free_milliwrites {
-                work_bytes += self.pack_checkpoint(context, plan, candidate.get_index());
+                work_bytes += self.pack_checkpoint(context, plan, candidate);
             } else {
                 candidates.retain(|other| other.milliwrites <= free_milliwrites);
             }
@@ -320,8 +340,9 @@ impl Checkpointer {
         &mut self,
         context: &mut CommitContext<'_>,
         plan: &mut Plan,
-        index: DelegationIndex,
+        candidate: Candidate,
     ) -> usize {
+        let index = candidate.get_index();
         let Some(urgency) = context.delegations.schedule.get_due_urgency(index, context.now) else {
             return 0;
         };
@@ -357,6 +378,7 @@ impl Checkpointer {
             checkpoint.ending.as_ref(),
             context.now,
         );
+        plan.estimated_milliwrites += candidate.milliwrites;
         let incarnation = context.delegations.get_incarnation(index);
         plan.packer.push_checkpoint(
             checkpoint,
