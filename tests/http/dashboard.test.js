@@ -75,22 +75,33 @@ test("does not count idle time as commit lag", async () => {
 test("shows the commit lag of an outage", async () => {
   const [PAUSE_S, names] = [8, ["ledger-2", "ledger-3", "ledger-4"]];
   const game = await client.delegate("outage", { keys: ["outage"] });
+  await page.lookUp("name", "outage");
   for (const name of names) cluster.signalNode(name, "SIGSTOP");
   const { committed } = await game.apply(increment("outage"));
   await sleep(1000 * PAUSE_S);
+  // An age includes the outage, during it and after it, although that has no blocks.
+  const readAgeS = async (label) =>
+    Number(/(\d+) s ago/.exec(await page.textContent(`#lookup-result [data-key="${label}"]`))[1]);
+  while ((await readAgeS("Checkpoint")) < PAUSE_S) await sleep(100);
   for (const name of names) cluster.signalNode(name, "SIGCONT");
   await committed;
+  await page.waitForText('#lookup-result [data-key="Checkpoint"]', "sequence 1");
   await page.waitForText("#commit-lag", /^([89]|\d\d+)\.\d s$/);
+  await sleep(1000);
+  assert.ok((await readAgeS("Started")) >= PAUSE_S);
   assert.ok((await readWorstLagS()) >= PAUSE_S);
   await game.finish();
 });
 
-test("warns of a quota that is nearly full", async () => {
+test("warns of a quota that is nearly full, and of one that is full", async () => {
   await client.write(new Transaction().put("large", new Uint8Array(60_000)));
   const { principals } = await (await fetch(`${cluster.nodes[0].http}/v1/quotas`)).json();
   const [name, quota] = Object.entries(principals).find(([, it]) => it.used_bytes > 60_000);
-  await runCommand("admin.toml", "quota", name, String(quota.used_bytes));
-  await page.waitForText("#health", `Over 80% of the quota: ${name}.`);
+  await runCommand("admin.toml", "quota", name, String(quota.used_bytes + 1000));
+  await page.waitForText("#health.warning", `Over 80% of the quota: ${name}.`);
+  await runCommand("admin.toml", "quota", name, String(quota.used_bytes - 1000));
+  await page.waitForText("#health.critical", `The quota is full, so growth is refused: ${name}.`);
+  await page.locator("#quotas .badge.critical").waitFor();
   await page.waitForText("#quotas tr", new RegExp(`^${name}.*records$`));
   await runCommand("admin.toml", "quota", name, "default");
 });
@@ -123,18 +134,20 @@ test("lists reverts and failovers, and updates an open look-up", async () => {
   await page.waitForText("#health", "1 delegation reverted in the last 5 minutes.");
   await page.waitForText("#incidents tr", `failed over to executor-2${number}`);
   await page.waitForText("#health", "No standby is attached to 1 delegation that asked for one.");
-  await page.click("#incidents a");
+  await page.waitForText("#incidents tr", new RegExp(`no standby for \\d+ s${number} $`));
+  await page.locator("#incidents tr", { hasText: "reverted" }).locator("a").click();
   await page.waitForText('#lookup-result [data-key="Ended"]', /\d+ s ago/);
 });
 
 test("warns when it has lost every executor", async () => {
   cluster.signalNode("executor-2", "SIGKILL");
   await page.waitForText("#health.critical", "No executor is serving");
+  await page.waitForText("#incidents tr", /had no standby for \d+ s/);
 });
 
 test("says that a partitioned follower's figures are old, wherever the page is scrolled", async () => {
   cluster.signalNode("ledger-5", "SIGKILL");
-  await page.waitForText("#health", "4 of 5 voters are current: voter 5 is unreachable.");
+  await page.waitForText("#health", "4 of 5 voters are current: ledger-5 is unreachable.");
   const partition = await restartBehindProxies("ledger-5");
   const { http } = cluster.getNode("ledger-5");
   const isolated = await openPage(http, { viewport: { width: 800, height: 400 } });
@@ -154,6 +167,10 @@ test("warns of two missing voters, of no leader, and of its own node's death", a
   await page.waitForText("#leader", "none");
   cluster.signalNode("ledger-1", "SIGKILL");
   await page.waitForText("#health", /are \d+ s old: this node does not answer/);
+  const readOpacity = (selector) =>
+    page.evaluate(`getComputedStyle(document.querySelector("${selector}")).opacity`);
+  for (const selector of [".figures > div", "#voters", "#executors", "#incidents"])
+    assert.equal(await readOpacity(selector), "0.5", selector);
   const readAge = async () => Number(/(\d+) s old/.exec(await page.textContent("#health"))[1]);
   const age = await readAge();
   while ((await readAge()) === age) await sleep(100);

@@ -12,8 +12,8 @@ const BINARY =
   process.env.LEASEHOLD_BINARY ??
   fileURLToPath(new URL("../../target/debug/leasehold", import.meta.url));
 
-export async function startFixture() {
-  const [cluster, browser] = await Promise.all([DevCluster.start(BINARY), launchBrowser()]);
+export async function startFixture(options) {
+  const [cluster, browser] = await Promise.all([DevCluster.start(BINARY, options), launchBrowser()]);
   const client = await connect(cluster.profilePath);
   after(async () => {
     client.close();

@@ -10,7 +10,7 @@ const KEY = `<img src=x onerror="document.title='key'">&amp;#`;
 const VALUE = `</code><script>document.title='value'</script>`;
 const NAME = `<b>match</b>`;
 
-const { cluster, client, page, openPage, checkNoErrors } = await startFixture();
+const { cluster, client, page, openPage, runCommand, checkNoErrors } = await startFixture();
 const getProperty = (label) =>
   page.locator(`#lookup-result [data-key="${label}"] dd`).textContent();
 
@@ -37,6 +37,8 @@ test("finds a match by name, and says what does not exist", async () => {
   await page.waitForText("#lookup-result code", VALUE);
   await page.lookUp("name", "unknown");
   await page.waitForText("#lookup-result", "No match has the name unknown");
+  await client.delegate("unknown", { keys: ["later"] });
+  await page.waitForText('#lookup-result [data-key="State"]', "active");
   await page.lookUp("delegation", "99");
   await page.waitForText("#lookup-result .error", "delegation 99 does not exist");
 });
@@ -48,9 +50,22 @@ test("shows a held credit and an integer", async () => {
   await page.lookUp("record", "wallet");
   await page.waitForText('td[data-label="Held credit"]', /^50$/);
   await page.waitForText('td[data-label="Value"]', "1,234 0xd204");
+  await page.waitForText("#lookup-result p", "is added when the match wallet ends");
   await game.finish();
   await page.waitForText("#lookup-result", "No delegation locks this record.");
   await page.waitForText('td[data-label="Value"]', "1,284");
+});
+
+test("says why a credit to an unlocked record is held", async () => {
+  await client.write(new Transaction().put("short", "abc").add("pool", 2));
+  const { number } = await client.delegate("revoked", { keys: ["reserved"] });
+  await runCommand("client.toml", "revoke", String(number));
+  await client.write(new Transaction().credit("pool", "short", 1).credit("pool", "reserved", 1));
+  await page.lookUp("record", "short");
+  await page.waitForText("#lookup-result p", "while the value has fewer than 8 bytes");
+  await page.lookUp("record", "reserved");
+  await page.waitForText("#lookup-result p", /waits for the match revoked.* abandoned in 10 min/);
+  await page.waitForText('td[data-label="Locked by"]', `none, but ${number} may resume`);
 });
 
 test("shows the program, and the prefix that locks an absent record", async () => {
@@ -60,6 +75,7 @@ test("shows the program, and the prefix that locks an absent record", async () =
   await page.lookUp("record", "unit/absent");
   assert.equal(await getProperty("Program"), `${program}, with a tick every 250 ms`);
   assert.equal(await getProperty("Owned prefixes"), "unit/ ");
+  await page.waitForText("#programs tr", program);
 });
 
 test("pages through a prefix", async () => {
@@ -97,6 +113,16 @@ test("keeps the focus and the selection across refreshes", async () => {
   );
   assert.equal(await page.evaluate("String(getSelection())"), "executor-2");
   assert.ok(await focused.evaluate((link) => link === link.ownerDocument.activeElement));
+});
+
+test("keeps a selection in a line that changes", async () => {
+  const line = page.locator('#lookup-result [data-key="Checkpoint"] dd');
+  const text = await line.evaluate(({ firstChild, ownerDocument }) => {
+    ownerDocument.getSelection().setBaseAndExtent(firstChild, 2, firstChild, 8);
+    return firstChild.data;
+  });
+  await line.filter({ hasNotText: text }).waitFor();
+  assert.equal(await page.evaluate("String(getSelection())"), "quence");
 });
 
 test("shows the lock and the spaces of a key on a phone", async () => {

@@ -10,6 +10,12 @@ pub struct RecentActivity {
     pub blocks: Vec<BlockSummary>,
     pub reverts: Vec<Revert>,
     pub failovers: Vec<Failover>,
+    pub lost_executors: Vec<LostExecutor>,
+    /// Those that have ended come first.
+    pub unprotected_periods: Vec<UnprotectedPeriod>,
+    pub stalls: Vec<Stall>,
+    /// `stalls` has all those after this height.
+    pub stalls_start_height: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -55,4 +61,34 @@ pub struct Failover {
     pub delegation_count: u32,
     /// The numbers of the first 100.
     pub delegations: Vec<u64>,
+}
+
+/// An executor whose lease ended without a drain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LostExecutor {
+    pub height: u64,
+    pub sealed_unix_ms: u64,
+    pub executor: String,
+}
+
+/// Over 3 seconds in which a group of delegations lacked the standby that they asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnprotectedPeriod {
+    pub group: u64,
+    /// That of its first block, as is `sealed_unix_ms`.
+    pub height: u64,
+    pub sealed_unix_ms: u64,
+    pub duration_ms: u64,
+    pub has_ended: bool,
+    /// In its latest block.
+    pub delegation_count: u32,
+    /// The numbers of the first 100.
+    pub delegations: Vec<u64>,
+}
+
+/// A block that was sealed over a second later than the block time implies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stall {
+    pub height: u64,
+    pub delay_ms: u64,
 }

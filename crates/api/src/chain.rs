@@ -30,6 +30,8 @@ pub struct Status {
 pub struct VotersResponse {
     /// By index.
     pub voters: Vec<Voter>,
+    /// The read replicas in this node's configuration, by index.
+    pub replicas: Vec<Voter>,
 }
 
 /// What one voter told the node that was asked, at most a second ago.
@@ -105,6 +107,21 @@ pub struct Principal {
 pub struct PrincipalsResponse {
     pub height: u64,
     pub principals: Vec<Principal>,
+}
+
+/// A deployed WebAssembly module.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Program {
+    /// The ID of the principal that deployed it.
+    pub owner: u32,
+    pub hash: String,
+    pub byte_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProgramsResponse {
+    pub height: u64,
+    pub programs: Vec<Program>,
 }
 
 impl From<&NodeStatus> for Status {

@@ -33,6 +33,9 @@ pub struct LedgerConfig {
     pub peers: Vec<String>,
     /// The client address of each voter, through which the HTTP API reaches the leader.
     pub voters: Vec<String>,
+    /// The client address of each read replica, whose status the HTTP API then reports.
+    #[serde(default)]
+    pub replicas: Vec<String>,
     /// The least growth of the log between two snapshots. The default is 256 MiB.
     pub snapshot_interval_bytes: Option<u64>,
     pub tls: Option<TlsFiles>,
@@ -60,6 +63,7 @@ impl LedgerConfig {
         check_voters("peers", self.peers.get(..VOTER_COUNT).unwrap_or(&self.peers))?;
         check_addresses("peers", &self.peers)?;
         check_voters("voters", &self.voters)?;
+        check_addresses("replicas", &self.replicas)?;
         if self.genesis.starts_with(&self.data_dir) {
             return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
         }

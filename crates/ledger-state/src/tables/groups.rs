@@ -25,6 +25,11 @@ impl State {
         self.maps.groups.find_row(id)
     }
 
+    /// Iterates over the group's active delegations, in ascending order.
+    pub fn iterate_members(&self, id: GroupId) -> impl Iterator<Item = DelegationNumber> {
+        self.maps.groups.group_members.iterate_second_fields(id.0, 0).map(DelegationNumber)
+    }
+
     pub fn iterate_groups(&self) -> impl Iterator<Item = GroupInfo> {
         self.maps.groups.groups.iterate_from(&[]).map(|(_, value)| ByteMap::decode_stored(value))
     }

@@ -61,6 +61,11 @@ impl State {
         part.ok_or_else(|| Error::NotFound(format!("program {hash} of principal {owner}")))
     }
 
+    pub fn iterate_programs(&self) -> impl Iterator<Item = (PrincipalId, ProgramInfo)> {
+        let owners = self.principals.iterate_rows().map(|principal| principal.id);
+        owners.flat_map(|owner| self.list_programs(owner).into_iter().map(move |it| (owner, it)))
+    }
+
     pub(crate) fn list_programs(&self, owner: PrincipalId) -> Vec<ProgramInfo> {
         let prefix = encode_owner(owner);
         let mut programs: Vec<ProgramInfo> = Vec::new();

@@ -1,25 +1,40 @@
 //! Summarizes each committed block for the dashboard and the metrics.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use leasehold_api::{BlockSummary, ClassWrites, Failover, RecentActivity, Revert};
+use leasehold_api::{
+    BlockSummary, ClassWrites, Failover, LostExecutor, RecentActivity, Revert, Stall,
+    UnprotectedPeriod,
+};
 use leasehold_ledger_core::{BlockRecord, Class};
-use leasehold_protocol::{DelegationNumber, Height};
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{DelegationNumber, GroupId, Height, LeaseId};
 
 use super::server::Server;
 
 /// One minute.
 const MAX_BLOCKS: usize = 150;
-/// Reverts, and separately failovers.
+/// Of each kind.
 const MAX_INCIDENTS: usize = 100;
 const MAX_LISTED_DELEGATIONS: usize = 100;
+/// A new group attaches its standby sooner.
+const MIN_UNPROTECTED_MS: u64 = 3000;
+const MIN_STALL_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Activity {
     blocks: VecDeque<BlockSummary>,
     reverts: VecDeque<Revert>,
     failovers: VecDeque<Failover>,
+    lost_executors: VecDeque<LostExecutor>,
+    /// The name of each lease of the last block that was not draining.
+    executors: BTreeMap<LeaseId, String>,
+    ended_periods: VecDeque<UnprotectedPeriod>,
+    /// Of the groups that had no standby in the last block, however briefly.
+    open_periods: BTreeMap<GroupId, UnprotectedPeriod>,
+    stalls: VecDeque<Stall>,
+    stalls_start_height: u64,
 }
 
 pub(super) async fn record_activity(server: Arc<Server>) {
@@ -41,14 +56,23 @@ pub(super) async fn record_activity(server: Arc<Server>) {
 
 impl Activity {
     pub fn summarize_blocks(&self) -> RecentActivity {
+        let open_periods = self.open_periods.values().filter(|period| is_reported(period));
+        let periods = self.ended_periods.iter().chain(open_periods.take(MAX_INCIDENTS));
         RecentActivity {
             blocks: self.blocks.clone().into(),
             reverts: self.reverts.clone().into(),
             failovers: self.failovers.clone().into(),
+            lost_executors: self.lost_executors.clone().into(),
+            unprotected_periods: periods.cloned().collect(),
+            stalls: self.stalls.clone().into(),
+            stalls_start_height: self.stalls_start_height,
         }
     }
 
     fn append_block(&mut self, block: &BlockRecord) {
+        self.record_stall(block);
+        self.record_lost_executors(block);
+        self.record_protection(block);
         let &BlockRecord { height, sealed_unix_ms, write_count, .. } = block;
         let classes = std::iter::zip(Class::ALL, block.class_writes)
             .map(|(class, write_count)| ClassWrites { name: class.get_name().into(), write_count });
@@ -83,10 +107,76 @@ impl Activity {
                 delegations: list_first_numbers(numbers.into_iter()),
             });
         }
-        self.blocks.drain(..self.blocks.len().saturating_sub(MAX_BLOCKS));
-        self.reverts.drain(..self.reverts.len().saturating_sub(MAX_INCIDENTS));
-        self.failovers.drain(..self.failovers.len().saturating_sub(MAX_INCIDENTS));
+        keep_latest(&mut self.blocks, MAX_BLOCKS);
+        keep_latest(&mut self.reverts, MAX_INCIDENTS);
+        keep_latest(&mut self.failovers, MAX_INCIDENTS);
     }
+
+    fn record_stall(&mut self, block: &BlockRecord) {
+        let height = block.height.0;
+        let Some(previous) = self.blocks.back().filter(|it| it.height + 1 == height) else {
+            self.stalls_start_height = height;
+            return self.stalls.clear();
+        };
+        let due_unix_ms = previous.sealed_unix_ms + BLOCK_TIME.as_millis() as u64;
+        let delay_ms = block.sealed_unix_ms.saturating_sub(due_unix_ms);
+        self.stalls.extend((delay_ms > MIN_STALL_MS).then_some(Stall { height, delay_ms }));
+        if let Some(dropped) = keep_latest(&mut self.stalls, MAX_INCIDENTS) {
+            self.stalls_start_height = dropped.height;
+        }
+    }
+
+    fn record_lost_executors(&mut self, block: &BlockRecord) {
+        let (state, sealed_unix_ms) = (block.effects.get_state(), block.sealed_unix_ms);
+        let ended = self.executors.extract_if(.., |&id, _| state.find_lease(id).is_none());
+        self.lost_executors.extend(ended.map(|(_, executor)| LostExecutor {
+            height: block.height.0,
+            sealed_unix_ms,
+            executor,
+        }));
+        keep_latest(&mut self.lost_executors, MAX_INCIDENTS);
+        for info in state.iterate_leases().map(|lease| &lease.info) {
+            if info.is_draining {
+                self.executors.remove(&info.id);
+            } else {
+                self.executors.entry(info.id).or_insert_with(|| info.executor.clone());
+            }
+        }
+    }
+
+    fn record_protection(&mut self, block: &BlockRecord) {
+        let (state, sealed_unix_ms) = (block.effects.get_state(), block.sealed_unix_ms);
+        let mut previous = std::mem::take(&mut self.open_periods);
+        for period in previous.values_mut() {
+            period.duration_ms = sealed_unix_ms.saturating_sub(period.sealed_unix_ms);
+        }
+        for group in state.iterate_groups().filter(|it| it.standby.is_none() && it.member_count > 0) {
+            let mut period = previous.remove(&group.id).unwrap_or(UnprotectedPeriod {
+                group: group.id.0,
+                height: block.height.0,
+                sealed_unix_ms,
+                duration_ms: 0,
+                has_ended: false,
+                delegation_count: 0,
+                delegations: Vec::new(),
+            });
+            period.delegation_count = group.member_count;
+            period.delegations = list_first_numbers(state.iterate_members(group.id));
+            self.open_periods.insert(group.id, period);
+        }
+        let ended = previous.into_values().filter(is_reported);
+        self.ended_periods.extend(ended.map(|period| UnprotectedPeriod { has_ended: true, ..period }));
+        keep_latest(&mut self.ended_periods, MAX_INCIDENTS);
+    }
+}
+
+fn is_reported(period: &UnprotectedPeriod) -> bool {
+    period.duration_ms > MIN_UNPROTECTED_MS
+}
+
+/// Returns the latest element that it has dropped.
+fn keep_latest<T>(elements: &mut VecDeque<T>, max_count: usize) -> Option<T> {
+    elements.drain(..elements.len().saturating_sub(max_count)).next_back()
 }
 
 fn list_first_numbers(numbers: impl Iterator<Item = DelegationNumber>) -> Vec<u64> {

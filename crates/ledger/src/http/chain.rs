@@ -68,7 +68,7 @@ pub(super) async fn get_block(server: Caller, Path(height): Path<Height>) -> Api
     })
 }
 
-/// Summarizes the last minute of blocks, and the latest reverts and failovers
+/// Summarizes the last minute of blocks, and the latest incidents
 #[utoipa::path(get, path = "/v1/blocks", tag = "chain",
     responses((status = OK, description = "What this node has seen", body = RecentActivity)))]
 pub(super) async fn list_blocks(State(server): Shared) -> ApiResult {
@@ -117,6 +117,26 @@ pub(super) async fn list_principals(
     read_answer!(let (height, Answer::Principals(principals)) = server, min_height.map(Height), query);
     let principals = principals.iter().map(Into::into).collect();
     server.respond_with(&PrincipalsResponse { height: height.0, principals })
+}
+
+/// Lists the deployed programs
+#[utoipa::path(get, path = "/v1/programs", tag = "chain", params(ReadParameters),
+    responses((status = OK, description = "Those of all principals", body = api::ProgramsResponse)))]
+pub(super) async fn list_programs(
+    State(server): Shared,
+    Query(ReadParameters { min_height }): Query<ReadParameters>,
+) -> ApiResult {
+    let query = protocol::Query::Parameters;
+    read_answer!(let (_, Answer::Parameters(_)) = server, min_height.map(Height), query);
+    // This view is at least as recent as that answer.
+    let view = server.node.get_view();
+    let programs = view.state.iterate_programs().map(|(owner, program)| api::Program {
+        owner: owner.0,
+        hash: program.hash.to_string(),
+        byte_count: program.byte_count,
+    });
+    let height = view.state.get_height().0;
+    server.respond_with(&api::ProgramsResponse { height, programs: programs.collect() })
 }
 
 /// Gets the chain's ID and its fixed settings

@@ -99,6 +99,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(chain::list_leases))
         .routes(routes!(chain::list_groups))
         .routes(routes!(chain::list_principals))
+        .routes(routes!(chain::list_programs))
         .routes(routes!(quotas::get_quotas))
         .routes(routes!(chain::get_parameters))
         .routes(routes!(chain::get_status))

@@ -1,4 +1,4 @@
-//! The status of every voter. Only the leader follows its peers, so this node asks each one.
+//! The status of every ledger node. Only the leader follows its peers, so this node asks each one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl VoterCache {
     }
 }
 
-/// Gets each voter's own status
+/// Gets each voter's and each replica's own status
 #[utoipa::path(get, path = "/v1/voters", tag = "node",
     responses((status = OK, description = "What each voter told this node", body = VotersResponse)))]
 pub(super) async fn list_voters(
@@ -49,14 +49,16 @@ pub(super) async fn list_voters(
     // In its own task, so that a request which is cancelled still fills the cache.
     let refresh = tokio::spawn(async move {
         let chain_id = server.node.get_chain_id();
-        let addresses = server.node.get_config().voters.iter().take(VOTER_COUNT);
-        let voters = join_all(
+        let config = server.node.get_config();
+        let addresses = config.voters.iter().take(VOTER_COUNT).chain(&config.replicas);
+        let mut voters = join_all(
             (0..)
                 .zip(addresses)
                 .map(|(index, address)| query_voter(&connector, index, address, chain_id)),
         )
         .await;
-        server.respond_with(&cache.insert((Instant::now(), VotersResponse { voters })).1)
+        let response = VotersResponse { replicas: voters.split_off(VOTER_COUNT), voters };
+        server.respond_with(&cache.insert((Instant::now(), response)).1)
     });
     refresh.await.expect("the task does not panic")
 }

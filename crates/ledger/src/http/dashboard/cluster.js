@@ -19,17 +19,19 @@ export async function fetchJson(path, parameters = {}) {
 export const fetchLocally = (path, parameters) => fetchJson(path, { ...parameters, min_height: 0 });
 
 export const fetchNodes = async () => {
-  const [status, { voters }] = await Promise.all([fetchJson("status"), fetchJson("voters")]);
-  return { status, voters };
+  const [status, nodes] = await Promise.all([fetchJson("status"), fetchJson("voters")]);
+  return { status, ...nodes };
 };
 
 /** Fails on a node that is recovering, unlike `fetchNodes`. */
 export async function fetchChain() {
-  const [parameters, { height, leases }, { groups }, quotas, activity] = await Promise.all([
-    fetchJson("parameters"),
-    ...["leases", "groups", "quotas"].map((path) => fetchLocally(path)),
-    fetchJson("blocks"),
-  ]);
+  const paths = ["leases", "groups", "quotas", "programs", "principals"];
+  const [parameters, activity, { height, leases }, { groups }, quotas, { programs }, { principals }] =
+    await Promise.all([
+      fetchJson("parameters"),
+      fetchJson("blocks"),
+      ...paths.map((path) => fetchLocally(path)),
+    ]);
   const recent = activity.blocks.slice(-RATE_BLOCKS);
   const getMean = (getValue) => sumBy(recent, getValue) / Math.max(recent.length, 1);
   const countMembers = (members) => sumBy(members, (group) => group.delegation_count);
@@ -49,6 +51,8 @@ export async function fetchChain() {
     parameters,
     height,
     quotas,
+    programs,
+    principals,
     leases: leases.map(describeLease),
     unprotectedCount,
     protectedCount: countMembers(groups) - unprotectedCount,

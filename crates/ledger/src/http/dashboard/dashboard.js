@@ -3,16 +3,15 @@
 import { fetchChain, fetchNodes } from "./cluster.js";
 import { createElement, findElement, updateElement } from "./dom.js";
 import { formatDuration } from "./format.js";
-import { findStaleCause, iterateChainProblems, iterateVoterProblems } from "./health.js";
+import { findStaleCause, iterateChainProblems, iterateNodeProblems } from "./health.js";
 import { startLookups } from "./lookup.js";
 import { renderChain, renderExecutors, renderNodes } from "./panels.js";
+import { getLastBlockAgeMs, getSilenceMs, updateTimeline } from "./timeline.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 
 /** The last successful answers, and the errors of the last attempts. */
 let nodes, chain, nodesError, chainError;
-/** When this page last saw the height rise. */
-let blockTime = performance.now();
 
 async function refreshNodes() {
   nodes = await fetchNodes();
@@ -20,33 +19,30 @@ async function refreshNodes() {
 }
 
 async function refreshChain() {
-  const previous = chain;
   chain = await fetchChain();
-  if (chain.height !== previous?.height) blockTime = performance.now();
+  updateTimeline(chain);
   renderChain(chain);
 }
 
-/** The age comes from the leader's clock, unless this page has itself seen a longer silence. */
 function describeStaleness(cause) {
   if (!chain) return `There are no figures: ${cause}.`;
-  const sealedAgeMs = Date.now() - (chain.blocks.at(-1)?.sealed_unix_ms ?? Date.now());
-  const age = formatDuration(Math.max(sealedAgeMs, performance.now() - blockTime));
-  return `These figures are ${age} old: ${cause}.`;
+  return `These figures are ${formatDuration(getLastBlockAgeMs())} old: ${cause}.`;
 }
 
 function renderHealth() {
   if (document.hidden || !(nodesError || (nodes && (chain || chainError)))) return;
   const staleCause = nodesError
     ? `this node does not answer (${nodesError.message})`
-    : (findStaleCause(nodes, performance.now() - blockTime) ?? chainError?.message);
+    : (findStaleCause(nodes, getSilenceMs()) ?? chainError?.message);
   const problems = [
     ...(staleCause ? [["critical", describeStaleness(staleCause)]] : []),
-    ...(nodesError ? [] : iterateVoterProblems(nodes)),
+    ...(nodesError ? [] : iterateNodeProblems(nodes)),
     ...(staleCause ? [] : iterateChainProblems(chain)),
   ];
   const hasLevel = (expected) => problems.some(([level]) => level === expected);
   findElement("health").className = ["critical", "warning"].find(hasLevel) ?? "good";
   document.body.classList.toggle("stale", Boolean(staleCause));
+  document.body.classList.toggle("unanswered", Boolean(nodesError));
   if (problems.length === 0) problems.push(["good", "The cluster is healthy."]);
   updateElement(
     "health",

@@ -84,9 +84,25 @@ function isInUse(node) {
   return node.contains(document.activeElement) || node.contains(getSelection().anchorNode);
 }
 
+/** Keeps the selection, whose ends in `node` the browser would move to its start. */
+function replaceText(node, text) {
+  const selection = getSelection();
+  const ends = [
+    [selection.anchorNode, selection.anchorOffset],
+    [selection.focusNode, selection.focusOffset],
+  ];
+  const moveEnd = ([container, offset]) => {
+    if (container !== node) return [container, offset];
+    return [node, offset === node.length ? text.length : Math.min(offset, text.length)];
+  };
+  const movedEnds = ends.flatMap(moveEnd);
+  node.data = text;
+  if (movedEnds.includes(node)) selection.setBaseAndExtent(...movedEnds);
+}
+
 function patchNode(target, source) {
   if (target.nodeType === Node.TEXT_NODE) {
-    if (target.data !== source.data) target.data = source.data;
+    if (target.data !== source.data) replaceText(target, source.data);
     return target;
   }
   for (const name of target.getAttributeNames())

@@ -40,6 +40,11 @@ export function createKey(key) {
 export const createKeyLink = (key) => createLink({ record: key }, createKey(key));
 export const createDelegationLink = (number) => createLink({ delegation: number }, String(number));
 
+export function createOwnerLink(principals, id) {
+  const name = principals.find((principal) => principal.id === id)?.name;
+  return name === undefined ? `principal ${id}` : createLink({ owner: name }, name);
+}
+
 /** Shows printable UTF-8 as text, and anything else in hexadecimal, with the integer that it may be. */
 export function createValue(base64) {
   if (base64 === null) return createElement("small", {}, "absent");

@@ -12,10 +12,16 @@ const MAX_COMMIT_LAG_MS = 30_000;
 const MAX_QUOTA_USE = 0.8;
 const MAX_BUDGET_USE = 0.9;
 const MAX_CAPACITY_USE = 0.9;
+/** From here on, an executor could not take over the matches of a failed one. */
+export const MAX_UTILIZATION = 0.9;
 const MAX_LISTED_NAMES = 3;
 
 export const getQuotaUse = (quota) => quota.used_bytes / Math.max(quota.limit_bytes, 1);
-export const isNearlyFull = (quota) => getQuotaUse(quota) > MAX_QUOTA_USE;
+
+export function getQuotaLevel(quota) {
+  if (quota.used_bytes >= quota.limit_bytes) return "critical";
+  return getQuotaUse(quota) > MAX_QUOTA_USE ? "warning" : "good";
+}
 
 function listNames(names) {
   const restCount = names.length - MAX_LISTED_NAMES;
@@ -31,9 +37,13 @@ export function findLeader(voters) {
   return voters.find(({ status }) => status?.role === "leader" && status.term === term)?.status;
 }
 
-/** Returns what keeps `voter` from voting on the next block, or null. */
-export function findVoterProblem({ status }, voters) {
+/** A node that does not answer is named as `leasehold init` and `leasehold dev` name it. */
+export const formatNodeName = ({ status }, index, kind) => status?.name ?? `${kind}-${index + 1}`;
+
+/** Returns what keeps a voter or a replica from having the next block, or null. */
+export function findNodeProblem({ status }, voters) {
   if (!status) return "unreachable";
+  if (["diverged", "disputed"].includes(status.agreement)) return status.agreement;
   if (status.role === "recovering") return "recovering";
   const blockCount = findGreatestHeight(voters) - status.height;
   if (blockCount > MAX_HEIGHT_DIFFERENCE) return `${formatCount(blockCount)} blocks behind`;
@@ -51,11 +61,13 @@ export function findStaleCause({ status, voters }, ageMs) {
 }
 
 /** A problem is a level and a sentence. */
-export function* iterateVoterProblems({ voters }) {
-  const descriptions = voters.flatMap((voter, index) => {
-    const problem = findVoterProblem(voter, voters);
-    return problem ? [`${voter.status?.name ?? `voter ${index + 1}`} is ${problem}`] : [];
-  });
+export function* iterateNodeProblems({ voters, replicas }) {
+  const describeProblems = (nodes, kind) =>
+    nodes.flatMap((node, index) => {
+      const problem = findNodeProblem(node, voters);
+      return problem ? [`${formatNodeName(node, index, kind)} is ${problem}`] : [];
+    });
+  const descriptions = describeProblems(voters, "ledger");
   const currentCount = voters.length - descriptions.length;
   const summary = `${currentCount} of ${voters.length} voters are current: ${descriptions.join(", ")}.`;
   if (currentCount < QUORUM) yield ["critical", `${summary} The ledger needs ${QUORUM}.`];
@@ -63,6 +75,8 @@ export function* iterateVoterProblems({ voters }) {
     yield ["critical", `${summary} One more failure stops the ledger.`];
   else if (descriptions.length > 0) yield ["warning", summary];
   if (currentCount >= QUORUM && !findLeader(voters)) yield ["critical", "No voter is the leader."];
+  const replicaProblems = describeProblems(replicas, "replica");
+  if (replicaProblems.length > 0) yield ["warning", `${listNames(replicaProblems)}.`];
 }
 
 export function* iterateChainProblems(chain) {
@@ -78,6 +92,13 @@ export function* iterateChainProblems(chain) {
   if (late.length > 0) yield ["warning", `Late renewals: ${listNames(late)}.`];
   const isRecent = ({ height }) =>
     (chain.height - height) * parameters.block_time_ms < INCIDENT_WINDOW_MS;
+  const isMissing = (name) => !leases.some((lease) => lease.executor === name);
+  const lost = new Set(chain.lost_executors.filter(isRecent).map(({ executor }) => executor));
+  const missing = [...lost].filter(isMissing);
+  if (missing.length > 0) yield ["warning", `Lost in the last 5 minutes: ${listNames(missing)}.`];
+  const busy = leases.filter((lease) => lease.utilization > MAX_UTILIZATION);
+  if (busy.length > 0)
+    yield ["warning", `Over 90% busy: ${listNames(busy.map((lease) => lease.executor))}.`];
   const revertCount = sumBy(chain.reverts.filter(isRecent), (revert) => revert.delegation_count);
   if (revertCount > 0)
     yield [
@@ -96,8 +117,12 @@ export function* iterateChainProblems(chain) {
     ];
   if (chain.commitLagMs > MAX_COMMIT_LAG_MS)
     yield ["warning", `A transaction waited ${formatDuration(chain.commitLagMs)} to commit.`];
-  const full = [["the chain", quotas.chain], ...Object.entries(quotas.principals)]
-    .filter(([, quota]) => isNearlyFull(quota))
-    .map(([name]) => name);
-  if (full.length > 0) yield ["warning", `Over 80% of the quota: ${listNames(full)}.`];
+  const listQuotas = (level) =>
+    [["the chain", quotas.chain], ...Object.entries(quotas.principals)]
+      .filter(([, quota]) => getQuotaLevel(quota) === level)
+      .map(([name]) => name);
+  const [full, nearlyFull] = ["critical", "warning"].map(listQuotas);
+  if (full.length > 0)
+    yield ["critical", `The quota is full, so growth is refused: ${listNames(full)}.`];
+  if (nearlyFull.length > 0) yield ["warning", `Over 80% of the quota: ${listNames(nearlyFull)}.`];
 }

@@ -15,35 +15,27 @@ import {
   createDelegationLink,
   createKey,
   createKeyLink,
+  createOwnerLink,
   createValue,
   formatCount,
-  formatDuration,
   formatName,
   formatQuantity,
 } from "./format.js";
+import { formatRelativeTime } from "./timeline.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+/** After this many refreshes, a look-up notices new principals and their names. */
+const CONTEXT_REFRESHES = 4;
 const PAGE_LENGTH = 100;
 const MAX_CONCURRENT_REQUESTS = 4;
 
-/** Returns what the descriptions need besides their subject. It is read once per look-up. */
+/** Returns what the descriptions need besides their subject. */
 async function fetchContext() {
   const [{ block_time_ms: blockTimeMs }, { principals }] = await Promise.all([
     fetchJson("parameters"),
     fetchLocally("principals"),
   ]);
   return { blockTimeMs, principals };
-}
-
-function createOwnerLink({ principals }, id) {
-  const name = principals.find((principal) => principal.id === id)?.name;
-  return name === undefined ? `principal ${id}` : createLink({ owner: name }, name);
-}
-
-/** Describes block `target` as a time, seen from block `height`. */
-function formatRelativeTime({ blockTimeMs }, target, height) {
-  const duration = formatDuration(Math.abs(target - height) * blockTimeMs);
-  return target > height ? `in ${duration}` : `${duration} ago`;
 }
 
 function describeState({ state, reason, resumable, reserved }) {
@@ -68,6 +60,11 @@ function describeStandby({ standby, standby_requested: isRequested, state }) {
     : "none";
 }
 
+function describePrefixes(label, prefixes) {
+  const createItem = (prefix) => [createLink({ prefix }, createKey(prefix)), " "];
+  return prefixes?.length > 0 && [label, prefixes.map(createItem)];
+}
+
 function describeDelegation(context, delegation) {
   const {
     height,
@@ -85,10 +82,11 @@ function describeDelegation(context, delegation) {
   return createProperties([
     ["Delegation", createDelegationLink(number)],
     ["Name", createKey(delegation.name)],
-    ["Owner", createOwnerLink(context, delegation.owner)],
+    ["Owner", createOwnerLink(context.principals, delegation.owner)],
     ["State", describeState(delegation)],
     ["Executor", delegation.executor],
     ["Standby", describeStandby(delegation)],
+    delegation.region !== null && ["Region", delegation.region],
     delegation.program !== undefined && [
       "Program",
       [
@@ -116,10 +114,9 @@ function describeDelegation(context, delegation) {
         .filter(Boolean)
         .join(": "),
     ],
-    delegation.prefixes?.length > 0 && [
-      "Owned prefixes",
-      delegation.prefixes.map((prefix) => [createLink({ prefix }, createKey(prefix)), " "]),
-    ],
+    describePrefixes("Owned prefixes", delegation.prefixes),
+    describePrefixes("Private prefixes", delegation.private_prefixes),
+    describePrefixes("Temporary prefixes", delegation.temporary),
     keys !== null && [
       "Keys",
       keys.length <= 10
@@ -134,11 +131,35 @@ function describeDelegation(context, delegation) {
   ]);
 }
 
+function describeLock({ delegation, held_reason: reason, held_by: holder }) {
+  if (delegation !== null) return createDelegationLink(delegation);
+  return reason === "resumable" ? ["none, but ", createDelegationLink(holder), " may resume"] : "free";
+}
+
+/** For each `held_reason`, what the credit waits for. `match` and `deadline` are of `held_by`. */
+const HOLD_DESCRIPTIONS = {
+  locked: (match, deadline) => ["is added when ", match, ` ends, which is ${deadline} at the latest.`],
+  resumable: (match, deadline) => ["waits for ", match, `, which can be resumed. Otherwise it is abandoned ${deadline}, and the credit is added then.`],
+  joining: (match) => ["is added once ", match, " has taken or declined a pending join."],
+  too_short: () => "cannot be added while the value has fewer than 8 bytes.",
+  overflow: () => "cannot be added while the sum would exceed 64 bits.",
+  queued: () => "is added within the next blocks, and before the record's next write.",
+};
+
+async function describeHold(context, record, height) {
+  const { held_reason: reason, held_by: number, held_until_height: deadline } = record;
+  if (reason === undefined) return false;
+  const holder = number !== undefined && (await fetchLocally(`delegations/${number}`));
+  const match = holder && ["the match ", createLink({ delegation: number }, createKey(holder.name))];
+  const time = deadline !== undefined && formatRelativeTime(context, deadline, height);
+  return [" The held credit ", HOLD_DESCRIPTIONS[reason](match, time)];
+}
+
 function createRecordTable(records, emptyText) {
   const createRow = (record) => [
     record.key,
     createKeyLink(record.key),
-    record.delegation === null ? "free" : createDelegationLink(record.delegation),
+    describeLock(record),
     record.private ? "private" : createValue(record.value),
     record.held_credit ? BigInt(record.held_credit).toLocaleString("en-US") : "–",
     record.version ?? "–",
@@ -160,10 +181,9 @@ function createPageLinks(query, nextAfter) {
 }
 
 async function lookUpRecord(context, { record: key }) {
-  const { records } = await fetchLocally("records", { key });
-  const [{ delegation: number, held_credit: heldCredit }] = records;
-  const creditNote =
-    heldCredit !== undefined && " The held credit is added once the record is free.";
+  const { height, records } = await fetchLocally("records", { key });
+  const [{ delegation: number }] = records;
+  const creditNote = await describeHold(context, records[0], height);
   if (number === null)
     return [
       createRecordTable(records),
@@ -175,7 +195,7 @@ async function lookUpRecord(context, { record: key }) {
     "The match ",
     createKey(delegation.name),
     " of ",
-    createOwnerLink(context, delegation.owner),
+    createOwnerLink(context.principals, delegation.owner),
     ` locks this record until it ends. Unless its owner finishes, revokes or extends it, that is ${end}.`,
   ];
   return [
@@ -201,7 +221,7 @@ async function lookUpNumber(context, { delegation: number }) {
   return describeDelegation(context, await fetchLocally(`delegations/${number}`));
 }
 
-/** Each principal has its own names, so the first search asks about all of them. */
+/** Each principal has its own names, so a context's first search asks about all of them. */
 async function lookUpName(context, { name }) {
   const owners = context.nameOwners ?? context.principals.map(({ id }) => id);
   const fetchDelegation = (owner) =>
@@ -277,7 +297,8 @@ async function runLookup() {
   findElement("lookup-text").value = text;
   updateElement("lookup-result", createNote("Looking up…"));
   findElement("lookup").scrollIntoView({ block: "nearest" });
-  for (let context; lookupNumber === lookupCount;) {
+  for (let context, count = 0; lookupNumber === lookupCount; count++) {
+    if (count % CONTEXT_REFRESHES === 0) context = undefined;
     let result;
     try {
       if (!document.hidden)

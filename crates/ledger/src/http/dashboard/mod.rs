@@ -21,6 +21,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/format.js", SCRIPT, include_str!("format.js")),
     ("/health.js", SCRIPT, include_str!("health.js")),
     ("/lookup.js", SCRIPT, include_str!("lookup.js")),
+    ("/timeline.js", SCRIPT, include_str!("timeline.js")),
     ("/panels.js", SCRIPT, include_str!("panels.js")),
 ];
 

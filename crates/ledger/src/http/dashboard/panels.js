@@ -12,8 +12,10 @@ import {
 } from "./dom.js";
 import {
   createDelegationLink,
+  createOwnerLink,
   formatBytes,
   formatCount,
+  formatDuration,
   formatName,
   formatPercent,
   formatQuantity,
@@ -21,7 +23,7 @@ import {
   formatTime,
   sumBy,
 } from "./format.js";
-import { findLeader, findVoterProblem, getQuotaUse, isNearlyFull } from "./health.js";
+import { findLeader, findNodeProblem, formatNodeName, getQuotaLevel, getQuotaUse, MAX_UTILIZATION } from "./health.js";
 
 /** A longer table shows the rows that matter most, and says how many it leaves out. */
 const MAX_ROWS = 50;
@@ -35,28 +37,27 @@ function createShortTable(headings, items, createRow, emptyText) {
   ];
 }
 
-export function renderNodes({ status, voters }) {
+export function renderNodes({ status, voters, replicas }) {
   updateElement("node", `${status.name} · ${status.role} · term ${status.term}`);
   const leader = findLeader(voters);
-  const problems = voters.map((voter) => findVoterProblem(voter, voters));
   updateElement("leader", leader?.name ?? "none");
-  updateElement(
-    "voter-count",
-    `${problems.filter((problem) => !problem).length} of ${voters.length}`,
-  );
-  const rows = voters.map((voter, index) => [
-    index,
-    voter.status?.name ?? `voter ${index + 1}`,
-    problems[index]
-      ? [
-          createBadge("critical", problems[index]),
-          voter.error && createElement("small", {}, ` ${voter.error}`),
-        ]
-      : createBadge("good", voter.status === leader ? "leader" : "follower"),
-    voter.status ? formatCount(voter.status.height) : "–",
-    voter.address,
-  ]);
-  updateElement("voters", createTable(["Voter", "State", "Height", "Address"], rows));
+  const current = voters.filter((voter) => !findNodeProblem(voter, voters));
+  updateElement("voter-count", `${current.length} of ${voters.length}`);
+  const createRows = (nodes, kind, role) =>
+    nodes.map((node, index) => {
+      const problem = findNodeProblem(node, voters);
+      return [
+        `${kind} ${index}`,
+        formatNodeName(node, index, kind),
+        problem
+          ? [createBadge("critical", problem), node.error && createElement("small", {}, ` ${node.error}`)]
+          : createBadge("good", node.status === leader ? "leader" : role),
+        node.status ? formatCount(node.status.height) : "–",
+        node.address,
+      ];
+    });
+  const rows = [...createRows(voters, "ledger", "follower"), ...createRows(replicas, "replica", "replica")];
+  updateElement("voters", createTable(["Node", "State", "Height", "Address"], rows));
 }
 
 export function renderChain(chain) {
@@ -71,6 +72,7 @@ export function renderChain(chain) {
   renderExecutors(chain);
   renderIncidents(chain);
   renderQuotas(chain.quotas);
+  renderPrograms(chain);
   const blocks = chain.blocks.filter(
     ({ height }) => height > chain.blocks.at(-1).height - CHART_BLOCKS,
   );
@@ -82,10 +84,10 @@ export function renderChain(chain) {
 
 export function renderExecutors({ leases, parameters }) {
   const filter = findElement("executor-filter").value.trim();
-  const getRank = (lease) => (lease.isLate ? 0 : lease.isServing ? 2 : 1);
+  const getRank = (lease) => (lease.isLate ? 0 : lease.isServing && lease.utilization <= MAX_UTILIZATION ? 2 : 1);
   const collator = new Intl.Collator("en", { numeric: true });
   const shown = leases
-    .filter((lease) => lease.executor.includes(filter))
+    .filter((lease) => lease.executor.includes(filter) || lease.region?.includes(filter))
     .sort(
       (left, right) =>
         getRank(left) - getRank(right) || collator.compare(left.executor, right.executor),
@@ -99,39 +101,58 @@ export function renderExecutors({ leases, parameters }) {
   };
   const createRow = (lease) => [
     lease.id,
-    lease.executor,
+    [lease.executor, lease.region !== null && createElement("small", {}, ` ${lease.region}`)],
     describeState(lease),
     `${formatCount(lease.delegation_count)} of ${formatCount(lease.capacity)}`,
     formatCount(lease.standbyCount),
     formatBytes(lease.byte_count),
+    `${Math.round(100 * lease.utilization)}%`,
     [createElement("meter", { ...range, value: lease.marginMs }), formatSeconds(lease.marginMs)],
   ];
-  const headings = ["Executor", "State", "Delegations", "Standby for", "Size", "Lease margin"];
-  const emptyText = leases.length > 0 ? "No executor has such a name." : "No executor has a lease.";
+  const headings = ["Executor", "State", "Delegations", "Standby for", "Size", "Busy", "Lease margin"];
+  const emptyText = leases.length > 0 ? "No executor has such a name or region." : "No executor has a lease.";
   updateElement("executors", createShortTable(headings, shown, createRow, emptyText));
 }
 
-function renderIncidents({ reverts, failovers }) {
-  const createRow = (incident) => {
-    const { height, executor, reason, delegations, delegation_count: count } = incident;
-    const links = delegations.map((number) => [createDelegationLink(number), " "]);
-    const summary = createElement("summary", {}, formatQuantity(count, "delegation"));
-    const rest = count > links.length && `and ${formatCount(count - links.length)} more`;
-    return [
-      `${height} ${delegations[0]}`,
-      formatTime(incident.sealed_unix_ms),
-      reason
-        ? [createBadge("critical", "reverted"), ` on ${executor}: ${formatName(reason)}`]
-        : [createBadge("warning", "failed over"), ` to ${executor ?? "a standby"}`],
-      count <= 3 ? links : createElement("details", {}, summary, links, rest),
-    ];
-  };
-  const incidents = [...reverts, ...failovers].sort((left, right) => right.height - left.height);
-  const emptyText = "No delegation has reverted or failed over.";
-  updateElement(
-    "incidents",
-    createShortTable(["Time", "Event", "Delegations"], incidents, createRow, emptyText),
-  );
+function createDelegationList({ delegations = [], delegation_count: count = 0 }) {
+  const links = delegations.map((number) => [createDelegationLink(number), " "]);
+  const summary = createElement("summary", {}, formatQuantity(count, "delegation"));
+  const rest = count > links.length && `and ${formatCount(count - links.length)} more`;
+  return count <= 3 ? links : createElement("details", {}, summary, links, rest);
+}
+
+/** For each list of the chain's activity, what describes one of its incidents. */
+const INCIDENT_DESCRIPTIONS = {
+  reverts: ({ executor, reason }) => [createBadge("critical", "reverted"), ` on ${executor}: ${formatName(reason)}`],
+  failovers: ({ executor }) => [createBadge("warning", "failed over"), ` to ${executor ?? "a standby"}`],
+  lost_executors: ({ executor }) => [createBadge("warning", "lost"), ` ${executor}`],
+  unprotected_periods: ({ has_ended: hasEnded, duration_ms: durationMs }) => [
+    createBadge("warning", hasEnded ? "had no standby" : "no standby"),
+    ` for ${formatDuration(durationMs)}`,
+  ],
+};
+
+function renderIncidents(chain) {
+  const incidents = Object.keys(INCIDENT_DESCRIPTIONS)
+    .flatMap((kind) => chain[kind].map((incident) => ({ kind, ...incident })))
+    .sort((left, right) => (right.has_ended === false) - (left.has_ended === false) || right.height - left.height);
+  const createRow = (incident) => [
+    [incident.kind, incident.height, incident.group ?? incident.executor, incident.reason].join(),
+    formatTime(incident.sealed_unix_ms),
+    INCIDENT_DESCRIPTIONS[incident.kind](incident),
+    createDelegationList(incident),
+  ];
+  updateElement("incidents", createShortTable(["Time", "Event", "Delegations"], incidents, createRow, "Nothing has failed."));
+}
+
+function renderPrograms({ programs, principals }) {
+  const createRow = ({ owner, hash, byte_count: byteCount }) => [
+    `${owner} ${hash}`,
+    createElement("code", {}, hash),
+    createOwnerLink(principals, owner),
+    formatBytes(byteCount),
+  ];
+  updateElement("programs", createShortTable(["Hash", "Owner", "Size"], programs, createRow, "No program is deployed."));
 }
 
 function renderQuotas({ chain, principals }) {
@@ -145,7 +166,7 @@ function renderQuotas({ chain, principals }) {
     return [
       JSON.stringify(name),
       name === null ? "Whole chain" : createLink({ owner: name }, name),
-      createBadge(isNearlyFull(quota) ? "warning" : "good", formatPercent(getQuotaUse(quota))),
+      createBadge(getQuotaLevel(quota), formatPercent(getQuotaUse(quota))),
       `${formatBytes(quota.used_bytes)} of ${formatBytes(quota.limit_bytes)}`,
       largestKind,
     ];
