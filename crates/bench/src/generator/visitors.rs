@@ -84,8 +84,11 @@ impl Generator<'_> {
     fn send_join(&mut self, scheduled_at: Nanos) {
         let stay = to_nanos(self.run.plan.scenario.visitors.stay_s);
         let earliest_end = self.now + stay + ENDING_MARGIN;
+        let groups = &self.run.plan.scenario.match_groups;
         let id = self.choose_match(0.0, |game| {
-            game.ended_at.is_none()
+            // The benchmark's program would take a visitor's records for units.
+            !groups[game.group as usize].client.has_program()
+                && game.ended_at.is_none()
                 && game.end_at >= earliest_end
                 && game.session.as_ref().is_some_and(Session::is_open)
         });
