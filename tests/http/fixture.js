@@ -13,7 +13,10 @@ const BINARY =
   fileURLToPath(new URL("../../target/debug/leasehold", import.meta.url));
 
 export async function startFixture(options) {
-  const [cluster, browser] = await Promise.all([DevCluster.start(BINARY, options), launchBrowser()]);
+  const [cluster, browser] = await Promise.all([
+    DevCluster.start(BINARY, options),
+    launchBrowser(),
+  ]);
   const client = await connect(cluster.profilePath);
   after(async () => {
     client.close();

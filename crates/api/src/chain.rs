@@ -37,6 +37,8 @@ pub struct VotersResponse {
 /// What one voter told the node that was asked, at most a second ago.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Voter {
+    /// As in its status.
+    pub index: u16,
     /// Its address for clients.
     pub address: String,
     /// Null if it did not answer.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
-    TlsFiles, generate_signing_key, save_signing_key, save_toml,
+    ReplicaAddress, TlsFiles, generate_signing_key, save_signing_key, save_toml,
 };
 use leasehold_deployment::{CertificateAuthority, require_file};
 use leasehold_net::NodeIdentity;
@@ -107,6 +107,9 @@ impl<'a> Layout<'a> {
         let role = if index < VOTER_COUNT { "ledger" } else { "replica" };
         let node =
             NodeInfo { role, data_dir: Some(data_dir.clone()), ..self.describe_node(id, "ledger") };
+        let addresses =
+            self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Client)?;
+        let replicas = (0..).zip(addresses).skip(VOTER_COUNT);
         let config = LedgerConfig {
             version: CONFIG_VERSION,
             name: node.name.clone(),
@@ -118,6 +121,7 @@ impl<'a> Layout<'a> {
             http_listen: self.get_address(id, Service::Http),
             peers: self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Peer)?,
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
+            replicas: replicas.map(|(index, address)| ReplicaAddress { index, address }).collect(),
             snapshot_interval_bytes: self.options.snapshot_interval_bytes,
             tls: self.issue_certificate(id, NodeIdentity::Ledger(index as NodeIndex))?,
             limits: LIMITS,

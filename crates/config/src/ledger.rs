@@ -10,8 +10,8 @@ use leasehold_protocol::{ChainId, NodeIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{
-    check_addresses, check_limits, check_listen_address, check_name, check_voters, resolve_path,
-    resolve_tls_paths,
+    check_address, check_addresses, check_limits, check_listen_address, check_name, check_voters,
+    resolve_path, resolve_tls_paths,
 };
 use crate::{ConfigError, GenesisFile, InvalidKey, load_versioned_toml};
 
@@ -33,15 +33,23 @@ pub struct LedgerConfig {
     pub peers: Vec<String>,
     /// The client address of each voter, through which the HTTP API reaches the leader.
     pub voters: Vec<String>,
-    /// The client address of each read replica, whose status the HTTP API then reports.
+    /// The read replicas whose status the HTTP API reports.
     #[serde(default)]
-    pub replicas: Vec<String>,
+    pub replicas: Vec<ReplicaAddress>,
     /// The least growth of the log between two snapshots. The default is 256 MiB.
     pub snapshot_interval_bytes: Option<u64>,
     pub tls: Option<TlsFiles>,
     /// Apply to the client listener and to the HTTP listener separately.
     #[serde(default)]
     pub limits: ListenerLimits,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaAddress {
+    pub index: NodeIndex,
+    /// Its address for clients.
+    pub address: String,
 }
 
 impl LedgerConfig {
@@ -63,7 +71,9 @@ impl LedgerConfig {
         check_voters("peers", self.peers.get(..VOTER_COUNT).unwrap_or(&self.peers))?;
         check_addresses("peers", &self.peers)?;
         check_voters("voters", &self.voters)?;
-        check_addresses("replicas", &self.replicas)?;
+        for (index, replica) in self.replicas.iter().enumerate() {
+            check_address(&format!("replicas[{index}].address"), &replica.address)?;
+        }
         if self.genesis.starts_with(&self.data_dir) {
             return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
         }

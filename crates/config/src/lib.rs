@@ -16,7 +16,7 @@ pub use executor::*;
 pub use genesis::*;
 pub use keys::*;
 pub use leasehold_net::{ListenerLimits, PublicTlsFiles, TlsFiles};
-pub use ledger::*;
+pub use ledger::{LedgerConfig, ReplicaAddress};
 pub use loader::*;
 pub use profile::*;
 pub use writer::*;

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use leasehold_config::{
     CONFIG_VERSION, DEFAULT_EXECUTOR_CAPACITY_BYTES, ExecutorConfig, GenesisFile, LedgerConfig,
-    ListenerLimits, PUBLIC_FILE_MODE, Profile, PublicTlsFiles, TlsFiles, save_toml, write_file,
+    ListenerLimits, PUBLIC_FILE_MODE, Profile, PublicTlsFiles, ReplicaAddress, TlsFiles, save_toml,
+    write_file,
 };
 use leasehold_net::NodeIdentity;
 
@@ -53,6 +54,7 @@ impl Generator<'_> {
             http_listen: (network.listen, network.http_port).into(),
             peers: self.list_voters(network.peer_port),
             voters: self.list_voters(network.client_port),
+            replicas: self.list_replicas().collect(),
             snapshot_interval_bytes: None,
             tls: Some(self.write_tls_files(
                 NodeIdentity::Ledger(ledger.index),
@@ -126,9 +128,7 @@ impl Generator<'_> {
                 key: (name != READER).then(|| SIGNING_KEY_FILE.into()),
                 ca: Some(write_authorities(&directory, self.client_ca_pem)?),
                 voters: self.list_voters(network.client_port),
-                replicas: (hosts.replicas.iter())
-                    .map(|replica| join_address(&replica.host, network.client_port))
-                    .collect(),
+                replicas: self.list_replicas().map(|replica| replica.address).collect(),
                 http: (hosts.list_ledgers())
                     .map(|node| format!("https://{}", join_address(node.host, network.http_port)))
                     .collect(),
@@ -158,6 +158,15 @@ impl Generator<'_> {
         let public = PublicTlsFiles { certificate: "public.pem".into(), key: "public.key".into() };
         let public = self.hosts.public_ca.is_some().then_some(public);
         Ok(TlsFiles { ca, certificate: "tls.pem".into(), key: "tls.key".into(), public })
+    }
+
+    fn list_replicas(&self) -> impl Iterator<Item = ReplicaAddress> {
+        let port = self.hosts.network.client_port;
+        let replicas = self.hosts.list_ledgers().skip(self.hosts.voters.len());
+        replicas.map(move |node| ReplicaAddress {
+            index: node.index,
+            address: join_address(node.host, port),
+        })
     }
 
     fn list_voters(&self, port: u16) -> Vec<String> {

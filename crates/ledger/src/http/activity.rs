@@ -150,7 +150,8 @@ impl Activity {
         for period in previous.values_mut() {
             period.duration_ms = sealed_unix_ms.saturating_sub(period.sealed_unix_ms);
         }
-        for group in state.iterate_groups().filter(|it| it.standby.is_none() && it.member_count > 0) {
+        for group in state.iterate_groups().filter(|it| it.standby.is_none() && it.member_count > 0)
+        {
             let mut period = previous.remove(&group.id).unwrap_or(UnprotectedPeriod {
                 group: group.id.0,
                 height: block.height.0,
@@ -165,7 +166,8 @@ impl Activity {
             self.open_periods.insert(group.id, period);
         }
         let ended = previous.into_values().filter(is_reported);
-        self.ended_periods.extend(ended.map(|period| UnprotectedPeriod { has_ended: true, ..period }));
+        self.ended_periods
+            .extend(ended.map(|period| UnprotectedPeriod { has_ended: true, ..period }));
         keep_latest(&mut self.ended_periods, MAX_INCIDENTS);
     }
 }

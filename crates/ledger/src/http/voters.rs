@@ -50,11 +50,10 @@ pub(super) async fn list_voters(
     let refresh = tokio::spawn(async move {
         let chain_id = server.node.get_chain_id();
         let config = server.node.get_config();
-        let addresses = config.voters.iter().take(VOTER_COUNT).chain(&config.replicas);
+        let replicas = config.replicas.iter().map(|replica| (replica.index, &replica.address));
+        let nodes = (0..).zip(&config.voters).chain(replicas);
         let mut voters = join_all(
-            (0..)
-                .zip(addresses)
-                .map(|(index, address)| query_voter(&connector, index, address, chain_id)),
+            nodes.map(|(index, address)| query_voter(&connector, index, address, chain_id)),
         )
         .await;
         let response = VotersResponse { replicas: voters.split_off(VOTER_COUNT), voters };
@@ -78,5 +77,5 @@ async fn query_voter(
         Ok(Err(error)) => (None, Some(error.root_cause().to_string())),
         Err(_) => (None, Some(format!("no answer within {STATUS_TIMEOUT:?}"))),
     };
-    Voter { address: address.to_owned(), status, error }
+    Voter { index, address: address.to_owned(), status, error }
 }

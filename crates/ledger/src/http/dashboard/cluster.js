@@ -26,12 +26,19 @@ export const fetchNodes = async () => {
 /** Fails on a node that is recovering, unlike `fetchNodes`. */
 export async function fetchChain() {
   const paths = ["leases", "groups", "quotas", "programs", "principals"];
-  const [parameters, activity, { height, leases }, { groups }, quotas, { programs }, { principals }] =
-    await Promise.all([
-      fetchJson("parameters"),
-      fetchJson("blocks"),
-      ...paths.map((path) => fetchLocally(path)),
-    ]);
+  const [
+    parameters,
+    activity,
+    { height, leases },
+    { groups },
+    quotas,
+    { programs },
+    { principals },
+  ] = await Promise.all([
+    fetchJson("parameters"),
+    fetchJson("blocks"),
+    ...paths.map((path) => fetchLocally(path)),
+  ]);
   const recent = activity.blocks.slice(-RATE_BLOCKS);
   const getMean = (getValue) => sumBy(recent, getValue) / Math.max(recent.length, 1);
   const countMembers = (members) => sumBy(members, (group) => group.delegation_count);

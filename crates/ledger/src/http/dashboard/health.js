@@ -2,6 +2,7 @@
 
 import { formatCount, formatDuration, formatPercent, formatQuantity, sumBy } from "./format.js";
 
+const VOTER_COUNT = 5;
 const QUORUM = 3;
 /** The statuses of one refresh may be a second apart. */
 const MAX_HEIGHT_DIFFERENCE = 8;
@@ -38,7 +39,10 @@ export function findLeader(voters) {
 }
 
 /** A node that does not answer is named as `leasehold init` and `leasehold dev` name it. */
-export const formatNodeName = ({ status }, index, kind) => status?.name ?? `${kind}-${index + 1}`;
+export function formatNodeName({ status, index }) {
+  const isVoter = index < VOTER_COUNT;
+  return status?.name ?? (isVoter ? `ledger-${index + 1}` : `replica-${index + 1 - VOTER_COUNT}`);
+}
 
 /** Returns what keeps a voter or a replica from having the next block, or null. */
 export function findNodeProblem({ status }, voters) {
@@ -62,12 +66,12 @@ export function findStaleCause({ status, voters }, ageMs) {
 
 /** A problem is a level and a sentence. */
 export function* iterateNodeProblems({ voters, replicas }) {
-  const describeProblems = (nodes, kind) =>
-    nodes.flatMap((node, index) => {
+  const describeProblems = (nodes) =>
+    nodes.flatMap((node) => {
       const problem = findNodeProblem(node, voters);
-      return problem ? [`${formatNodeName(node, index, kind)} is ${problem}`] : [];
+      return problem ? [`${formatNodeName(node)} is ${problem}`] : [];
     });
-  const descriptions = describeProblems(voters, "ledger");
+  const descriptions = describeProblems(voters);
   const currentCount = voters.length - descriptions.length;
   const summary = `${currentCount} of ${voters.length} voters are current: ${descriptions.join(", ")}.`;
   if (currentCount < QUORUM) yield ["critical", `${summary} The ledger needs ${QUORUM}.`];
@@ -75,7 +79,7 @@ export function* iterateNodeProblems({ voters, replicas }) {
     yield ["critical", `${summary} One more failure stops the ledger.`];
   else if (descriptions.length > 0) yield ["warning", summary];
   if (currentCount >= QUORUM && !findLeader(voters)) yield ["critical", "No voter is the leader."];
-  const replicaProblems = describeProblems(replicas, "replica");
+  const replicaProblems = describeProblems(replicas);
   if (replicaProblems.length > 0) yield ["warning", `${listNames(replicaProblems)}.`];
 }
 

@@ -133,13 +133,23 @@ function describeDelegation(context, delegation) {
 
 function describeLock({ delegation, held_reason: reason, held_by: holder }) {
   if (delegation !== null) return createDelegationLink(delegation);
-  return reason === "resumable" ? ["none, but ", createDelegationLink(holder), " may resume"] : "free";
+  return reason === "resumable"
+    ? ["none, but ", createDelegationLink(holder), " may resume"]
+    : "free";
 }
 
 /** For each `held_reason`, what the credit waits for. `match` and `deadline` are of `held_by`. */
 const HOLD_DESCRIPTIONS = {
-  locked: (match, deadline) => ["is added when ", match, ` ends, which is ${deadline} at the latest.`],
-  resumable: (match, deadline) => ["waits for ", match, `, which can be resumed. Otherwise it is abandoned ${deadline}, and the credit is added then.`],
+  locked: (match, deadline) => [
+    "is added when ",
+    match,
+    ` ends, which is ${deadline} at the latest.`,
+  ],
+  resumable: (match, deadline) => [
+    "waits for ",
+    match,
+    `, which can be resumed. Otherwise it is abandoned ${deadline}, and the credit is added then.`,
+  ],
   joining: (match) => ["is added once ", match, " has taken or declined a pending join."],
   too_short: () => "cannot be added while the value has fewer than 8 bytes.",
   overflow: () => "cannot be added while the sum would exceed 64 bits.",
@@ -150,7 +160,10 @@ async function describeHold(context, record, height) {
   const { held_reason: reason, held_by: number, held_until_height: deadline } = record;
   if (reason === undefined) return false;
   const holder = number !== undefined && (await fetchLocally(`delegations/${number}`));
-  const match = holder && ["the match ", createLink({ delegation: number }, createKey(holder.name))];
+  const match = holder && [
+    "the match ",
+    createLink({ delegation: number }, createKey(holder.name)),
+  ];
   const time = deadline !== undefined && formatRelativeTime(context, deadline, height);
   return [" The held credit ", HOLD_DESCRIPTIONS[reason](match, time)];
 }

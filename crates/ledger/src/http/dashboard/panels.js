@@ -23,7 +23,14 @@ import {
   formatTime,
   sumBy,
 } from "./format.js";
-import { findLeader, findNodeProblem, formatNodeName, getQuotaLevel, getQuotaUse, MAX_UTILIZATION } from "./health.js";
+import {
+  findLeader,
+  findNodeProblem,
+  formatNodeName,
+  getQuotaLevel,
+  getQuotaUse,
+  MAX_UTILIZATION,
+} from "./health.js";
 
 /** A longer table shows the rows that matter most, and says how many it leaves out. */
 const MAX_ROWS = 50;
@@ -43,20 +50,23 @@ export function renderNodes({ status, voters, replicas }) {
   updateElement("leader", leader?.name ?? "none");
   const current = voters.filter((voter) => !findNodeProblem(voter, voters));
   updateElement("voter-count", `${current.length} of ${voters.length}`);
-  const createRows = (nodes, kind, role) =>
-    nodes.map((node, index) => {
+  const createRows = (nodes, role) =>
+    nodes.map((node) => {
       const problem = findNodeProblem(node, voters);
       return [
-        `${kind} ${index}`,
-        formatNodeName(node, index, kind),
+        node.index,
+        formatNodeName(node),
         problem
-          ? [createBadge("critical", problem), node.error && createElement("small", {}, ` ${node.error}`)]
+          ? [
+              createBadge("critical", problem),
+              node.error && createElement("small", {}, ` ${node.error}`),
+            ]
           : createBadge("good", node.status === leader ? "leader" : role),
         node.status ? formatCount(node.status.height) : "–",
         node.address,
       ];
     });
-  const rows = [...createRows(voters, "ledger", "follower"), ...createRows(replicas, "replica", "replica")];
+  const rows = [...createRows(voters, "follower"), ...createRows(replicas, "replica")];
   updateElement("voters", createTable(["Node", "State", "Height", "Address"], rows));
 }
 
@@ -84,7 +94,8 @@ export function renderChain(chain) {
 
 export function renderExecutors({ leases, parameters }) {
   const filter = findElement("executor-filter").value.trim();
-  const getRank = (lease) => (lease.isLate ? 0 : lease.isServing && lease.utilization <= MAX_UTILIZATION ? 2 : 1);
+  const getRank = (lease) =>
+    lease.isLate ? 0 : lease.isServing && lease.utilization <= MAX_UTILIZATION ? 2 : 1;
   const collator = new Intl.Collator("en", { numeric: true });
   const shown = leases
     .filter((lease) => lease.executor.includes(filter) || lease.region?.includes(filter))
@@ -109,8 +120,17 @@ export function renderExecutors({ leases, parameters }) {
     `${Math.round(100 * lease.utilization)}%`,
     [createElement("meter", { ...range, value: lease.marginMs }), formatSeconds(lease.marginMs)],
   ];
-  const headings = ["Executor", "State", "Delegations", "Standby for", "Size", "Busy", "Lease margin"];
-  const emptyText = leases.length > 0 ? "No executor has such a name or region." : "No executor has a lease.";
+  const headings = [
+    "Executor",
+    "State",
+    "Delegations",
+    "Standby for",
+    "Size",
+    "Busy",
+    "Lease margin",
+  ];
+  const emptyText =
+    leases.length > 0 ? "No executor has such a name or region." : "No executor has a lease.";
   updateElement("executors", createShortTable(headings, shown, createRow, emptyText));
 }
 
@@ -123,8 +143,14 @@ function createDelegationList({ delegations = [], delegation_count: count = 0 })
 
 /** For each list of the chain's activity, what describes one of its incidents. */
 const INCIDENT_DESCRIPTIONS = {
-  reverts: ({ executor, reason }) => [createBadge("critical", "reverted"), ` on ${executor}: ${formatName(reason)}`],
-  failovers: ({ executor }) => [createBadge("warning", "failed over"), ` to ${executor ?? "a standby"}`],
+  reverts: ({ executor, reason }) => [
+    createBadge("critical", "reverted"),
+    ` on ${executor}: ${formatName(reason)}`,
+  ],
+  failovers: ({ executor }) => [
+    createBadge("warning", "failed over"),
+    ` to ${executor ?? "a standby"}`,
+  ],
   lost_executors: ({ executor }) => [createBadge("warning", "lost"), ` ${executor}`],
   unprotected_periods: ({ has_ended: hasEnded, duration_ms: durationMs }) => [
     createBadge("warning", hasEnded ? "had no standby" : "no standby"),
@@ -135,14 +161,20 @@ const INCIDENT_DESCRIPTIONS = {
 function renderIncidents(chain) {
   const incidents = Object.keys(INCIDENT_DESCRIPTIONS)
     .flatMap((kind) => chain[kind].map((incident) => ({ kind, ...incident })))
-    .sort((left, right) => (right.has_ended === false) - (left.has_ended === false) || right.height - left.height);
+    .sort(
+      (left, right) =>
+        (right.has_ended === false) - (left.has_ended === false) || right.height - left.height,
+    );
   const createRow = (incident) => [
     [incident.kind, incident.height, incident.group ?? incident.executor, incident.reason].join(),
     formatTime(incident.sealed_unix_ms),
     INCIDENT_DESCRIPTIONS[incident.kind](incident),
     createDelegationList(incident),
   ];
-  updateElement("incidents", createShortTable(["Time", "Event", "Delegations"], incidents, createRow, "Nothing has failed."));
+  updateElement(
+    "incidents",
+    createShortTable(["Time", "Event", "Delegations"], incidents, createRow, "Nothing has failed."),
+  );
 }
 
 function renderPrograms({ programs, principals }) {
@@ -152,7 +184,10 @@ function renderPrograms({ programs, principals }) {
     createOwnerLink(principals, owner),
     formatBytes(byteCount),
   ];
-  updateElement("programs", createShortTable(["Hash", "Owner", "Size"], programs, createRow, "No program is deployed."));
+  updateElement(
+    "programs",
+    createShortTable(["Hash", "Owner", "Size"], programs, createRow, "No program is deployed."),
+  );
 }
 
 function renderQuotas({ chain, principals }) {
