@@ -25,15 +25,17 @@ pub struct Change<'a> {
 }
 
 impl Change<'_> {
-    /// Estimates a plain delta quickly. A record whose length changes counts whole.
-    pub fn count_changed_bytes(&self) -> usize {
+    /// Estimates quickly whether a plain delta exceeds `byte_count`. A record whose length changes
+    /// counts whole.
+    pub fn changes_more_than(&self, byte_count: usize) -> bool {
         let count_record = |values: (Option<&[u8]>, Option<&[u8]>)| match values {
             (Some(old), Some(new)) if old.len() == new.len() => {
                 old.iter().zip(new).filter(|(left, right)| left != right).count()
             }
             (_, new) => new.map_or(0, <[u8]>::len),
         };
-        self.base.iter().zip(self.current.iter()).map(count_record).sum()
+        let mut counts = self.base.iter().zip(self.current.iter()).map(count_record);
+        counts.try_fold(byte_count, usize::checked_sub).is_none()
     }
 }
 

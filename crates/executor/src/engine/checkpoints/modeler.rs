@@ -144,14 +144,15 @@ impl Modeler {
         free_bytes: usize,
     ) -> (Bytes, Option<ModelSlot>) {
         let Some((slot, model)) = &self.model else { return (self.encode_plain(change), None) };
-        let (slot, changed_bytes) = (*slot, change.count_changed_bytes());
-        if 2 * changed_bytes <= free_bytes {
+        let slot = *slot;
+        if !change.changes_more_than(free_bytes / 2) {
             return (self.encode_plain(change), None);
         }
         self.buffer.clear();
         self.model_encoder.encode_delta(model, change, &mut self.buffer);
         let modeled = Bytes::copy_from_slice(&self.buffer);
-        let may_be_longer = modeled.len() > free_bytes.max(changed_bytes / 2);
+        let may_be_longer =
+            modeled.len() > free_bytes && !change.changes_more_than(2 * modeled.len() - 1);
         match may_be_longer.then(|| self.encode_plain(change)) {
             Some(plain) if plain.len() <= modeled.len() => (plain, None),
             _ => (modeled, Some(slot)),
