@@ -125,3 +125,19 @@ showed 110,000 instructions for the 452 symbols of one SMAX checkpoint, so the f
 That is 1.8 and 1.65 times faster. A prototype with one symbol per record and a column-major order reached 2.3 times, but it is a second format, and
 the first one's decoder would have to stay for good. The difference is 0.18 cores per ledger node at the peak, so it was not built. JSON gains little,
 because its time goes to splitting, parsing and printing text.
+
+## Bytes before time
+
+Once commits were decoded as they arrived, the limit of 40,000 matches per block was the budget, by about 3 bytes each. The training constants were varied one
+at a time, with the two SMAX files exchanged so that the held-out one chose nothing. Bytes at 3 to 5 ticks:
+
+| Change | SMAX | microRTS |
+|---|---|---|
+| None | 54.7 | 5.6 |
+| A tree level must save 0.02, 0.01, 0.005 or 0 bits per row, not 0.05 | 52.9, 52.5, 52.3, 52.6 | 5.2, 5.1, 5.1, 5.1 |
+| Twice or four times the samples | 54.6, 55.0 | 5.0, 6.1 |
+| Half or twice the price of an alphabet's symbol | 55.4, 55.9 | 5.5, 5.8 |
+| All features of the previous record; 64 groups per feature; more rates or constants; no features of fixed fields | 54.5 to 55.2 | 5.6 to 5.7 |
+
+Only the first helps. With 0.01 and 40 bits per split, the held-out SMAX checkpoint at 4 ticks went from 63.2 to 60.6 bytes. The deeper trees took about
+a fifth more time to decode on a busy machine, which gives back part of the gain above.

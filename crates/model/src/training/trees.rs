@@ -12,9 +12,9 @@ const GROUP_COUNT: usize = 32;
 const MAX_LEARNED_DEPTH: usize = 12;
 /// What a leaf pays for each symbol in it, and a split for itself, so that neither fits noise.
 const SYMBOL_BITS: f32 = 5.0;
-const SPLIT_BITS: f32 = 24.0;
+const SPLIT_BITS: f32 = 40.0;
 /// What a split must also save per row, to be worth the time of one more level.
-const LEVEL_BITS: f32 = 0.05;
+const LEVEL_BITS: f32 = 0.01;
 /// A leaf keeps at least this probability for the symbols that it has not seen.
 const MIN_ESCAPE_PROBABILITY: f64 = 1.0 / 4096.0;
 
