@@ -1,18 +1,17 @@
-//! The workload's matches, and the checks of P1 on the events of their handles.
+//! The workload's matches, and what their handles submit.
+
+mod events;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_client_core::{
-    ConnectionState, Error, Event, HandleOptions, Rollback, State, Transaction, TransactionBuffer,
-    TransactionNumber,
+    ConnectionState, Error, HandleOptions, State, Transaction, TransactionBuffer, TransactionNumber,
 };
 use leasehold_client_core::{Credential, HandleId, Target};
 use leasehold_protocol::{
-    Access, Answer, Body, Continuation, Delegate, DelegationInfo, DelegationNumber, EndReason,
-    KeySet, Placement, Query, Rule, Scope, Time, Token, TokenOptions,
+    Access, Answer, Body, Continuation, Delegate, DelegationInfo, DelegationNumber, KeySet,
+    Placement, Query, Rule, Scope, Time, Token, TokenOptions,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -59,38 +58,6 @@ pub struct Handle {
 impl Handle {
     pub fn get_name(&self) -> &str {
         &self.target.name
-    }
-
-    fn resolve_transactions(
-        &mut self,
-        context: &mut Context,
-        numbers: RangeInclusive<TransactionNumber>,
-        is_committed: bool,
-    ) -> Vec<TransferId> {
-        let mut transfers = Vec::new();
-        for (number, pending) in self.pending.extract_if(.., |number, _| numbers.contains(number)) {
-            assert!(pending.is_applied || !is_committed, "P1: {number} commits before `Applied`");
-            if let Some(transfer) = pending.transfer {
-                context.checker.model.check_outcome(transfer, is_committed);
-                transfers.push(transfer);
-            }
-        }
-        transfers
-    }
-
-    fn check_rollback(&self, context: &Context, rollback: &Rollback, lost: &[TransferId]) {
-        let (name, state) = (self.get_name(), &rollback.state);
-        let kept =
-            context.checker.model.list_marked(name, state.get_value(name).unwrap_or_default());
-        assert!(
-            self.committed.iter().all(|id| kept.contains(id))
-                && !lost.iter().any(|id| kept.contains(id)),
-            "P1: the state after a rollback of {name} contradicts the outcomes"
-        );
-        // A rollback on a successor that has advanced has the executor's state, not a checkpoint.
-        if state.is_committed {
-            context.checker.check_rollback_state(rollback, self.token.as_ref());
-        }
     }
 }
 
@@ -430,91 +397,6 @@ impl Workload {
         if !numbers.is_empty() {
             self.submit_body(context, now, Body::Close(numbers), Request::Control);
         }
-    }
-
-    pub(super) fn handle_event(&mut self, context: &mut Context, id: HandleId, event: Event) {
-        context.write_trace(self.process, format_args!("{id:?} {event:?}"));
-        let handle = self.handles.get_mut(&id).expect("P1: a handle has an event after `Closed`");
-        let counter = match event {
-            Event::Opened(state) => {
-                if handle.is_writer {
-                    context.checker.record_writer(self.process, id, state.delegation);
-                }
-                handle.state = handle.is_subscribed.then(|| Arc::unwrap_or_clone(state));
-                handle.has_opened = true;
-                "client.opened"
-            }
-            Event::Applied { first, count, delegation, is_sequence_exact, .. } => {
-                for number in first..first + u64::from(count) {
-                    let pending = handle.pending.get_mut(&number);
-                    let pending = pending.expect("P1: `Applied` follows a transaction's outcome");
-                    context.checker.check_applied(delegation, pending.send_time);
-                    pending.is_applied = true;
-                }
-                if is_sequence_exact { "client.applied" } else { "client.applied_without_ack" }
-            }
-            Event::Committed { through, .. } => {
-                let transfers = handle.resolve_transactions(context, 0..=through, true);
-                handle.committed.extend(transfers);
-                "client.committed"
-            }
-            Event::Rejected { number, .. } => {
-                let pending = handle.pending.get(&number).expect("P1: a second outcome");
-                assert!(!pending.is_applied, "P1: applied transaction {number} is rejected");
-                handle.resolve_transactions(context, number..=number, false);
-                "client.rejected"
-            }
-            Event::RolledBack { first, last, rollback } => {
-                let lost = handle.resolve_transactions(context, first..=last, false);
-                handle.check_rollback(context, &rollback, &lost);
-                if rollback.state.is_committed {
-                    "client.rolled_back"
-                } else {
-                    "client.replay_failed"
-                }
-            }
-            Event::Replayed { .. } => "client.replayed",
-            Event::Ended(delegation) => {
-                let reason = delegation.end.as_ref().map(|end| end.reason);
-                self.has_finished_last_match |=
-                    handle.is_last_match && reason == Some(EndReason::Finished);
-                return;
-            }
-            Event::Closed(reason) => {
-                let numbers: Vec<_> = handle.pending.keys().collect();
-                assert!(numbers.is_empty(), "P1: transactions {numbers:?} never get an outcome");
-                self.handles.remove(&id);
-                self.core.release_handle(id);
-                context.checker.revokes.remove_writer(self.process, id);
-                match *reason {
-                    Error::Conflict(_) => "client.resume_conflict",
-                    Error::Refused(leasehold_protocol::Error::Displaced) => "client.displaced",
-                    _ => "client.closed",
-                }
-            }
-            Event::Update(update) => {
-                let state = handle.state.as_mut().expect("an update follows `Opened`");
-                state.apply_update(&update).expect("subscription: an update is missing or fails");
-                "client.update"
-            }
-            Event::Snapshot(snapshot) => {
-                assert!(
-                    handle.state.as_ref().is_none_or(|state| {
-                        (state.sequence, &state.values) == (snapshot.sequence, &snapshot.values)
-                    }),
-                    "subscription: the updates do not add up to a snapshot"
-                );
-                "client.snapshot"
-            }
-            Event::Connection(ConnectionState::Disconnected) => {
-                return context.checker.revokes.remove_writer(self.process, id);
-            }
-            Event::Connection(_) => "client.connection_state",
-            Event::FailedOver { .. } => "client.failed_over",
-            Event::Standby(_) => "client.standby_changed",
-            Event::Started(_) | Event::UpdatesDropped | Event::Replied { .. } => return,
-        };
-        context.increment_counter(counter);
     }
 }
 
