@@ -18,6 +18,8 @@ const MINES = [
 export const BASE_HEALTH = 1500;
 const UNIT_HEALTHS = [100, 50];
 const SHAPES = {
+  // A circle whose radius is the program's `SIGHT_RANGE`.
+  sight: "M-180,0a180,180 0 1 0 360,0a180,180 0 1 0 -360,0",
   base: "M-42,42V-42h20v14h12v-14h20v14h12v-14h20V42z",
   mine: "M0,-30L30,0L0,30L-30,0z",
   soldier: "M-11,-11h22v22h-22z",
@@ -39,7 +41,7 @@ export class Board {
     return { x: Math.max(x, 0), y: Math.max(y, 0) };
   }
 
-  /** Marks the target of `ownSlot`. */
+  /** Marks the target of `ownSlot`, and the area that it sees. */
   draw(world: World, ownSlot?: number): void {
     const unused = new Set(this.#pieces.keys());
     const drawPiece = (
@@ -50,7 +52,7 @@ export class Board {
       healthFraction = 1,
     ): void => {
       unused.delete(key);
-      const piece = this.#pieces.get(key) ?? this.#createPiece(key);
+      const piece = this.#pieces.get(key) ?? this.#createPiece(key, shape === "sight");
       piece.setAttribute("d", SHAPES[shape]);
       piece.setAttribute("class", `${shape} slot-${String(slot)}`);
       piece.style.translate = `${String(x)}px ${String(y)}px`;
@@ -59,29 +61,28 @@ export class Board {
     MINES.forEach((position, index) => {
       drawPiece(`mine ${String(index)}`, "mine", world.mineSlots[index] ?? 0, position, 0.35);
     });
-    for (const { slot, health, target } of world.seats) {
-      const healthFraction = world.phase === "lobby" ? 1 : health / BASE_HEALTH;
-      drawPiece(`base ${String(slot)}`, "base", slot, BASES[slot - 1] ?? [], healthFraction);
-      if (slot === ownSlot && world.phase === "battle")
-        drawPiece("target", "target", slot, [target.x, target.y]);
+    for (const { slot, health } of world.seats) {
+      const position = BASES[slot - 1] ?? [];
+      drawPiece(`base ${String(slot)}`, "base", slot, position, health / BASE_HEALTH);
+      if (slot !== ownSlot || health === 0) continue;
+      drawPiece("sight", "sight", 0, position);
+      const target = world.orders.get(slot)?.target;
+      if (target) drawPiece("target", "target", slot, [target.x, target.y]);
     }
-    for (const { key, slot, kind, x, y, health } of world.units)
-      drawPiece(
-        key,
-        kind === 0 ? "soldier" : "archer",
-        slot,
-        [x, y],
-        health / (UNIT_HEALTHS[kind] ?? 1),
-      );
+    for (const { id, slot, kind, x, y, health } of world.units) {
+      const shape = kind === 0 ? "soldier" : "archer";
+      drawPiece(id, shape, slot, [x, y], health / (UNIT_HEALTHS[kind] ?? 1));
+      if (slot === ownSlot) drawPiece(`sight ${id}`, "sight", 0, [x, y]);
+    }
     for (const key of unused) {
       this.#pieces.get(key)?.remove();
       this.#pieces.delete(key);
     }
   }
 
-  #createPiece(key: string): SVGPathElement {
+  #createPiece(key: string, isBackground: boolean): SVGPathElement {
     const piece = document.createElementNS("http://www.w3.org/2000/svg", "path");
     this.#pieces.set(key, piece);
-    return this.element.appendChild(piece);
+    return this.element.insertBefore(piece, isBackground ? this.element.firstChild : null);
   }
 }

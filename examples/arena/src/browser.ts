@@ -8,10 +8,10 @@ import {
   type Delegation,
   type HandleEvent,
 } from "@leasehold/client";
+import { acquireSecret } from "./identity.js";
 import {
   Command,
   decodeWorld,
-  describeOutcome,
   getMatchPrefix,
   getWalletKey,
   SWORD_KEY,
@@ -21,117 +21,168 @@ import {
   EMPTY_WORLD,
   findElement,
   formatTicks,
+  isFighting,
   liveBoard,
   renderPage,
-  showNotice,
   type Model,
 } from "./view.js";
 
-const LEDGER_POLL_INTERVAL_MS = 400;
+const POLL_INTERVAL_MS = 400;
+const NOTICE_DURATION_MS = 8000;
+/** How far each key shifts the army's target. */
+const KEY_SHIFTS = new Map([
+  ["ArrowLeft", [-50, 0]],
+  ["ArrowRight", [50, 0]],
+  ["ArrowUp", [0, -50]],
+  ["ArrowDown", [0, 50]],
+]);
 
-/** Each tab is its own player, and stays that player across a reload. */
+const headers = { authorization: await acquireSecret() };
+
 async function requestAction(action: string): Promise<Session> {
-  const headers = { authorization: sessionStorage.getItem("secret") ?? "" };
   const response = await fetch(action, { method: "POST", headers });
   const body = (await response.json()) as Session & { error: string };
   if (!response.ok) throw new Error(body.error);
-  sessionStorage.setItem("secret", body.secret);
   return body;
 }
 
-const client = new Client((await (await fetch("settings")).json()) as ClientOptions);
+const settings = (await (await fetch("settings")).json()) as ClientOptions;
+const publicClient = new Client(settings);
 const model: Model = {
   session: await requestAction("session"),
   live: EMPTY_WORLD,
   committed: EMPTY_WORLD,
   isConnected: false,
   pendingActions: new Set(),
+  unreachableServices: new Set(),
 };
-let handle: Delegation | undefined;
+/** Its client presents the token, so the ledger also shows it the player's private records. */
+let connection: { token: string; client: Client; handle?: Delegation } | undefined;
 /** The match on the boards, which stays there after its end. */
 let matchName: string | undefined;
+let noticeTimer: ReturnType<typeof setTimeout> | undefined;
+
+function setNotice(text?: string): void {
+  model.notice = text;
+  clearTimeout(noticeTimer);
+  if (text !== undefined) noticeTimer = setTimeout(setNotice, NOTICE_DURATION_MS);
+  renderPage(model);
+}
+
+function resetBoards(name?: string): void {
+  matchName = name;
+  model.live = model.committed = EMPTY_WORLD;
+  model.executor = model.standby = undefined;
+}
+
+function closeConnection(): void {
+  connection?.client.close();
+  connection = undefined;
+  model.isConnected = false;
+}
+
+/** Makes the connection and the boards follow the game server's `session`. */
+function applySession(session: Session): void {
+  const { lobby, match } = session;
+  if (match?.name !== model.session.match?.name) model.notice = undefined;
+  model.session = session;
+  if (lobby) resetBoards();
+  if (match?.token === connection?.token) return;
+  closeConnection();
+  if (match) void joinMatch(match);
+}
 
 async function joinMatch({ name, token }: NonNullable<Session["match"]>): Promise<void> {
-  matchName = name;
-  Object.assign(model, {
-    live: EMPTY_WORLD,
-    committed: EMPTY_WORLD,
-    executor: undefined,
-    isConnected: false,
-  });
-  showNotice("");
+  if (name !== matchName) resetBoards(name);
+  const current: typeof connection = { token, client: new Client({ ...settings, token }) };
+  connection = current;
+  const handleCurrentEvent = (event: HandleEvent): void => {
+    if (connection === current) handleEvent(event);
+  };
   try {
-    handle = await client.join(token, { subscribe: true });
+    const handle = await current.client.join(token, { subscribe: true });
+    current.handle = handle;
+    handle.addListener(handleCurrentEvent);
+    handleCurrentEvent({ type: "connection", connectionState: handle.connectionState });
+    handleCurrentEvent({ type: "opened", state: handle.state });
   } catch (error) {
-    handleEvent({ type: "closed", reason: error as Error });
-    return;
+    handleCurrentEvent({ type: "closed", reason: error as Error });
   }
-  handle.addListener(handleEvent);
-  model.isConnected = true;
-  handleEvent({ type: "opened", state: handle.state });
 }
 
 function handleEvent(event: HandleEvent): void {
   const previousTick = model.live.tick;
   if ("state" in event) model.live = decodeWorld(event.state);
   if (event.type === "connection") model.isConnected = event.connectionState === "connected";
+  if (event.type === "failed_over")
+    setNotice(`${event.executor}, the standby, took over. Nothing was lost.`);
   if (event.type === "rolled_back") {
-    handle?.acknowledgeRollback();
+    connection?.handle?.acknowledgeRollback();
     const loss = formatTicks(Math.max(previousTick - model.live.tick, 0));
-    showNotice(
+    setNotice(
       `The match went back to its last checkpoint, which lost ${loss} of play and no coins.`,
     );
   }
-  if (event.type === "closed") {
-    const { reason } = event;
-    if (reason instanceof EndedError)
-      showNotice(describeOutcome(reason.delegation, model.session.name));
-    else showNotice(`This tab has left the match: ${reason.message}. Reload to return to it.`);
-    handle = model.session.match = undefined;
+  // The next session has the result of an ended match, or else causes another join.
+  if (event.type === "closed" && !(event.reason instanceof EndedError)) {
+    closeConnection();
+    setNotice(`This tab is rejoining the match: ${event.reason.message}.`);
   }
   renderPage(model);
 }
 
 function sendCommand(...bytes: number[]): void {
-  handle?.call(Uint8Array.of(...bytes)).catch((error: unknown) => {
+  connection?.handle?.call(Uint8Array.of(...bytes)).catch((error: unknown) => {
     // The handle's events explain the other failures.
-    if (error instanceof LeaseholdError && error.code === "overloaded") showNotice(error.message);
+    if (error instanceof LeaseholdError && error.code === "overloaded") setNotice(error.message);
   });
 }
 
 async function runAction(action: string): Promise<void> {
   model.pendingActions.add(action);
-  renderPage(model);
+  setNotice(undefined);
   try {
-    const { match } = await requestAction(action);
-    // The game server may not have seen yet that the match on the boards has ended.
-    if (match && match.name !== matchName) await joinMatch((model.session.match = match));
+    applySession(await requestAction(action));
   } catch (error) {
-    showNotice(
-      error instanceof TypeError ? "The game server does not answer." : (error as Error).message,
-    );
+    // The next poll reports a game server that does not answer.
+    if (!(error instanceof TypeError)) setNotice((error as Error).message);
   }
   model.pendingActions.delete(action);
   renderPage(model);
 }
 
 async function readLedger(): Promise<void> {
-  const [wallet, name, game] = [getWalletKey(model.session.name), matchName, handle];
-  const records = await client.read([wallet, SWORD_KEY]);
+  const wallet = getWalletKey(model.session.name);
+  const records = await publicClient.read([wallet, SWORD_KEY]);
   model.balance = records.getInteger(wallet);
   model.swordOwner = records.getText(SWORD_KEY) ?? undefined;
   model.isSwordLocked = records.getDelegation(SWORD_KEY) !== null;
+  const [name, current] = [matchName, connection];
   if (name === undefined) return;
-  for await (const page of client.listRecords(getMatchPrefix(name))) {
-    if (name === matchName) model.committed = decodeWorld(page);
+  const isCurrent = (): boolean => name === matchName && current === connection;
+  try {
+    for await (const page of (current?.client ?? publicClient).listRecords(getMatchPrefix(name)))
+      if (isCurrent()) model.committed = decodeWorld(page);
+  } catch (error) {
+    // Otherwise the client was closed during the read.
+    if (isCurrent()) throw error;
   }
   // Without an executor, the ledger's records are the only ones.
-  if (!model.session.match) model.live = model.committed;
-  if (!game) return;
-  const { executor, standby, end } = await client.getDelegation(game.number);
-  if (!end && executor === model.standby)
-    showNotice(`${executor}, the standby, took over. Nothing was lost.`);
-  Object.assign(model, { executor, standby: end ? null : standby });
+  if (!model.session.match && isCurrent()) model.live = model.committed;
+  if (!current?.handle) return;
+  const { executor, standby, end } = await publicClient.getDelegation(current.handle.number);
+  if (isCurrent()) Object.assign(model, { executor, standby: end ? null : standby });
+}
+
+async function pollService(service: string, refresh: () => Promise<void>): Promise<never> {
+  for (;;) {
+    await refresh().then(
+      () => model.unreachableServices.delete(service),
+      () => model.unreachableServices.add(service),
+    );
+    renderPage(model);
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  }
 }
 
 for (const action of ["play", "start", "cancel", "buy", "sell", "refill", "kill", "kill-both"])
@@ -148,14 +199,12 @@ findElement("live").addEventListener("pointerdown", (event) => {
   const { x, y } = liveBoard.toFieldPoint(event);
   sendCommand(Command.Move, x, x >> 8, y, y >> 8);
 });
+addEventListener("keydown", (event) => {
+  const shift = KEY_SHIFTS.get(event.key);
+  if (!shift || event.altKey || event.metaKey || !isFighting(model)) return;
+  event.preventDefault();
+  sendCommand(Command.Shift, ...shift);
+});
 
-showNotice(model.session.result ?? "");
-if (model.session.match) void joinMatch(model.session.match);
-for (;;) {
-  renderPage(model);
-  await readLedger().catch(() => {
-    showNotice("The ledger does not answer.");
-  });
-  renderPage(model);
-  await new Promise((resolve) => setTimeout(resolve, LEDGER_POLL_INTERVAL_MS));
-}
+void pollService("ledger", readLedger);
+void pollService("game server", () => requestAction("session").then(applySession));

@@ -4,21 +4,23 @@
  */
 
 import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 import {
   EndedError,
+  LeaseholdError,
   Transaction,
   type Client,
   type Delegation,
   type LockOptions,
 } from "@leasehold/client";
 import {
-  Command,
-  describeOutcome,
+  decodeWorld,
   encodeEmptySeat,
   ENTRY_FEE,
   getMatchPrefix,
   getWalletKey,
   HOUSE,
+  isDefeated,
   SWORD_KEY,
   SWORD_PRICE,
   TICK_MS,
@@ -29,8 +31,15 @@ const NAMES = ["Ada", "Bo", "Cy", "Di", "Eli", "Fay", "Gus", "Hal"];
 const MAX_SEATS = 4;
 const GIFT = 100;
 const HOUSE_FUNDS = 1_000_000_000;
-/** A lobby that nobody starts times out after this long, which returns its fees. */
+/** A match that has not finished by then times out, which returns its fees. */
 const MATCH_DURATION_MS = 10 * 60_000;
+/** Four full armies need more than the default. */
+const CALL_FUEL = 3_000_000;
+const RETRY_DELAY_MS = 400;
+/** The errors of a retry that say nothing about the first attempt. */
+const INCONCLUSIVE_CODES = ["outcome_unknown", "unavailable", "overloaded", "expired"];
+/** The errors of a join that lost the race with the match's end, and charged nothing. */
+const LATE_JOIN_CODES = ["join_refunded", "stale_delegation", "ending"];
 
 /** A refusal whose message is for the player. */
 export class GameError extends Error {}
@@ -38,7 +47,9 @@ export class GameError extends Error {}
 export interface Player {
   secret: string;
   name: string;
-  match?: Match;
+  /** The players of one lobby share this array. Nothing is charged or locked before the start. */
+  lobby?: Player[];
+  seat?: { match: Match; slot: number; token: string };
   result?: string;
 }
 
@@ -47,15 +58,40 @@ interface Match {
   handle: Delegation;
   /** By slot, from 1. */
   playerNames: string[];
-  hasSword: boolean;
+}
+
+const hasCode = (error: unknown, codes: string[]): boolean =>
+  error instanceof LeaseholdError && codes.includes(error.code);
+
+/** Repeats an idempotent `request` after `outcome_unknown`, so that every paid fee has its seat. */
+async function retryUntilKnown<T>(request: () => Promise<T>): Promise<T> {
+  for (let codes = ["outcome_unknown"]; ; codes = INCONCLUSIVE_CODES) {
+    try {
+      return await request();
+    } catch (error) {
+      if (!hasCode(error, codes)) throw error;
+    }
+    await sleep(RETRY_DELAY_MS);
+  }
+}
+
+function describeOutcome(reason: Error, playerName: string): string {
+  if (!(reason instanceof EndedError)) return reason.message;
+  const continuation = reason.delegation.end?.continuation;
+  const outcome = continuation?.type === "terminal" ? continuation.value : undefined;
+  if (outcome?.type !== "finished") return "The match was cancelled, and your fee was returned.";
+  const winner = new TextDecoder().decode(outcome.value);
+  if (winner === "") return "The match is a draw, and your fee was returned.";
+  return winner === playerName
+    ? "You won, and the prize is in your wallet."
+    : `${winner} won the match.`;
 }
 
 export class Game {
   readonly #players = new Map<string, Player>();
-  /** The match that new players join. */
-  #lobby?: Match;
-  /** The lobby's changes run one at a time, so nobody pays into a match that has started. */
-  #lobbyChange: Promise<unknown> = Promise.resolve();
+  readonly #matches = new Set<Match>();
+  /** Joins and trades run one at a time, so a checked balance or a free slot stays valid. */
+  #lastChange: Promise<unknown> = Promise.resolve();
 
   private constructor(
     private readonly client: Client,
@@ -75,65 +111,72 @@ export class Game {
     if (known) return known;
     const { size } = this.#players;
     const suffix = size < NAMES.length ? "" : String(Math.floor(size / NAMES.length) + 1);
-    const player = { secret: randomUUID(), name: `${NAMES[size % NAMES.length] ?? ""}${suffix}` };
+    const name = `${NAMES[size % NAMES.length] ?? ""}${suffix}`;
+    const player = { secret: secret || randomUUID(), name };
     this.#players.set(player.secret, player);
     await this.client.write(new Transaction().add(getWalletKey(player.name), GIFT));
     return player;
   }
 
-  /** The token allows only inputs to the program, on the player's own slot. */
-  describeSession({ secret, name, match, result }: Player): Session {
-    if (!match) return { secret, name, result };
-    const slot = match.playerNames.indexOf(name) + 1;
-    const token = match.handle.issueToken(slot, { mayCall: true });
-    return { secret, name, match: { name: match.name, slot, token } };
+  describeSession({ secret, name, lobby, seat, result }: Player): Session {
+    const match = seat && { name: seat.match.name, slot: seat.slot, token: seat.token };
+    return { secret, name, lobby: lobby?.map((member) => member.name), match, result };
   }
 
+  /** Joins the players who wait, or else a running match with a free slot, or else a new lobby. */
   joinMatch(player: Player): Promise<void> {
-    return this.#changeLobby(async () => {
-      if (player.match) return;
-      const lobby = this.#lobby?.playerNames.length === MAX_SEATS ? undefined : this.#lobby;
-      player.match = lobby
-        ? await this.#addSeat(lobby, player.name)
-        : await this.#createMatch(player.name);
+    return this.#serializeChange(async () => {
+      const { name, seat } = player;
+      if (player.lobby) return;
+      if (seat && !(await this.#isOutOfMatch(seat.match, seat.slot))) return;
+      await this.#checkBalance(name, ENTRY_FEE, "That costs");
+      const lobbies = [...this.#players.values()].map(({ lobby }) => lobby);
+      const lobby = lobbies.find((members) => members && members.length < MAX_SEATS);
+      const match = [...this.#matches].find(
+        ({ playerNames }) => playerNames.length < MAX_SEATS && !playerNames.includes(name),
+      );
+      if (!lobby && match && (await this.#joinRunningMatch(player, match))) return;
+      player.seat = player.result = undefined;
+      (player.lobby = lobby ?? []).push(player);
+    });
+  }
+
+  leaveLobby(player: Player): Promise<void> {
+    return this.#serializeChange(() => {
+      if (player.seat) throw new GameError("The match has already started.");
+      player.lobby?.splice(player.lobby.indexOf(player), 1);
+      player.lobby = undefined;
     });
   }
 
   /** A player who is alone plays against the house. */
-  startMatch({ match }: Player): Promise<void> {
-    return this.#changeLobby(async () => {
-      if (!match) throw new GameError("You are in no match.");
-      if (match.playerNames.length === 1) await this.#addSeat(match, HOUSE);
-      await match.handle.extend(MATCH_DURATION_MS);
-      const { committed } = await match.handle.call(Uint8Array.of(Command.Start));
-      if (this.#lobby === match) this.#lobby = undefined;
-      match.handle.requestCheckpoint();
-      await committed;
-    });
-  }
-
-  cancelMatch({ match }: Player): Promise<void> {
-    return this.#changeLobby(async () => {
-      // The program creates this record when the battle starts.
-      if (!match || (await match.handle.read()).getValue(`${getMatchPrefix(match.name)}game`))
-        throw new GameError("Only a match that has not started can be cancelled.");
-      await match.handle.abandon();
-      await match.handle.closed;
+  startMatch(player: Player): Promise<void> {
+    return this.#serializeChange(async () => {
+      const { lobby, seat } = player;
+      if (seat) return; // Another player of the lobby has started it.
+      if (!lobby) throw new GameError("You are in no lobby.");
+      const names = lobby.map(({ name }) => name);
+      const match = await this.#createMatch(names.length > 1 ? names : [...names, HOUSE]);
+      for (const member of lobby) this.#assignSeat(member, match);
     });
   }
 
   /** Buys from the house or sells to it. The guards of `update` keep a trade from being paid twice. */
-  async tradeSword(player: Player, isBuying: boolean): Promise<void> {
-    // A delegation that has reverted no longer locks the sword, and a write would abandon it.
-    if (player.match?.hasSword)
-      throw new GameError("The sword stays in your match until that ends.");
-    const [seller, buyer] = isBuying ? [HOUSE, player.name] : [player.name, HOUSE];
-    await this.client.update([SWORD_KEY], (records, transaction) => {
-      const owner = records.getText(SWORD_KEY);
-      if (owner !== seller) throw new GameError(`The sword belongs to ${owner ?? "nobody"}.`);
-      transaction
-        .put(SWORD_KEY, buyer)
-        .transfer(getWalletKey(buyer), getWalletKey(seller), SWORD_PRICE);
+  tradeSword({ name, lobby }: Player, isBuying: boolean): Promise<void> {
+    return this.#serializeChange(async () => {
+      if (isBuying && lobby)
+        await this.#checkBalance(name, SWORD_PRICE + ENTRY_FEE, "With the entry fee, that costs");
+      // A delegation that has reverted no longer locks the sword, and a write would abandon it.
+      if (this.#isSwordInMatch()) throw new GameError("The sword is locked in a match.");
+      await this.client.waitUntilWritable([SWORD_KEY]);
+      const [seller, buyer] = isBuying ? [HOUSE, name] : [name, HOUSE];
+      await this.client.update([SWORD_KEY], (records, transaction) => {
+        const owner = records.getText(SWORD_KEY);
+        if (owner !== seller) throw new GameError(`The sword belongs to ${owner ?? "nobody"}.`);
+        transaction
+          .put(SWORD_KEY, buyer)
+          .transfer(getWalletKey(buyer), getWalletKey(seller), SWORD_PRICE);
+      });
     });
   }
 
@@ -146,72 +189,117 @@ export class Game {
     });
   }
 
-  #changeLobby(change: () => Promise<void>): Promise<void> {
-    const result = this.#lobbyChange.then(change);
-    this.#lobbyChange = result.catch(() => undefined);
+  #serializeChange(change: () => Promise<void> | void): Promise<void> {
+    const result = this.#lastChange.then(change);
+    this.#lastChange = result.catch(() => undefined);
     return result;
   }
 
-  /** The seat's record holds the fee. The wallet stays unlocked, and the player's sword does not. */
-  async #describeSeat(
+  async #checkBalance(name: string, cost: number, messageStart: string): Promise<void> {
+    const wallet = getWalletKey(name);
+    const balance = (await this.client.read([wallet])).getInteger(wallet);
+    if (balance < cost)
+      throw new GameError(
+        `${messageStart} ${String(cost)} coins, and you have ${String(balance)}.`,
+      );
+  }
+
+  async #isOutOfMatch({ handle }: Match, slot: number): Promise<boolean> {
+    // A read fails if the match has just ended, and the subscription then has its last state.
+    const world = decodeWorld(await handle.read().catch(() => handle.state));
+    return world.isFinished || isDefeated(world, slot);
+  }
+
+  #isSwordInMatch(): boolean {
+    const worlds = [...this.#matches].map(({ handle }) => decodeWorld(handle.state));
+    return worlds.some(({ isFinished, swordOwner }) => !isFinished && swordOwner !== undefined);
+  }
+
+  /** Each seat's record holds its fee. The wallets stay unlocked, and a player's sword does not. */
+  async #describeSeats(
     matchName: string,
-    slot: number,
-    name: string,
+    firstSlot: number,
+    names: string[],
   ): Promise<LockOptions & { keys: string[] }> {
-    const seat = `${getMatchPrefix(matchName)}seat/${String(slot)}`;
-    const transaction = new Transaction().put(seat, encodeEmptySeat(name));
-    const fees = [{ source: getWalletKey(name), target: seat, amount: ENTRY_FEE }];
-    const hasSword =
-      name !== HOUSE && (await this.client.read([SWORD_KEY])).getText(SWORD_KEY) === name;
-    if (hasSword) transaction.expectValue(SWORD_KEY, name);
-    return { keys: hasSword ? [seat, SWORD_KEY] : [seat], transaction, fees };
+    const transaction = new Transaction();
+    const fees = names.map((name, index) => {
+      const target = `${getMatchPrefix(matchName)}seat/${String(firstSlot + index)}`;
+      transaction.put(target, encodeEmptySeat(name));
+      return { source: getWalletKey(name), target, amount: ENTRY_FEE };
+    });
+    const keys = fees.map(({ target }) => target);
+    const swordOwner = (await this.client.read([SWORD_KEY])).getText(SWORD_KEY) ?? HOUSE;
+    if (swordOwner !== HOUSE && names.includes(swordOwner) && !this.#isSwordInMatch()) {
+      // The owner's last match may have yet to commit the release.
+      await this.client.waitUntilWritable([SWORD_KEY]);
+      transaction.expectValue(SWORD_KEY, swordOwner);
+      keys.push(SWORD_KEY);
+    }
+    return { keys, transaction, fees };
   }
 
-  async #addSeat(match: Match, name: string): Promise<Match> {
-    const { keys, ...options } = await this.#describeSeat(
-      match.name,
-      match.playerNames.length + 1,
-      name,
-    );
-    await match.handle.addKeys(keys, options);
-    match.playerNames.push(name);
-    match.hasSword ||= keys.includes(SWORD_KEY);
-    return match;
+  /** Returns false if the match ended first. */
+  async #joinRunningMatch(player: Player, match: Match): Promise<boolean> {
+    const { name, handle, playerNames } = match;
+    const { keys, ...options } = await this.#describeSeats(name, playerNames.length + 1, [
+      player.name,
+    ]);
+    try {
+      await retryUntilKnown(() => handle.addKeys(keys, options));
+    } catch (error) {
+      if (hasCode(error, LATE_JOIN_CODES)) return false;
+      throw error;
+    }
+    playerNames.push(player.name);
+    this.#assignSeat(player, match);
+    return true;
   }
 
-  async #createMatch(playerName: string): Promise<Match> {
+  /** The token allows inputs on the player's slot, and hides the armies of the other slots. */
+  #assignSeat(player: Player, match: Match): void {
+    const slot = match.playerNames.indexOf(player.name) + 1;
+    const prefix = getMatchPrefix(match.name);
+    const readable = {
+      keys: [`${prefix}game`, SWORD_KEY],
+      prefixes: [`${prefix}seat/`, `${prefix}army/${String(slot)}/`],
+    };
+    const token = match.handle.issueToken(slot, { mayCall: true, readable });
+    player.seat = { match, slot, token };
+    player.lobby = player.result = undefined;
+    void match.handle.closed.then((reason) => {
+      if (player.seat?.match !== match) return;
+      player.seat = undefined;
+      player.result = describeOutcome(reason, player.name);
+    });
+  }
+
+  async #createMatch(playerNames: string[]): Promise<Match> {
     const name = `match/${randomUUID().slice(0, 8)}`;
     const prefix = getMatchPrefix(name);
-    const { keys, ...options } = await this.#describeSeat(name, 1, playerName);
-    const handle = await this.client.delegate(name, {
-      ...options,
-      keys: [`${prefix}game`, ...keys],
-      prefixes: [`${prefix}unit/`],
-      program: this.program,
-      tickMs: TICK_MS,
-      durationMs: MATCH_DURATION_MS,
-      standby: true, // One executor's failure loses nothing.
-      reassign: true, // After the failure of both, the match continues from its last checkpoint.
-      autoResume: true,
-    });
-    const match = { name, handle, playerNames: [playerName], hasSword: keys.includes(SWORD_KEY) };
+    const { keys, ...options } = await this.#describeSeats(name, 1, playerNames);
+    const handle = await retryUntilKnown(() =>
+      this.client.delegate(name, {
+        ...options,
+        keys: [`${prefix}game`, ...keys],
+        privatePrefixes: [`${prefix}army/`], // The ledger's public reads omit the armies.
+        temporary: [`${prefix}army/`], // The ledger deletes them, however the match ends.
+        program: this.program,
+        fuel: CALL_FUEL,
+        tickMs: TICK_MS,
+        durationMs: MATCH_DURATION_MS,
+        standby: true, // One executor's failure loses nothing.
+        reassign: true, // After the failure of both, the match continues from its last checkpoint.
+        autoResume: true,
+        subscribe: true,
+      }),
+    );
+    const match = { name, handle, playerNames };
+    this.#matches.add(match);
+    void handle.closed.then(() => this.#matches.delete(match));
     // The server keeps no state of the battle, so a rollback needs no repair.
     handle.addListener((event) => {
       if (event.type === "rolled_back") handle.acknowledgeRollback();
-      if (event.type === "closed") this.#removeMatch(match, event.reason);
     });
-    return (this.#lobby = match);
-  }
-
-  #removeMatch(match: Match, reason: Error): void {
-    if (this.#lobby === match) this.#lobby = undefined;
-    for (const player of this.#players.values()) {
-      if (player.match !== match) continue;
-      player.match = undefined;
-      player.result =
-        reason instanceof EndedError
-          ? describeOutcome(reason.delegation, player.name)
-          : reason.message;
-    }
+    return match;
   }
 }

@@ -41,7 +41,7 @@ const ACTIONS = new Map<string, (player: Player) => Promise<void>>([
   ["/session", () => Promise.resolve()],
   ["/play", (player) => game.joinMatch(player)],
   ["/start", (player) => game.startMatch(player)],
-  ["/cancel", (player) => game.cancelMatch(player)],
+  ["/cancel", (player) => game.leaveLobby(player)],
   ["/buy", (player) => game.tradeSword(player, true)],
   ["/sell", (player) => game.tradeSword(player, false)],
   ["/refill", (player) => game.refillWallet(player)],
@@ -49,12 +49,12 @@ const ACTIONS = new Map<string, (player: Player) => Promise<void>>([
   ["/kill-both", (player) => killExecutors(player, true)],
 ]);
 
-async function killExecutors({ match }: Player, includesStandby: boolean): Promise<void> {
-  if (!match) throw new GameError("You are in no match.");
+async function killExecutors({ seat }: Player, includesStandby: boolean): Promise<void> {
+  if (!seat) throw new GameError("You are in no match.");
   if (isKilling) throw new GameError("An executor is still restarting.");
   isKilling = true;
   try {
-    const { executor, standby } = await client.getDelegation(match.name);
+    const { executor, standby } = await client.getDelegation(seat.match.name);
     if (standby === null) throw new GameError("Wait until the match has a standby again.");
     const names = includesStandby ? [standby, executor] : [executor];
     for (const name of names) cluster.signalNode(name, "SIGKILL");
@@ -73,7 +73,6 @@ function describeError(error: unknown): string {
     const { balance, amount } = refusal.value.cause.value;
     return `That costs ${String(amount)} coins, and you have ${String(balance)}.`;
   }
-  if (refusal?.type === "program_rejected") return "The match has already started.";
   console.error(error);
   return "That did not work. Try again in a moment.";
 }

@@ -1,7 +1,5 @@
 /** The keys, and the layout of the records that `program/src/records.rs` writes. */
 
-import type { DelegationInfo } from "@leasehold/client";
-
 export const ENTRY_FEE = 10;
 export const SWORD_PRICE = 30;
 export const SWORD_KEY = "arena/sword";
@@ -11,10 +9,10 @@ export const TICK_MS = 100;
 export const MAX_TICKS = 1800;
 
 /** The first byte of each input of the program. */
-export const Command = { Start: 0, Move: 1, Train: 2, Surrender: 3 };
+export const Command = { Move: 0, Shift: 1, Train: 2, Surrender: 3 };
 
-const SEAT_NAME_OFFSET = 17;
-const PHASES = ["lobby", "battle", "finished"] as const;
+const SEAT_NAME_OFFSET = 10;
+const UNIT_BYTES = 10;
 
 export const getWalletKey = (name: string): string => `arena/wallet/${name}`;
 export const getMatchPrefix = (name: string): string => `arena/${name}/`;
@@ -28,30 +26,40 @@ export interface Seat {
   slot: number;
   name: string;
   health: number;
+}
+
+export interface Orders {
   gold: number;
   target: Point;
   unitKind: number;
 }
 
 export interface Unit extends Point {
-  key: string;
+  id: string;
   slot: number;
   kind: number;
   health: number;
 }
 
+/** What one reader's token allows it to see of a match. */
 export interface World {
-  phase: (typeof PHASES)[number];
+  isFinished: boolean;
   tick: number;
   mineSlots: number[];
   seats: Seat[];
   units: Unit[];
+  /** By slot. A player has only its own, from the first tick after its join. */
+  orders: Map<number, Orders>;
+  /** Absent unless the sword is in this match. */
+  swordOwner?: string;
 }
 
 /** What the game server tells a page about its player. */
 export interface Session {
   secret: string;
   name: string;
+  /** The names of the players who wait for the same match. */
+  lobby?: string[];
   match?: { name: string; slot: number; token: string };
   /** How the player's last match ended. */
   result?: string;
@@ -67,41 +75,46 @@ export function decodeWorld(records: {
   keys: readonly string[];
   values: readonly (Uint8Array | null)[];
 }): World {
-  const world: World = { phase: "lobby", tick: 0, mineSlots: [], seats: [], units: [] };
+  const world: World = {
+    isFinished: false,
+    tick: 0,
+    mineSlots: [],
+    seats: [],
+    units: [],
+    orders: new Map(),
+  };
   records.keys.forEach((key, index) => {
     const value = records.values[index];
     if (!value) return;
     const view = new DataView(value.buffer, value.byteOffset, value.length);
     const readWord = (offset: number): number => view.getUint16(offset, true);
     const readPoint = (offset: number): Point => ({ x: readWord(offset), y: readWord(offset + 2) });
-    if (key.endsWith("/game")) {
-      world.phase = PHASES[view.getUint8(0)] ?? "lobby";
+    if (key === SWORD_KEY) {
+      world.swordOwner = new TextDecoder().decode(value);
+    } else if (key.endsWith("/game")) {
+      world.isFinished = view.getUint8(0) !== 0;
       world.tick = readWord(1);
-      world.mineSlots = [...value.subarray(5)];
+      world.mineSlots = [...value.subarray(3)];
     } else if (key.includes("/seat/")) {
-      world.seats.push({
-        slot: Number(key.at(-1)),
-        name: new TextDecoder().decode(value.subarray(SEAT_NAME_OFFSET)),
-        health: readWord(8),
-        gold: readWord(10),
-        target: readPoint(12),
-        unitKind: view.getUint8(16),
-      });
-    } else if (key.includes("/unit/")) {
-      const [slot, kind] = [view.getUint8(0), view.getUint8(1)];
-      world.units.push({ key, slot, kind, ...readPoint(2), health: readWord(6) });
+      const name = new TextDecoder().decode(value.subarray(SEAT_NAME_OFFSET));
+      world.seats.push({ slot: Number(key.at(-1)), name, health: readWord(8) });
+    } else if (key.endsWith("/orders")) {
+      const orders = { gold: readWord(0), target: readPoint(2), unitKind: view.getUint8(8) };
+      world.orders.set(Number(key.split("/").at(-2)), orders);
+    } else {
+      // One unit, or a list of visible enemies.
+      for (let start = 0; start < value.length; start += UNIT_BYTES) {
+        const [slot, kind] = [view.getUint8(start), view.getUint8(start + 1)];
+        const id = `${String(slot)}/${String(readWord(start + 2))}`;
+        world.units.push({ id, slot, kind, ...readPoint(start + 4), health: readWord(start + 8) });
+      }
     }
   });
-  return world;
+  // The ledger deletes the armies with the outcome, so the executor's last state is shown without them.
+  return world.isFinished ? { ...world, units: [], orders: new Map() } : world;
 }
 
-/** Describes the outcome of a match to `player`. */
-export function describeOutcome({ end }: DelegationInfo, player: string): string {
-  const outcome = end?.continuation.type === "terminal" ? end.continuation.value : undefined;
-  if (outcome?.type !== "finished") return "The match was cancelled, and your fee was returned.";
-  const winner = new TextDecoder().decode(outcome.value);
-  if (winner === "") return "The match is a draw, and your fee was returned.";
-  return winner === player
-    ? "You won, and the prize is in your wallet."
-    : `${winner} won the match.`;
+/** A new seat has no health either, but it has no orders yet. */
+export function isDefeated({ seats, orders }: World, slot: number): boolean {
+  return orders.has(slot) && seats.some((seat) => seat.slot === slot && seat.health === 0);
 }

@@ -1,9 +1,18 @@
 /** Shows what the page knows. */
 
 import { BASE_HEALTH, Board } from "./board.js";
-import { ENTRY_FEE, HOUSE, MAX_TICKS, TICK_MS, type Session, type World } from "./records.js";
+import {
+  decodeWorld,
+  ENTRY_FEE,
+  HOUSE,
+  isDefeated,
+  MAX_TICKS,
+  TICK_MS,
+  type Session,
+  type World,
+} from "./records.js";
 
-export const EMPTY_WORLD: World = { phase: "lobby", tick: 0, mineSlots: [], seats: [], units: [] };
+export const EMPTY_WORLD = decodeWorld({ keys: [], values: [] });
 
 export interface Model {
   session: Session;
@@ -18,6 +27,10 @@ export interface Model {
   isConnected: boolean;
   /** The actions that await the game server's answer. */
   pendingActions: Set<string>;
+  /** The last event or refusal, until it expires or the player acts. */
+  notice?: string;
+  /** The services whose last request failed. */
+  unreachableServices: Set<string>;
 }
 
 export const findElement = (id: string): HTMLElement => document.getElementById(id) as HTMLElement;
@@ -31,53 +44,75 @@ function setText(id: string, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
-export function showNotice(text: string): void {
-  setText("notice", text);
-}
-
 export const formatTicks = (tickCount: number): string =>
   `${((tickCount * TICK_MS) / 1000).toFixed(1)} s`;
 
+const isSpectating = ({ session: { match }, live }: Model): boolean =>
+  match !== undefined && !live.isFinished && isDefeated(live, match.slot);
+
+export const isFighting = ({ session: { match }, live }: Model): boolean =>
+  !live.isFinished && live.seats.some(({ slot, health }) => slot === match?.slot && health > 0);
+
+/** Derives the text from its causes, so that it ends with them. */
+function describeNotice(model: Model): string {
+  const [service] = model.unreachableServices;
+  if (service !== undefined) return `The ${service} does not answer.`;
+  const defeat = isSpectating(model) ? "You are defeated. Wait for the result, or play again." : "";
+  return model.notice ?? model.session.result ?? defeat;
+}
+
 function describeStatus({ session, live, isConnected }: Model): string {
-  if (!session.match) return live.phase === "finished" ? "Finished" : "No match";
-  if (!isConnected) return "Reconnecting…";
-  if (live.phase === "lobby") return "Lobby: open another tab to add a player, or start";
+  if (session.lobby) return "Lobby: open another tab to add a player, or start and pay the fee";
+  if (live.isFinished) return "Finished";
+  if (!session.match) return "No match";
+  if (!isConnected) return live.tick > 0 ? "Reconnecting…" : "Connecting…";
   return `${String(Math.ceil(((MAX_TICKS - live.tick) * TICK_MS) / 1000))} s left`;
 }
 
 function renderPlayers({ session, live, swordOwner }: Model): void {
-  const rows = live.seats.map(({ slot, name, health, gold }) => {
+  const createRow = (slot: number, name: string, status: string): HTMLElement => {
+    // A match has the sword only if its player owned it when joining.
+    const hasSword = name === (session.lobby ? swordOwner : live.swordOwner);
+    const labels = [name === session.name && "you", hasSword && "sword"].filter(Boolean);
     const row = document.createElement("li");
-    const labels = [
-      name === session.name && "you",
-      name === swordOwner && name !== HOUSE && "sword",
-    ].filter(Boolean);
-    const base =
-      health > 0
-        ? `base ${String(Math.ceil((100 * health) / BASE_HEALTH))}%, ${String(gold)} gold`
-        : "defeated";
     row.className = `slot-${String(slot)}`;
-    row.textContent = `${name}${labels.length > 0 ? ` (${labels.join(", ")})` : ""}: ${live.phase === "lobby" ? "ready" : base}`;
+    row.textContent = `${name}${labels.length > 0 ? ` (${labels.join(", ")})` : ""}: ${status}`;
     return row;
-  });
+  };
+  const rows =
+    session.lobby?.map((name, index) => createRow(index + 1, name, "ready")) ??
+    live.seats.map(({ slot, name, health }) => {
+      const orders = live.orders.get(slot);
+      const gold = orders ? `, ${String(orders.gold)} gold` : "";
+      const base = `base ${String(Math.ceil((100 * health) / BASE_HEALTH))}%${gold}`;
+      return createRow(slot, name, health > 0 ? base : "defeated");
+    });
   findElement("players").replaceChildren(...rows);
 }
 
-function renderButtons({ session, live, balance, swordOwner, pendingActions }: Model): void {
-  const { match, name } = session;
-  const seat = live.seats.find(({ slot }) => slot === match?.slot);
-  const isFighting = live.phase === "battle" && seat !== undefined && seat.health > 0;
-  const isInLobby = seat !== undefined && live.phase === "lobby";
+let primaryControlId: string | undefined;
+
+/** Moves the focus when the control of the next step changes, since the previous one is hidden. */
+function focusPrimaryControl(id: string | undefined): void {
+  if (id !== undefined && id !== primaryControlId) findElement(id).focus({ preventScroll: true });
+  primaryControlId = id;
+}
+
+function renderButtons(model: Model): void {
+  const { session, live, balance, swordOwner, pendingActions } = model;
+  const { match, lobby, name } = session;
+  const orders = match && live.orders.get(match.slot);
+  const hasBase = isFighting(model);
   const isShown = {
-    play: !match,
+    play: !lobby && (!match || isSpectating(model)),
     refill: balance !== undefined && balance < ENTRY_FEE,
-    start: isInLobby,
-    cancel: isInLobby,
+    start: Boolean(lobby),
+    cancel: Boolean(lobby),
     buy: swordOwner === HOUSE,
     sell: swordOwner === name,
-    "train-0": isFighting,
-    "train-1": isFighting,
-    surrender: isFighting,
+    "train-0": hasBase,
+    "train-1": hasBase,
+    surrender: hasBase,
     kill: Boolean(match),
     "kill-both": Boolean(match),
   };
@@ -86,12 +121,15 @@ function renderButtons({ session, live, balance, swordOwner, pendingActions }: M
     button.hidden = !isVisible;
     button.disabled = pendingActions.has(id);
     if (id.startsWith("train"))
-      button.ariaPressed = String(id === `train-${String(seat?.unitKind)}`);
+      button.ariaPressed = String(id === `train-${String(orders?.unitKind)}`);
   }
+  const id = hasBase ? "live" : (["play", "start"] as const).find((id) => isShown[id]);
+  focusPrimaryControl(id !== undefined && pendingActions.has(id) ? undefined : id);
 }
 
 export function renderPage(model: Model): void {
   const { session, live, committed, swordOwner } = model;
+  setText("notice", describeNotice(model));
   setText("name", session.name);
   setText("wallet", String(model.balance ?? "…"));
   setText("sword", `${swordOwner ?? "…"}${model.isSwordLocked ? ", locked in a match" : ""}`);
@@ -100,10 +138,10 @@ export function renderPage(model: Model): void {
   setText("placement", session.match ? placement : "none");
   setText(
     "lag",
-    live.phase === "battle" ? `${formatTicks(Math.max(live.tick - committed.tick, 0))} behind` : "",
+    session.match ? `${formatTicks(Math.max(live.tick - committed.tick, 0))} behind` : "",
   );
   liveBoard.draw(live, session.match?.slot);
-  ledgerBoard.draw(committed);
+  ledgerBoard.draw(committed, session.match?.slot);
   renderPlayers(model);
   renderButtons(model);
 }

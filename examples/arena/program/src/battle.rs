@@ -1,4 +1,4 @@
-//! One tick of the battle: income, training, movement, combat and mines.
+//! One tick of the battle: income, training, movement, combat, mines and visibility.
 
 use crate::records::{MINE_COUNT, Point, Seat, Unit, World};
 
@@ -12,7 +12,9 @@ const BASE_RANGE: u32 = 110;
 const BASE_DAMAGE: u16 = 3;
 const MINE_RANGE: u32 = 60;
 /// A unit leaves its way for an enemy that is this close.
-const SIGHT_RANGE: u32 = 130;
+const PURSUIT_RANGE: u32 = 130;
+/// A player sees the enemy units that are this close to its base or to one of its units.
+const SIGHT_RANGE: u32 = 180;
 const MAX_UNITS_PER_PLAYER: usize = 15;
 /// The computer plays the seat with this name.
 const BOT_NAME: &str = "house";
@@ -52,12 +54,31 @@ fn move_toward(from: Point, to: Point, speed: u32) -> Point {
     point(step(from.x, to.x), step(from.y, to.y))
 }
 
-pub fn prepare_seat(seat: &mut Seat) {
-    (seat.health, seat.gold) = (BASE_HEALTH, 2 * UNIT_KINDS[0].cost);
-    seat.target = move_toward(get_base(seat.slot), MINES[0], 90);
+pub fn list_visible_enemies<'a>(world: &'a World, seat: &Seat) -> impl Iterator<Item = &'a Unit> {
+    let slot = seat.slot;
+    let living_units = || world.units.iter().filter(|unit| unit.health > 0);
+    let viewpoints: Vec<Point> = (living_units().filter(|unit| unit.slot == slot))
+        .map(|unit| unit.position)
+        .chain((seat.health > 0).then(|| get_base(slot)))
+        .collect();
+    living_units().filter(move |unit| {
+        unit.slot != slot
+            && viewpoints.iter().any(|&point| measure_distance(point, unit.position) <= SIGHT_RANGE)
+    })
+}
+
+/// A late joiner's base has the health of the weakest one, so a join at the last tick wins nothing.
+fn prepare_new_seats(world: &mut World) {
+    let healths = world.seats.iter().map(|seat| seat.health).filter(|&health| health > 0);
+    let health = healths.min().unwrap_or(BASE_HEALTH);
+    for seat in world.seats.iter_mut().filter(|seat| !seat.has_army) {
+        (seat.has_army, seat.health, seat.gold) = (true, health, 2 * UNIT_KINDS[0].cost);
+        seat.target = move_toward(get_base(seat.slot), MINES[0], 90);
+    }
 }
 
 pub fn advance_battle(world: &mut World) {
+    prepare_new_seats(world);
     for index in 0..world.seats.len() {
         if world.seats[index].health > 0 {
             train_unit(world, index);
@@ -84,15 +105,15 @@ fn count_units(world: &World, slot: u8) -> usize {
 
 fn train_unit(world: &mut World, index: usize) {
     let has_room = count_units(world, world.seats[index].slot) < MAX_UNITS_PER_PLAYER;
-    let Seat { slot, gold, unit_kind, .. } = &mut world.seats[index];
+    let Seat { slot, gold, unit_kind, last_unit_id, .. } = &mut world.seats[index];
     *gold += 1 + world.mine_slots.iter().filter(|&owner| owner == slot).count() as u16;
     let kind = &UNIT_KINDS[usize::from(*unit_kind)];
     if has_room && *gold >= kind.cost {
         *gold -= kind.cost;
-        world.last_unit_id += 1;
+        *last_unit_id += 1;
         world.units.push(Unit {
             index: None,
-            id: world.last_unit_id,
+            id: *last_unit_id,
             slot: *slot,
             kind: *unit_kind,
             position: get_base(*slot),
@@ -150,7 +171,7 @@ fn fight(world: &mut World) {
                     kind.damage + u16::from(world.sword_owner == seat.name.as_bytes());
                 continue;
             }
-            Some((..=SIGHT_RANGE, index)) => targets[index].1,
+            Some((..=PURSUIT_RANGE, index)) => targets[index].1,
             _ => find_formation_position(seat.target, unit.id),
         };
         unit.position = move_toward(unit.position, destination, kind.speed);

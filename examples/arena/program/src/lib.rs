@@ -6,10 +6,8 @@ mod records;
 
 use battle::{FIELD_SIZE, UNIT_KINDS};
 use leasehold_program::{Context, Program, Result, Tick, export_program};
-use records::{Phase, Point, World};
+use records::{Point, SWORD_KEY, World};
 
-/// The slot of the game server, which owns the delegation.
-const SERVER_SLOT: u8 = 0;
 /// Three minutes.
 const MAX_TICKS: u16 = 1800;
 /// What the house keeps of each stake.
@@ -17,8 +15,8 @@ const RAKE: u64 = 1;
 const HOUSE_WALLET: &str = "arena/wallet/house";
 
 // The first byte of each input.
-const START: u8 = 0;
-const MOVE: u8 = 1;
+const MOVE: u8 = 0;
+const SHIFT: u8 = 1;
 const TRAIN: u8 = 2;
 const SURRENDER: u8 = 3;
 
@@ -29,43 +27,36 @@ export_program!(Arena);
 impl Program for Arena {
     fn handle_input(context: &mut Context, slot: u8, input: &[u8]) -> Result {
         let mut world = World::load(context)?;
-        match input {
-            [START] if slot == SERVER_SLOT => start_battle(&mut world)?,
-            _ => apply_command(&mut world, slot, input)?,
-        }
+        apply_command(&mut world, slot, input)?;
         world.store(context);
         Ok(())
     }
 
     fn handle_tick(context: &mut Context, _: Tick) -> Result {
         let mut world = World::load(context)?;
-        if world.phase != Phase::Battle {
-            return Ok(());
-        }
         // The game counts its own ticks, so it pauses during a failover instead of skipping ahead.
         world.tick += 1;
         battle::advance_battle(&mut world);
         let survivor_count = world.seats.iter().filter(|seat| seat.health > 0).count();
-        if survivor_count <= 1 || world.tick >= MAX_TICKS {
-            // The records outlive the match, so it leaves no units behind.
-            world.units.iter_mut().for_each(|unit| unit.health = 0);
-            world.phase = Phase::Finished;
-        }
+        world.is_finished = survivor_count <= 1 || world.tick >= MAX_TICKS;
         world.store(context);
-        if world.phase == Phase::Finished {
+        if world.is_finished {
             pay_winner(context, &world);
+        } else {
+            release_unused_sword(context, &world);
         }
         Ok(())
     }
 }
 
-fn start_battle(world: &mut World) -> Result {
-    if world.phase != Phase::Lobby || world.seats.len() < 2 {
-        return Err("a battle starts once, with at least two players".into());
+/// A defeated player can sell the sword, or take it into another match.
+fn release_unused_sword(context: &mut Context, world: &World) {
+    let mut living_seats = world.seats.iter().filter(|seat| seat.health > 0);
+    if let Some(index) = context.find_key(SWORD_KEY)
+        && !living_seats.any(|seat| seat.name.as_bytes() == world.sword_owner)
+    {
+        context.release_key(index);
     }
-    world.phase = Phase::Battle;
-    world.seats.iter_mut().for_each(battle::prepare_seat);
-    Ok(())
 }
 
 fn apply_command(world: &mut World, slot: u8, input: &[u8]) -> Result {
@@ -73,13 +64,18 @@ fn apply_command(world: &mut World, slot: u8, input: &[u8]) -> Result {
     let seat = seat.ok_or("you have no base in this battle")?;
     match *input {
         [MOVE, x0, x1, y0, y1] => {
-            let (x, y) = (u16::from_le_bytes([x0, x1]), u16::from_le_bytes([y0, y1]));
-            seat.target = Point { x: x.min(FIELD_SIZE.x), y: y.min(FIELD_SIZE.y) };
+            seat.target =
+                Point { x: u16::from_le_bytes([x0, x1]), y: u16::from_le_bytes([y0, y1]) };
+        }
+        [SHIFT, x, y] => {
+            seat.target.x = seat.target.x.saturating_add_signed(x.cast_signed().into());
+            seat.target.y = seat.target.y.saturating_add_signed(y.cast_signed().into());
         }
         [TRAIN, kind] if usize::from(kind) < UNIT_KINDS.len() => seat.unit_kind = kind,
         [SURRENDER] => seat.health = 0,
         _ => return Err("the command is unknown".into()),
     }
+    seat.target = Point { x: seat.target.x.min(FIELD_SIZE.x), y: seat.target.y.min(FIELD_SIZE.y) };
     Ok(())
 }
 

@@ -2,24 +2,23 @@
 //!
 //! | Key | Value |
 //! |---|---|
-//! | `PREFIX/game` | The phase, the tick (u16), the last unit ID (u16), and each mine's slot or 0 |
-//! | `PREFIX/seat/SLOT` | The stake (u64), health, gold and target (u16 each), unit kind, and name |
-//! | `PREFIX/unit/ID` | The slot, the kind, the position and the health (u16 each) |
-//! | `arena/sword` | Its owner's name. It is in the match only if that player is. |
+//! | `PREFIX/game` | Whether it has finished, the tick (u16), and each mine's slot or 0 |
+//! | `PREFIX/seat/SLOT` | The stake (u64), the base's health (u16), and the name |
+//! | `PREFIX/army/SLOT/orders` | The gold, target and last unit ID (u16 each), and the unit kind |
+//! | `PREFIX/army/SLOT/unit/ID` | The slot, the kind, and the ID, position and health (u16 each) |
+//! | `PREFIX/army/SLOT/enemies` | A copy of each enemy unit that is visible to this slot |
+//! | `arena/sword` | Its owner's name. It is in the match only while that player has a base. |
+//!
+//! `PREFIX/army/` is private and temporary, and each player's token reads only its own slot there.
 
 use leasehold_program::{Context, Result};
 
+use crate::battle::list_visible_enemies;
+
 pub const MINE_COUNT: usize = 5;
-const SWORD_KEY: &str = "arena/sword";
+pub const SWORD_KEY: &str = "arena/sword";
 /// The game server lists this key first.
 const GAME_INDEX: usize = 0;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Phase {
-    Lobby,
-    Battle,
-    Finished,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Point {
@@ -33,11 +32,14 @@ pub struct Seat {
     pub slot: u8,
     /// The entry fee. The ledger returns it if the match never finishes.
     pub stake: u64,
-    /// Of the base. It is 0 before the battle, and after the player's defeat.
+    /// Of the base. It is 0 after the player's defeat.
     pub health: u16,
+    /// False from the player's join until the next tick.
+    pub has_army: bool,
     pub gold: u16,
     /// Where the player's units go.
     pub target: Point,
+    pub last_unit_id: u16,
     /// What the base trains.
     pub unit_kind: u8,
     pub name: String,
@@ -46,6 +48,7 @@ pub struct Seat {
 pub struct Unit {
     /// The record's index in the context, or `None` for a new unit.
     pub index: Option<usize>,
+    /// Unique within the slot.
     pub id: u16,
     pub slot: u8,
     pub kind: u8,
@@ -55,9 +58,8 @@ pub struct Unit {
 }
 
 pub struct World {
-    pub phase: Phase,
+    pub is_finished: bool,
     pub tick: u16,
-    pub last_unit_id: u16,
     pub mine_slots: [u8; MINE_COUNT],
     pub seats: Vec<Seat>,
     pub units: Vec<Unit>,
@@ -89,13 +91,31 @@ fn encode_words(words: &[u16]) -> Vec<u8> {
     words.iter().flat_map(|word| word.to_le_bytes()).collect()
 }
 
+impl Unit {
+    fn encode(&self) -> Vec<u8> {
+        let words = encode_words(&[self.id, self.position.x, self.position.y, self.health]);
+        [&[self.slot, self.kind], &words[..]].concat()
+    }
+}
+
+/// Returns `PREFIX/army/SLOT/`.
+fn get_army_prefix(context: &Context, slot: u8) -> String {
+    format!("{}army/{slot}/", context.get_key(GAME_INDEX).trim_end_matches("game"))
+}
+
+fn put_record(context: &mut Context, key: &str, value: Vec<u8>) {
+    match context.find_key(key) {
+        Some(index) => context.set_value(index, value),
+        None => context.create_record(key, &value),
+    }
+}
+
 impl World {
     pub fn load(context: &Context) -> Result<Self> {
         let mut game = Reader(context.get_value(GAME_INDEX).unwrap_or_default());
         let mut world = Self {
-            phase: [Phase::Lobby, Phase::Battle, Phase::Finished][usize::from(game.read_u8())],
+            is_finished: game.read_u8() != 0,
             tick: game.read_u16(),
-            last_unit_id: game.read_u16(),
             mine_slots: game.read_array(),
             seats: Vec::new(),
             units: Vec::new(),
@@ -105,22 +125,28 @@ impl World {
             let Some(value) = context.get_value(index) else { continue };
             let (key, mut reader) = (context.get_key(index), Reader(value));
             if let Some((_, slot)) = key.split_once("/seat/") {
+                let slot = slot.parse().map_err(|_| "a seat's key does not end with a slot")?;
+                let orders_index = context.find_key(&(get_army_prefix(context, slot) + "orders"));
+                let orders_value = orders_index.and_then(|index| context.get_value(index));
+                let mut orders = Reader(orders_value.unwrap_or_default());
                 world.seats.push(Seat {
                     index,
-                    slot: slot.parse().map_err(|_| "a seat's key does not end with a slot")?,
+                    slot,
                     stake: u64::from_le_bytes(reader.read_array()),
                     health: reader.read_u16(),
-                    gold: reader.read_u16(),
-                    target: reader.read_point(),
-                    unit_kind: reader.read_u8(),
                     name: String::from_utf8_lossy(reader.0).into_owned(),
+                    has_army: orders_value.is_some(),
+                    gold: orders.read_u16(),
+                    target: orders.read_point(),
+                    last_unit_id: orders.read_u16(),
+                    unit_kind: orders.read_u8(),
                 });
-            } else if let Some((_, id)) = key.split_once("/unit/") {
+            } else if key.contains("/unit/") {
                 world.units.push(Unit {
                     index: Some(index),
-                    id: id.parse().map_err(|_| "a unit's key does not end with an ID")?,
                     slot: reader.read_u8(),
                     kind: reader.read_u8(),
+                    id: reader.read_u16(),
                     position: reader.read_point(),
                     health: reader.read_u16(),
                 });
@@ -133,26 +159,29 @@ impl World {
 
     /// The executor sends and commits only the bytes that changed.
     pub fn store(&self, context: &mut Context) {
-        let counters = encode_words(&[self.tick, self.last_unit_id]);
-        context
-            .set_value(GAME_INDEX, [&[self.phase as u8], &counters[..], &self.mine_slots].concat());
-        for seat in &self.seats {
-            let words = encode_words(&[seat.health, seat.gold, seat.target.x, seat.target.y]);
+        let fields =
+            [&[u8::from(self.is_finished)], &self.tick.to_le_bytes()[..], &self.mine_slots];
+        context.set_value(GAME_INDEX, fields.concat());
+        for seat in self.seats.iter().filter(|seat| seat.has_army) {
             let fields =
-                [&seat.stake.to_le_bytes(), &words[..], &[seat.unit_kind], seat.name.as_bytes()];
+                [&seat.stake.to_le_bytes(), &seat.health.to_le_bytes()[..], seat.name.as_bytes()];
             context.set_value(seat.index, fields.concat());
+            let prefix = get_army_prefix(context, seat.slot);
+            let mut orders =
+                encode_words(&[seat.gold, seat.target.x, seat.target.y, seat.last_unit_id]);
+            orders.push(seat.unit_kind);
+            put_record(context, &format!("{prefix}orders"), orders);
+            let enemies = list_visible_enemies(self, seat).flat_map(Unit::encode).collect();
+            put_record(context, &format!("{prefix}enemies"), enemies);
         }
         for unit in &self.units {
-            let words = encode_words(&[unit.position.x, unit.position.y, unit.health]);
-            let value = [&[unit.slot, unit.kind], &words[..]].concat();
             match (unit.index, unit.health) {
                 (Some(index), 0) => context.delete_value(index),
-                (Some(index), _) => context.set_value(index, value),
+                (Some(index), _) => context.set_value(index, unit.encode()),
                 (None, 0) => {}
                 (None, _) => {
-                    let game_key = context.get_key(GAME_INDEX);
-                    let key = format!("{}unit/{}", game_key.trim_end_matches("game"), unit.id);
-                    context.create_record(&key, &value);
+                    let key = format!("{}unit/{}", get_army_prefix(context, unit.slot), unit.id);
+                    context.create_record(&key, &unit.encode());
                 }
             }
         }

@@ -2,12 +2,12 @@ use leasehold_program::TestMatch;
 
 use crate::battle::{MINES, get_base};
 use crate::records::Point;
-use crate::{Arena, MAX_TICKS, MOVE, SERVER_SLOT, START, SURRENDER, TRAIN};
+use crate::{Arena, MAX_TICKS, MOVE, SHIFT, SURRENDER, TRAIN};
 
-/// Returns a match in its lobby, with a stake of 10 in each seat.
+/// Returns a match before its first tick, with a stake of 10 in each seat.
 fn create_match(names: [&str; 2], sword_owner: &str) -> TestMatch<Arena> {
     let [first, second] =
-        names.map(|name| [&10u64.to_le_bytes(), &[0; 9][..], name.as_bytes()].concat());
+        names.map(|name| [&10u64.to_le_bytes(), &[0; 2][..], name.as_bytes()].concat());
     TestMatch::new([
         ("m/game", None),
         ("m/seat/1", Some(&first[..])),
@@ -18,7 +18,7 @@ fn create_match(names: [&str; 2], sword_owner: &str) -> TestMatch<Arena> {
 
 fn start_match(names: [&str; 2], sword_owner: &str) -> TestMatch<Arena> {
     let mut game = create_match(names, sword_owner);
-    game.send_input(SERVER_SLOT, &[START]).unwrap();
+    game.run_tick().unwrap();
     game
 }
 
@@ -43,9 +43,8 @@ fn the_winner_gets_the_stakes_without_the_rake() {
 #[test]
 fn a_draw_returns_the_stakes() {
     let mut game = start_match(["ann", "bob"], "shop");
-    assert_eq!(play_to_end(&mut game), MAX_TICKS);
+    assert_eq!(play_to_end(&mut game), MAX_TICKS - 1);
     assert_eq!(game.list_credits(), [("arena/wallet/ann", 10), ("arena/wallet/bob", 10)]);
-    assert_eq!(game.get_value("m/unit/1"), None);
 }
 
 #[test]
@@ -71,18 +70,35 @@ fn an_army_takes_a_mine() {
     let mut game = start_match(["ann", "bob"], "shop");
     send_army(&mut game, 2, MINES[4]);
     (0..60).for_each(|_| game.run_tick().unwrap());
-    assert_eq!(game.get_value("m/game").unwrap()[5..], [0, 0, 0, 0, 2]);
+    assert_eq!(game.get_value("m/game").unwrap()[3..], [0, 0, 0, 0, 2]);
+}
+
+#[test]
+fn an_enemy_is_visible_only_within_the_sight_range() {
+    let mut game = start_match(["ann", "bob"], "shop");
+    send_army(&mut game, 2, get_base(1));
+    (0..40).for_each(|_| game.run_tick().unwrap());
+    assert_eq!(game.get_value("m/army/1/enemies"), Some(&[][..]));
+    (0..45).for_each(|_| game.run_tick().unwrap());
+    let first_unit = game.get_value("m/army/2/unit/1").unwrap();
+    assert!(game.get_value("m/army/1/enemies").unwrap().starts_with(first_unit));
+}
+
+#[test]
+fn a_shifted_target_stays_in_the_field() {
+    let mut game = start_match(["ann", "bob"], "shop");
+    send_army(&mut game, 1, Point { x: 10, y: 690 });
+    game.send_input(1, &[SHIFT, (-50i8).cast_unsigned(), 50]).unwrap();
+    let target = [0u16.to_le_bytes(), 700u16.to_le_bytes()].concat();
+    assert_eq!(game.get_value("m/army/1/orders").unwrap()[2..6], target);
 }
 
 #[test]
 fn refuses_the_commands_that_a_slot_may_not_send() {
     let mut game = create_match(["ann", "bob"], "shop");
-    assert!(game.send_input(1, &[START]).is_err());
     assert!(game.send_input(1, &[SURRENDER]).is_err());
-    game.send_input(SERVER_SLOT, &[START]).unwrap();
-    for (slot, input) in
-        [(SERVER_SLOT, &[START][..]), (3, &[SURRENDER]), (1, &[TRAIN, 2]), (1, &[])]
-    {
+    game.run_tick().unwrap();
+    for (slot, input) in [(0, &[SURRENDER][..]), (3, &[SURRENDER]), (1, &[TRAIN, 2]), (1, &[])] {
         assert!(game.send_input(slot, input).is_err(), "slot {slot}: {input:?}");
     }
 }
