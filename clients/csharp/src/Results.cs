@@ -45,6 +45,9 @@ public sealed class DelegationInfo(Fields details)
     /// <summary>The attached standby. While it is null, a failure of the executor rolls back.</summary>
     public string? Standby => Details.Get<string?>("standby");
 
+    /// <summary>The ledger deletes the records under these with the outcome. Null if the keys were not requested, or are no longer retained.</summary>
+    public string[]? TemporaryPrefixes => Details.Get<Fields?>("temporary")?.GetList<string>("prefixes");
+
     public ulong CommittedSequence => Details.Get<ulong>("committed_sequence");
 
     public bool IsActive => End == null;

@@ -122,6 +122,11 @@ export interface DelegationInfo {
   /** Null if they were not requested, or are no longer retained. */
   keys: readonly string[] | null;
   prefixes: readonly string[] | null;
+  /** What the ledger deletes with the outcome. Null exactly if `keys` is. */
+  temporary: {
+    prefixes: readonly string[];
+    remainders: readonly { prefix: string; target: string }[];
+  } | null;
   privatePrefixes: readonly string[];
 }
 

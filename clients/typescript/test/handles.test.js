@@ -58,6 +58,13 @@ describe("a handle", { concurrency: true, timeout: 120_000 }, () => {
     await game.closed;
   });
 
+  test("reports a delegation's temporary prefixes and remainders", async () => {
+    const remainders = [{ prefix: "temporary/pool", target: "treasury" }];
+    const game = await client.delegate("temporary", { temporary: ["temporary/"], remainders });
+    const { temporary } = await client.getDelegation(game.number);
+    assert.deepEqual(temporary, { prefixes: ["temporary/"], remainders });
+  });
+
   test("accepts limits that are infinite or fractional", async () => {
     const owner = await createClient({ timeoutMs: Infinity });
     for (const bufferBytes of [Infinity, 2 ** 40, 10_000.5]) {

@@ -3,7 +3,7 @@
 use leasehold_client::protocol::{
     self, AbandonCause, Assignment, Continuation, DelegationInfo, DelegationNumber, Effect, End,
     EndReason, Height, HolderRank, LeaseId, LeaseInfo, Outcome, OutcomeEntry, PrincipalId, Receipt,
-    Sequence, SlotState, Terms,
+    Remainder, Sequence, SlotState, TemporaryRecords, Terms,
 };
 
 use crate::value::{ToValue, Value, create_variant, to_items};
@@ -23,8 +23,8 @@ convert_structs! {
     Assignment { number, origin, lease, start_height }
     DelegationInfo {
         assignment, name, owner, executor, terms, revoke_height, committed_sequence,
-        committed_height, slots, end, keys, prefixes, private_prefixes, standby, is_reserved,
-        region, program_error,
+        committed_height, slots, end, keys, prefixes, temporary, private_prefixes, standby,
+        is_reserved, region, program_error,
     }
     End { height, is_reverted, reason, continuation }
     HolderRank { delegation, epoch }
@@ -34,7 +34,9 @@ convert_structs! {
     }
     OutcomeEntry { cursor, height, owner, name, number, committed_sequence, outcome }
     Receipt { height, index, result }
+    Remainder { prefix, target }
     SlotState { slot, count, epoch_starts, rank }
+    TemporaryRecords { prefixes, remainders }
 }
 
 impl ToValue for Terms {
