@@ -34,6 +34,8 @@ pub(crate) struct Agreement {
     /// When this leader's dispute began.
     dispute_time: Option<Time>,
     disputed_until: Time,
+    /// The voter to which this node last handed over during a dispute.
+    last_successor: Option<NodeIndex>,
     /// The last `Event::Disputed`.
     is_disputed: bool,
     is_diverged: bool,
@@ -143,13 +145,23 @@ impl Agreement {
             self.disputed_until = local.now + DISPUTE_REPORT_DURATION;
             let duration = local.now - *self.dispute_time.get_or_insert(local.now);
             if duration >= DISPUTE_TIMEOUT && report_count < VOTER_COUNT {
-                rotate_leadership(local, peers);
+                self.rotate_leadership(local, peers);
             }
         }
         let is_disputed = local.now < self.disputed_until;
         if std::mem::replace(&mut self.is_disputed, is_disputed) != is_disputed {
             local.deliver(Event::Disputed(is_disputed));
         }
+    }
+
+    /// Hands over to the current voters in turn. With a fixed choice, two leaders could hand over
+    /// only to each other.
+    fn rotate_leadership(&mut self, local: &mut LocalNode, peers: &mut Peers) {
+        let previous = usize::from(self.last_successor.unwrap_or(local.config.node));
+        let mut successors =
+            (1..=VOTER_COUNT).map(|offset| ((previous + offset) % VOTER_COUNT) as NodeIndex);
+        let successor = successors.find(|&successor| peers.start_transfer(local, Some(successor)));
+        self.last_successor = successor.or(self.last_successor);
     }
 
     pub(crate) fn record_divergence(&mut self, local: &mut LocalNode) {
@@ -179,12 +191,4 @@ impl Agreement {
             self.next_fetch_time = local.now + MIN_REPAIR_INTERVAL;
         }
     }
-}
-
-/// Hands over to the next current voter by index, so that each one in reach gets its turn.
-fn rotate_leadership(local: &mut LocalNode, peers: &mut Peers) {
-    let node = usize::from(local.config.node);
-    let mut successors =
-        (1..VOTER_COUNT).map(|offset| ((node + offset) % VOTER_COUNT) as NodeIndex);
-    successors.any(|successor| peers.start_transfer(local, Some(successor)));
 }

@@ -183,6 +183,7 @@ impl ExecutorNode {
     pub fn flush_outputs(&mut self, context: &mut Context, now: Time) {
         let status = self.engine.get_status(now);
         context.recorded_leases.extend(status.lease.map(|lease| (self.process, lease)));
+        context.checker.record_feed_height(self.process, status.height);
         let applied_count = status.counters.applied_transactions;
         if std::mem::replace(&mut self.applied_count, applied_count) < applied_count {
             context.checker.check_lease_is_live(status.lease);

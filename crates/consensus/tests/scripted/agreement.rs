@@ -112,3 +112,20 @@ fn divergent_voter_replicates_the_log_that_all_restarted_voters_wait_for() {
     cluster.run_for_seconds(6);
     assert!(cluster.find_leader(&others).is_some());
 }
+
+#[test]
+fn two_leaders_in_a_dispute_do_not_hand_over_only_to_each_other() {
+    let mut cluster = Cluster::start();
+    let [leader, ..] = cluster.sort_voters();
+    let [shared, first, second, far] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    cluster.get_node(leader).digest = [1; 16];
+    // Only `second` reaches two other voters with its digest, and `first` precedes it by index.
+    let links =
+        [[leader, first], [leader, second], [first, shared], [second, shared], [second, far]];
+    cluster.is_lost = Some(Box::new(move |&(from, to, _)| {
+        !links.contains(&[from, to]) && !links.contains(&[to, from])
+    }));
+    let index = cluster.propose(leader, "entry");
+    cluster.run_for_seconds(8);
+    assert!(matches!(get_agreed(&mut cluster, second), (agreed_index, 0) if agreed_index > index));
+}

@@ -18,26 +18,43 @@ struct Revealed {
     states: BTreeMap<Sequence, State>,
 }
 
+/// What was known when a read began.
+#[derive(Clone, Copy)]
+struct PendingRead {
+    /// The last sequence that any client had been shown.
+    position: (DelegationNumber, Sequence),
+    height: Height,
+    /// The last block that the delegation's primary had processed.
+    feed_height: Height,
+}
+
 #[derive(Default)]
 struct HandleHistory {
     /// The last sequence that the handle was shown.
     position: Option<(DelegationNumber, Sequence)>,
-    /// For each pending read, what any client had been shown when it began, and the height then.
-    reads: VecDeque<((DelegationNumber, Sequence), Height)>,
+    reads: VecDeque<PendingRead>,
 }
 
 #[derive(Default)]
 pub struct OutputHistory {
     delegations: BTreeMap<DelegationNumber, Revealed>,
     handles: BTreeMap<Handle, HandleHistory>,
+    feed_heights: BTreeMap<ProcessIndex, Height>,
 }
 
 impl Checker {
     /// Called when a handle that follows `number` has accepted a read.
     pub fn record_read(&mut self, handle: Handle, number: DelegationNumber) {
         let sequence = self.outputs.delegations.entry(number).or_default().sequence;
-        let read = ((number, sequence), self.get_height());
+        let primary = self.find_delegation(number).map(|info| parse_executor_name(&info.executor));
+        let feed_height = primary.and_then(|it| self.outputs.feed_heights.get(&it).copied());
+        let (position, height) = ((number, sequence), self.get_height());
+        let read = PendingRead { position, height, feed_height: feed_height.unwrap_or(height) };
         self.outputs.handles.entry(handle).or_default().reads.push_back(read);
+    }
+
+    pub fn record_feed_height(&mut self, executor: ProcessIndex, height: Height) {
+        self.outputs.feed_heights.insert(executor, height);
     }
 
     /// A restarted client reuses its handle IDs.
@@ -48,12 +65,8 @@ impl Checker {
 
     /// The standby of a deposed primary has stopped acknowledging, so that primary can answer no
     /// later read. After a planned switch it is the standby, and serves until its feed shows that.
-    fn check_read_server(
-        &self,
-        number: DelegationNumber,
-        start_height: Height,
-        server: ProcessIndex,
-    ) {
+    /// A standby that an expiry promotes acknowledges until its feed shows that, and serves nobody.
+    fn check_read_server(&self, number: DelegationNumber, read: PendingRead, server: ProcessIndex) {
         let has_role = |height: u64| {
             let info = super::find_delegation(self.get_state_at(Height(height)), number);
             info.filter(|info| info.end.is_none()).is_none_or(|info| {
@@ -63,8 +76,15 @@ impl Checker {
                     .any(|name| parse_executor_name(name) == server)
             })
         };
+        let expires_after = |height: u64| {
+            super::find_delegation(self.get_state_at(Height(height)), number).is_some_and(|info| {
+                parse_executor_name(&info.executor) == server
+                    && self.get_state_at(Height(height + 1)).has_lease_ended(info.assignment.lease)
+            })
+        };
         assert!(
-            (start_height.0..=self.get_height().0).any(has_role),
+            (read.height.0..=self.get_height().0).any(has_role)
+                || (read.feed_height.0..read.height.0).any(expires_after),
             "P6: executor {server} answers a read of delegation {number} that began after its failover"
         );
     }
@@ -72,10 +92,9 @@ impl Checker {
     /// `sender` is the process whose message caused the event, if one did.
     pub fn check_output(&mut self, handle: Handle, event: &Event, sender: Option<ProcessIndex>) {
         if let (Event::Snapshot(state), Some(server)) = (event, sender)
-            && let Some(&(_, start_height)) =
-                self.outputs.handles.get(&handle).and_then(|it| it.reads.front())
+            && let Some(&read) = self.outputs.handles.get(&handle).and_then(|it| it.reads.front())
         {
-            self.check_read_server(state.delegation, start_height, server);
+            self.check_read_server(state.delegation, read, server);
         }
         let history = self.outputs.handles.entry(handle).or_default();
         let (number, sequence) = match event {
@@ -105,7 +124,7 @@ impl Checker {
                 let (number, sequence) = (state.delegation, state.sequence);
                 let read = matches!(event, Event::Snapshot(_)).then(|| history.reads.pop_front());
                 for (earlier, min_sequence) in
-                    read.flatten().map(|it| it.0).into_iter().chain(history.position)
+                    read.flatten().map(|it| it.position).into_iter().chain(history.position)
                 {
                     assert!(
                         earlier != number || sequence >= min_sequence,
