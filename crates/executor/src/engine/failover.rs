@@ -1,13 +1,30 @@
 //! Routes the input that concerns standbys to the engine's parts: that of streams, and the feed's
 //! events about groups.
 
+use std::time::Duration;
+
 use leasehold_protocol::wire::{CloseReason, RequestId};
 use leasehold_protocol::{Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time};
 
 use super::standby::{Replica, Standby, StandbyContext, Succession};
 use super::{ConnectionId, Engine, StreamAction, StreamId};
 
+/// A large executor has many independent writers, and a small one may have a single writer that
+/// waits for each acknowledgement.
+const BATCH_INTERVAL_PER_MEMBER: Duration = Duration::from_nanos(150);
+/// An acknowledgement waits for up to three intervals.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(650);
+
 impl Engine {
+    /// Returns how long after one wakeup an idle driver should let input accumulate. A replicated
+    /// transaction costs six socket calls, so a loop that woke for each would be busy at a fraction
+    /// of its capacity, and the ledger would refuse it new delegations.
+    pub fn get_batch_interval(&self) -> Duration {
+        let member_count =
+            self.standby.groups.count_members(true) + self.standby.replicas.count_members();
+        (BATCH_INTERVAL_PER_MEMBER * member_count as u32).min(MAX_BATCH_INTERVAL)
+    }
+
     pub fn poll_stream_action(&mut self) -> Option<StreamAction> {
         self.standby.groups.poll_action()
     }

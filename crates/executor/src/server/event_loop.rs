@@ -84,6 +84,8 @@ pub(super) struct EventLoop {
     huge_pages: HugePagePolicy,
     /// The start of the busy time that the engine has not been told of.
     busy_since: Time,
+    /// The end of the last wait for input.
+    wake_time: Time,
     tasks_at: Time,
     timeout_scan_at: Time,
 }
@@ -127,6 +129,7 @@ impl EventLoop {
             signal_count: 0,
             huge_pages,
             busy_since: read_clock(),
+            wake_time: Time::ZERO,
             tasks_at: Time::ZERO,
             timeout_scan_at: Time::ZERO,
         })
@@ -174,12 +177,16 @@ impl EventLoop {
         let timeout = if is_busy { Duration::ZERO } else { deadline - self.context.now };
         self.context.engine.record_busy_time(self.context.now - self.busy_since);
         self.busy_since = self.context.now;
-        match self.poll.poll(events, Some(timeout)) {
+        let batch_delay = (self.wake_time + self.context.engine.get_batch_interval()
+            - self.context.now)
+            .min(timeout);
+        std::thread::sleep(batch_delay);
+        match self.poll.poll(events, Some(timeout - batch_delay)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.context.now = read_clock(),
         }
         if !timeout.is_zero() {
-            self.busy_since = self.context.now;
+            (self.busy_since, self.wake_time) = (self.context.now, self.context.now);
         }
         for event in events.iter() {
             match event.token() {

@@ -1,4 +1,4 @@
-//! Spaces the writes of a stream by the size of its group, and by a fraction of its round trip.
+//! Spaces the writes of a stream by a fraction of its round trip, while one is unacknowledged.
 //!
 //! Each write costs six socket calls on the two executors, whatever its size. Where packets are
 //! the limit, the round trip grows, and with it the transactions that share a write.
@@ -7,10 +7,6 @@ use std::time::Duration;
 
 use leasehold_protocol::Time;
 
-/// A large group has many independent writers, and a small one may have a single writer that waits
-/// for each acknowledgement.
-const INTERVAL_PER_MEMBER: Duration = Duration::from_nanos(500);
-const MAX_GROUP_INTERVAL: Duration = Duration::from_micros(750);
 const ROUND_TRIP_DIVISOR: u32 = 2;
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -21,18 +17,15 @@ pub(super) struct Coalescer {
     /// The position whose acknowledgement measures the round trip, and the time of its write.
     sample: Option<(u64, Time)>,
     round_trip: Duration,
-    pub member_count: usize,
 }
 
 impl Coalescer {
     /// Returns when the next write may happen, unless that is now. The payloads of one moment
     /// leave together.
     pub fn find_write_time(&self, acknowledged: u64, now: Time) -> Option<Time> {
-        let mut interval = (INTERVAL_PER_MEMBER * self.member_count as u32).min(MAX_GROUP_INTERVAL);
-        if acknowledged < self.written_position {
-            interval = (self.round_trip / ROUND_TRIP_DIVISOR).clamp(interval, MAX_WRITE_INTERVAL);
-        }
-        Some(self.write_time + interval).filter(|&time| self.write_time < now && now < time)
+        let time = self.write_time + (self.round_trip / ROUND_TRIP_DIVISOR).min(MAX_WRITE_INTERVAL);
+        (acknowledged < self.written_position && self.write_time < now && now < time)
+            .then_some(time)
     }
 
     pub fn record_write(&mut self, byte_count: usize, now: Time) {

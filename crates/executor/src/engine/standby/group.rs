@@ -211,8 +211,7 @@ impl Group {
         }
         let height = if self.is_handing_over { Height::ZERO } else { context.handover_height };
         let gate = self.get_gate(context.channels);
-        let member_count = self.members.len();
-        self.iterate_streams_mut().for_each(|stream| stream.run_period(gate, height, member_count));
+        self.iterate_streams_mut().for_each(|stream| stream.run_period(gate, height));
     }
 
     /// Gives up on the receivers that have failed, and tells the gate the state of the others.

@@ -198,8 +198,7 @@ impl Stream {
         }
     }
 
-    pub fn run_period(&mut self, gate: &mut Gate, handover_height: Height, member_count: usize) {
-        self.coalescer.member_count = member_count;
+    pub fn run_period(&mut self, gate: &mut Gate, handover_height: Height) {
         self.monitor.count_period();
         self.leaving_periods = self.leaving_periods.map(|count| count + 1);
         let is_silent = self.is_silent();
