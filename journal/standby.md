@@ -92,6 +92,22 @@ The second row's profile had 20% of the executor in replaying, which is what led
 
 The stream carries each write set with about 20 bytes of framing, so a primary sends about as much as it receives: 8.2 MB/s per 1,000 such matches (computed).
 
+## Packets
+
+A replicated transaction costs six socket calls, and 64% of an executor's time at the peak was the kernel's. One run each, on one machine.
+
+| Change | Load | Cores per executor | Ack p50, p99 |
+|---|---|---|---|
+| Without standbys | 40,000 matches on 8 executors | 0.40, with 357,000 TCP segments/s in all | 0.80, 1.65 ms |
+| A write waits half a round trip while another is unacknowledged | The same | 0.96, with 827,000 | 1.04, 2.73 ms |
+| Also up to 750 µs, by the size of its group | 5,350 matches on 2, idle machine | 0.65 | 1.06, 2.02 ms |
+| The same | 5,000 on 2, busy machine | 0.32 | 1.42, 8.7 ms |
+| **Instead, up to 650 µs between the event loop's wakeups,** by its members and replicas | The same | 0.24 | 2.11, 7.1 ms |
+
+The first rule is for networks whose round trip grows with their packets, and was not measured on one. The only run without it had faults, so it is not
+comparable. **Wrong guess:** that busy time which batching would remove is harmless. The ledger admits by the busy fraction, and in the third row it refused 34,650 of 40,000 matches.
+Spacing only the streams leaves a wakeup per client packet. With 10 matches each, executors used 0.03 cores.
+
 ## Waiting for the standby, or acknowledging at once
 
 With a short lease from the standby, a primary could acknowledge at once and replicate behind. That saves one round trip between executors
