@@ -114,7 +114,8 @@ impl State {
                 check_limit("utilization_percent", commit.utilization_percent.into(), 100)?;
                 check_batch(commit.checkpoints.iter().map(|checkpoint| checkpoint.delegation))
             }
-            Body::Register { executor, address, capacity, region, .. } => {
+            Body::Register { executor, address, capacity, region, utilization_percent, .. } => {
+                check_limit("utilization_percent", (*utilization_percent).into(), 100)?;
                 region.iter().try_for_each(|name| check_name("region", name))?;
                 check_name("executor name", executor)?;
                 check_name("executor address", address)?;

@@ -1,8 +1,8 @@
 //! Estimates the load of executors, and the load up to which they may take new delegations.
 //!
-//! A reported utilization is about 2 s old, in which the ledger can place thousands of delegations.
-//! So a lease's load is its utilization, corrected by its region's mean cost for each delegation
-//! that has come or gone since. See `journal/placement.md`.
+//! A reported utilization lags by seconds, in which the ledger can place thousands of delegations.
+//! So a lease's load is its recent peak, and its region's mean cost for each delegation that it has
+//! gained since. See `journal/placement.md`.
 
 use std::collections::BTreeMap;
 
@@ -16,35 +16,37 @@ pub(crate) type Load = u64;
 
 pub(crate) const PERCENT: Load = 10_000;
 const FULL_LOAD: Load = 100 * PERCENT;
+/// A report cannot show how far a load exceeds the whole loop, so admission ends before that.
+const MAX_CEILING: Load = 98 * PERCENT;
 /// Up to this load, an executor keeps its delegations and the clients that prefer it.
 pub(crate) const MODERATE_LOAD: Load = 50 * PERCENT;
 /// What the survivors of a failure keep free, to copy delegations to new standbys.
 const RECOVERY_LOAD: Load = 10 * PERCENT;
 /// A primary spreads a failover over at most this many standbys.
 pub(crate) const MAX_OPEN_GROUPS: usize = 8;
-/// The time constant with which a new delegation begins to count as measured.
-const MEASUREMENT_BLOCKS: u64 = 8;
-/// The utilization of fewer delegations says little about the cost of one.
-const MIN_SAMPLE_COUNT: u64 = 32;
-/// The assumed cost of a delegation before any measurement. It halves once the executors have
-/// measured `PRIOR_COUNT` each, and so only slows the first seconds of an empty cluster.
-const PRIOR_COST: Load = 400;
-const PRIOR_COUNT: u64 = 500;
+/// The cost of a delegation is estimated as if each lease also had `PRIOR_COUNT` of `PRIOR_COST`.
+/// So an empty executor takes a few hundred, and more once it has measured those.
+const PRIOR_COST: Load = 3000;
+const PRIOR_COUNT: u64 = 8;
+/// An admission cannot be undone, so the estimate has a margin for the noise of the reports.
+const COST_MARGIN_DIVISOR: u64 = 8;
+const REPORT_PERIOD_BLOCKS: u64 = 2;
 
-/// A moving average of a lease's delegation count, which lags as its utilization does.
+/// A lease's delegation count and utilization in each of the last periods, the latest first. The
+/// delegations of the last one have run throughout the window of the present utilization.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MeasuredCount(u64);
-
-impl MeasuredCount {
-    const SCALE: u64 = 256;
-}
+pub(crate) struct RecentReports([(u32, u8); 5]);
 
 impl Lease {
     /// Must precede the update of `renewal_height` by the commit in block `height`.
     pub(crate) fn record_utilization(&mut self, percent: u8, height: Height) {
-        let weight = height.count_since(self.info.renewal_height).min(MEASUREMENT_BLOCKS);
-        let old_part = self.measured_count.0 * (MEASUREMENT_BLOCKS - weight);
-        self.measured_count.0 = (old_part + self.get_scaled_count() * weight) / MEASUREMENT_BLOCKS;
+        let get_period = |height: Height| height.0 / REPORT_PERIOD_BLOCKS;
+        let period_count = get_period(height).saturating_sub(get_period(self.info.renewal_height));
+        let old = self.recent_reports.0;
+        self.recent_reports.0 = std::array::from_fn(|index| match index {
+            0 if period_count > 0 => (self.info.delegation_count, percent),
+            _ => old[index.saturating_sub(period_count as usize)],
+        });
         self.info.utilization_percent = percent;
     }
 
@@ -52,8 +54,14 @@ impl Lease {
         Load::from(self.info.utilization_percent) * PERCENT
     }
 
-    fn get_scaled_count(&self) -> u64 {
-        u64::from(self.info.delegation_count) * MeasuredCount::SCALE
+    fn get_measured_count(&self) -> u64 {
+        self.recent_reports.0.into_iter().map(|(count, _)| count).min().unwrap_or(0).into()
+    }
+
+    /// Otherwise each low report in the noise would admit more, up to overload.
+    fn get_peak_load(&self) -> Load {
+        let percents = self.recent_reports.0.into_iter().map(|(_, percent)| percent);
+        Load::from(percents.fold(self.info.utilization_percent, u8::max)) * PERCENT
     }
 }
 
@@ -71,10 +79,11 @@ impl RegionLoad {
     fn new(leases: &[&Lease]) -> Self {
         let sum = |get: &dyn Fn(&Lease) -> u64| leases.iter().map(|lease| get(lease)).sum::<u64>();
         let lease_count = leases.len() as u64;
-        let measured_count = sum(&|lease| lease.measured_count.0) / MeasuredCount::SCALE;
-        let measured_cost = sum(&Lease::get_reported_load) / measured_count.max(MIN_SAMPLE_COUNT);
-        let prior_cost = PRIOR_COST * PRIOR_COUNT / (PRIOR_COUNT + measured_count / lease_count);
-        let region = Self { delegation_cost: measured_cost.max(prior_cost), ..Self::UNMEASURED };
+        let prior_count = PRIOR_COUNT * sum(&|lease| (lease.get_reported_load() > 0).into());
+        let mean_cost = (sum(&Lease::get_reported_load) + PRIOR_COST * prior_count)
+            / (sum(&Lease::get_measured_count) + prior_count).max(1);
+        let delegation_cost = mean_cost + mean_cost / COST_MARGIN_DIVISOR;
+        let region = Self { delegation_cost, ..Self::UNMEASURED };
         let mean = sum(&|lease| region.estimate_load(lease)) / lease_count;
         let protected_mean = sum(&|lease| {
             let load = region.estimate_load(lease).min(FULL_LOAD);
@@ -90,18 +99,17 @@ impl RegionLoad {
                     + RECOVERY_LOAD * protected_mean / mean.max(1)
             }
         };
-        Self { mean, ceiling: FULL_LOAD.saturating_sub(reserve), ..region }
+        Self { mean, ceiling: FULL_LOAD.saturating_sub(reserve).min(MAX_CEILING), ..region }
     }
 
     pub fn estimate_load(&self, lease: &Lease) -> Load {
-        let to_load = |scaled_count| scaled_count * self.delegation_cost / MeasuredCount::SCALE;
-        (lease.get_reported_load() + to_load(lease.get_scaled_count()))
-            .saturating_sub(to_load(lease.measured_count.0))
+        let new_count =
+            u64::from(lease.info.delegation_count).saturating_sub(lease.get_measured_count());
+        lease.get_peak_load() + new_count * self.delegation_cost
     }
 
-    /// An executor that falls behind may have any load, so recent departures prove nothing.
     pub fn is_admitting(&self, lease: &Lease) -> bool {
-        lease.get_reported_load() < FULL_LOAD && self.estimate_load(lease) < self.ceiling
+        self.estimate_load(lease) < self.ceiling
     }
 }
 

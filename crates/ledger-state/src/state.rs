@@ -10,7 +10,7 @@ use leasehold_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
-use crate::load::{FleetLoad, MeasuredCount};
+use crate::load::{FleetLoad, RecentReports};
 use crate::store::{Digest, Row, Table, compute_digest};
 use crate::tables::Maps;
 
@@ -102,7 +102,7 @@ pub struct Lease {
     /// After a standby has replaced it, the executor is probably dead. It gets no delegations until
     /// it renews with a later height.
     pub min_usable_expiry_height: Height,
-    pub(crate) measured_count: MeasuredCount,
+    pub(crate) recent_reports: RecentReports,
     /// Counts its delegations that have `has_standby` or `reassigns`.
     pub protected_count: u32,
 }

@@ -75,6 +75,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         capacity_bytes: u64::MAX,
         predecessor: None,
         region: None,
+        utilization_percent: 0,
     };
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?

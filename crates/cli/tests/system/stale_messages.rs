@@ -194,6 +194,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         capacity_bytes: u64::MAX,
         predecessor: None,
         region: None,
+        utilization_percent: 0,
     };
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect

@@ -65,7 +65,12 @@ impl Engine {
                 }
             }
             LedgerResponse::Answer { id, height, answer: Answer::Parameters(parameters) } => {
-                if self.lease.registration.handle_parameters(id, height, now) {
+                if self.lease.registration.handle_parameters(
+                    id,
+                    height,
+                    self.utilization.get_percent(),
+                    now,
+                ) {
                     self.delegations.set_budget(parameters.budget);
                 }
             }

@@ -9,8 +9,8 @@ use super::Counters;
 
 const WINDOW: Duration = Duration::from_secs(2);
 const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
-/// A loop that handles its input in batches can always be busy and still keep up. So it counts as
-/// saturated only if it is this busy, and also misses or refuses one in `LATE_DIVISOR` transactions.
+/// A loop that handles its input in batches can be nearly always busy and keep up. So it reports
+/// 100 only if it is this busy, and also misses or refuses one in `LATE_DIVISOR` transactions.
 const MIN_SATURATED_PERCENT: u8 = 90;
 const LATE_DIVISOR: u64 = 500;
 
@@ -31,8 +31,9 @@ pub(super) struct UtilizationMeter {
 }
 
 impl UtilizationMeter {
+    /// Returns 0 only for a driver that reports no busy time.
     pub fn get_percent(&self) -> u8 {
-        self.percent
+        self.percent.max((!self.busy_time.is_zero()).into())
     }
 
     pub fn update_percent(&mut self, counters: &Counters, now: Time) {
@@ -68,7 +69,7 @@ mod tests {
         let (mut meter, mut counters, mut now) =
             (UtilizationMeter::default(), Counters::default(), Time::ZERO);
         for (busy_ms, missed_count, expected) in
-            [(25, 0, 25), (50, 9, 50), (100, 0, 99), (100, 9, 100), (0, 0, 0)]
+            [(25, 0, 25), (50, 9, 50), (100, 0, 99), (100, 9, 100), (0, 0, 1)]
         {
             for _ in 0..25 {
                 now += Duration::from_millis(100);

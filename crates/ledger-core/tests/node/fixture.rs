@@ -189,6 +189,7 @@ impl Node {
                 capacity_bytes: u64::MAX,
                 predecessor: None,
                 region: None,
+                utilization_percent: 0,
             },
         );
         self.run_block();

@@ -21,6 +21,7 @@ const MIN_GROUP_COUNT: usize = 2;
 /// Each group has its own stream, so a further one is opened only per this many delegations.
 const MIN_GROUP_MEMBERS: u32 = 64;
 /// Rebalancing transfers whole groups, so a further one is also opened per this much load.
+/// They are opened in pairs, which two standbys share evenly.
 const GROUP_LOAD: Load = 10 * PERCENT;
 
 impl PendingBlock {
@@ -101,7 +102,7 @@ impl PendingBlock {
             max_count.min(MIN_GROUP_COUNT.max(1 + (member_count / MIN_GROUP_MEMBERS) as usize));
         let load = lease.get_reported_load() * u64::from(member_count)
             / u64::from(lease.info.delegation_count).max(1);
-        let by_load = (load.div_ceil(GROUP_LOAD) as usize)
+        let by_load = (2 * load.div_ceil(2 * GROUP_LOAD) as usize)
             .min(MAX_OPEN_GROUPS)
             .min(member_count as usize + 1);
         (groups, by_members.max(by_load))

@@ -6,7 +6,7 @@ use leasehold_protocol::{
 };
 
 use super::{PendingBlock, create_overload_error};
-use crate::load::MeasuredCount;
+use crate::load::RecentReports;
 use crate::store::{Row, SharedRow};
 use crate::{Lease, State};
 
@@ -53,7 +53,7 @@ impl PendingBlock {
         (principal, key): (PrincipalId, PublicKey),
         executor: &str,
         (address, region): (&str, Option<&str>),
-        (capacity, capacity_bytes): (u32, u64),
+        (capacity, capacity_bytes, utilization_percent): (u32, u64, u8),
         predecessor: Option<LeaseId>,
     ) -> Result<Effect, Error> {
         let parameters = self.state.header.parameters;
@@ -91,7 +91,7 @@ impl PendingBlock {
             is_draining: false,
             is_cordoned: self.state.maps.executors.is_cordoned(executor),
             region: region.map(str::to_owned),
-            utilization_percent: 0,
+            utilization_percent,
         };
         let lease = Lease {
             info,
@@ -100,7 +100,7 @@ impl PendingBlock {
             granted_bytes: 0,
             intake_limit: 0,
             min_usable_expiry_height: Height::ZERO,
-            measured_count: MeasuredCount::default(),
+            recent_reports: RecentReports::default(),
             protected_count: 0,
         };
         if let Some(ranking) = &mut self.ranking {

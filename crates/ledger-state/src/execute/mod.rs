@@ -314,13 +314,21 @@ impl PendingBlock {
             Body::CloseSlots { delegation, slots } => {
                 self.apply_close_slots(signer, *delegation, *slots)
             }
-            Body::Register { executor, address, capacity, capacity_bytes, predecessor, region } => {
+            Body::Register {
+                executor,
+                address,
+                capacity,
+                capacity_bytes,
+                predecessor,
+                region,
+                utilization_percent,
+            } => {
                 let signer = (signer, transaction.signer);
                 self.apply_register(
                     signer,
                     executor,
                     (address, region.as_deref()),
-                    (*capacity, *capacity_bytes),
+                    (*capacity, *capacity_bytes, *utilization_percent),
                     *predecessor,
                 )
             }

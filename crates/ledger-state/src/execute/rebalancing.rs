@@ -16,6 +16,8 @@ use crate::{Lease, State};
 const ROUND_BLOCKS: u64 = 20;
 /// An executor gives load away once it exceeds the mean by this part of it.
 const TOLERANCE_DIVISOR: u64 = 7;
+/// Above this load, `MIN_GAIN` replaces that tolerance, which no report could exceed.
+const HIGH_LOAD: Load = 90 * PERCENT;
 /// A transfer must leave the receiver this far below the donor's former load, or noise would undo it.
 const MIN_GAIN: Load = 5 * PERCENT;
 const MAX_ROUND_SWITCHES: usize = 64;
@@ -49,13 +51,6 @@ struct Round<'a> {
     events: Vec<(LeaseId, LeaseEvent)>,
 }
 
-/// Returns the lesser and the greater of the reported and the estimated load.
-fn get_load_range(state: &State, lease: &Lease) -> (Load, Load) {
-    let (reported, estimated) =
-        (lease.get_reported_load(), state.fleet.get_region(lease).estimate_load(lease));
-    (reported.min(estimated), reported.max(estimated))
-}
-
 /// Returns half the number of `donor`'s typical delegations that `receiver` has capacity for.
 fn count_spare_delegations(donor: &Lease, receiver: &Lease) -> u64 {
     let mean_bytes = donor.info.byte_count / u64::from(donor.info.delegation_count) + 1;
@@ -66,9 +61,11 @@ fn count_spare_delegations(donor: &Lease, receiver: &Lease) -> u64 {
 
 impl<'a> Round<'a> {
     fn new(state: &'a State, leases: &[&'a Lease]) -> Self {
-        let mean = state.fleet.get_region(leases[0]).mean;
+        let region = state.fleet.get_region(leases[0]);
+        let mean = leases.iter().map(|lease| lease.get_reported_load()).sum::<Load>()
+            / leases.len() as u64;
         let loads =
-            leases.iter().map(|&lease| ((get_load_range(state, lease).1, lease.info.id), lease));
+            leases.iter().map(|&lease| ((region.estimate_load(lease), lease.info.id), lease));
         Self {
             state,
             mean,
@@ -81,9 +78,10 @@ impl<'a> Round<'a> {
     }
 
     fn plan_transfers(mut self, leases: &[&Lease], max_moves: u64) -> Vec<(LeaseId, LeaseEvent)> {
-        let threshold = MODERATE_LOAD.max(self.mean + self.mean / TOLERANCE_DIVISOR);
+        let threshold = (self.mean + self.mean / TOLERANCE_DIVISOR)
+            .clamp(MODERATE_LOAD, HIGH_LOAD.max(self.mean + MIN_GAIN));
         let mut donors: Vec<_> = (leases.iter())
-            .map(|&lease| (get_load_range(self.state, lease).0, lease))
+            .map(|&lease| (lease.get_reported_load(), lease))
             .filter(|&(load, lease)| load > threshold && lease.info.delegation_count > 0)
             .collect();
         donors.sort_by_key(|&(load, _)| Reverse(load));

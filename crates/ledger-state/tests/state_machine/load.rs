@@ -41,7 +41,9 @@ impl Fleet {
 
     fn add_executor(&mut self, host: u32) {
         let name = format!("executor-{}", self.ledger.healthy_leases.len());
-        let registration = create_located_register(&name, host, None);
+        let mut registration = create_located_register(&name, host, None);
+        let Body::Register { utilization_percent, .. } = &mut registration else { unreachable!() };
+        *utilization_percent = 1;
         let Ok(Effect::Registered { lease, .. }) =
             self.run_block(vec![(EXECUTOR, registration)]).remove(0)
         else {
@@ -80,7 +82,7 @@ impl Fleet {
         let noisy_load = (load * self.random.random_range(0.96..1.04)).min(99.0);
         let mut body = self.ledger.create_commit(lease, checkpoints);
         let Body::Commit(commit) = &mut body else { unreachable!() };
-        commit.utilization_percent = if load > 100.0 { 100 } else { noisy_load as u8 };
+        commit.utilization_percent = if load > 100.0 { 100 } else { noisy_load.max(1.0) as u8 };
         body
     }
 
@@ -186,6 +188,15 @@ fn unprotected_matches_are_admitted_until_the_executors_are_saturated() {
 }
 
 #[test]
+fn burst_on_an_empty_cluster_is_admitted_only_as_fast_as_it_is_measured() {
+    for (cost, block_count, expected_loads) in [(0.2, 40, 85.0..=101.0), (0.002, 20, 4.0..=8.0)] {
+        let mut fleet = Fleet::new(&[0, 1]);
+        (0..block_count).for_each(|_| _ = fleet.offer_matches(&[cost; 400], CONFIGURATIONS[0]));
+        assert!(expected_loads.contains(&fleet.get_max_load()), "{:?}", fleet.history[0]);
+    }
+}
+
+#[test]
 fn protected_matches_leave_the_survivors_of_any_host_unsaturated() {
     for (hosts, survivor_count, min_mean) in
         [([0, 0, 0, 0], 3, 60.0), ([0, 1, 2, 3], 3, 60.0), ([0, 0, 1, 1], 2, 40.0)]
@@ -221,7 +232,7 @@ fn protected_matches_leave_the_survivors_of_any_host_unsaturated() {
 fn new_executor_takes_its_share_within_a_minute_and_then_nothing_moves() {
     for configure in CONFIGURATIONS {
         let mut fleet = Fleet::new(&[0, 1, 2, 3, 4]);
-        for _ in 0..56 {
+        while fleet.get_mean_load() < 70.0 {
             let costs: Vec<_> =
                 (0..20).map(|_| if fleet.random.random() { 0.6 } else { 0.06 }).collect();
             fleet.offer_matches(&costs, configure);
@@ -243,7 +254,7 @@ fn new_executor_takes_its_share_within_a_minute_and_then_nothing_moves() {
 #[test]
 fn executor_below_half_of_its_time_keeps_its_delegations() {
     let mut fleet = Fleet::new(&[0]);
-    (0..9).for_each(|_| assert_eq!(fleet.offer_matches(&[0.5; 10], CONFIGURATIONS[0]), 0));
+    assert_eq!(fleet.offer_matches(&[0.5; 90], CONFIGURATIONS[0]), 0);
     fleet.add_executor(1);
     fleet.run_blocks(MINUTE_BLOCKS);
     assert_eq!(fleet.request_count, 0);

@@ -120,6 +120,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
                 capacity_bytes,
                 predecessor: None,
                 region: None,
+                utilization_percent: 0,
             },
         )
     };

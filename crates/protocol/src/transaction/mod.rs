@@ -73,6 +73,8 @@ pub enum Body {
         /// registered it, it expires first.
         predecessor: Option<LeaseId>,
         region: Option<String>,
+        /// As in `Commit`.
+        utilization_percent: u8,
     },
     /// Signed with the key that registered the lease.
     Commit(Commit),
@@ -163,7 +165,8 @@ pub struct Commit {
     /// The longest time from applied to committed that the executor has measured since its last
     /// report, or 0. It is only for monitoring, and changes no state.
     pub commit_lag_ms: u32,
-    /// The recent busy share of the executor's event loop. It is 100 only while that falls behind.
+    /// The recent busy share of the executor's event loop. It is 100 only while that falls behind,
+    /// and 0 only if the executor does not measure it.
     pub utilization_percent: u8,
     /// For distinct delegations. Ascending order has the shortest encoding.
     #[serde(with = "crate::checkpoint::list")]

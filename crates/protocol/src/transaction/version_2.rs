@@ -176,6 +176,7 @@ impl From<Body> for super::Body {
                     capacity_bytes,
                     predecessor,
                     region: None,
+                    utilization_percent: 0,
                 }
             }
             Body::Commit(old) => Self::Commit(old.into()),

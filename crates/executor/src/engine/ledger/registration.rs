@@ -65,7 +65,13 @@ impl Registration {
     }
 
     /// Returns whether `id` is the awaited query, which the ledger answered at `height`.
-    pub fn handle_parameters(&mut self, id: RequestId, height: Height, now: Time) -> bool {
+    pub fn handle_parameters(
+        &mut self,
+        id: RequestId,
+        height: Height,
+        utilization_percent: u8,
+        now: Time,
+    ) -> bool {
         if self.request_id.take_if(|awaited| *awaited == id).is_none() {
             return false;
         }
@@ -82,6 +88,7 @@ impl Registration {
                 capacity_bytes: self.config.capacity_bytes,
                 predecessor: self.config.predecessor,
                 region: self.config.region.clone(),
+                utilization_percent,
             },
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));

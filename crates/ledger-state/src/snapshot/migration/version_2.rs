@@ -17,7 +17,7 @@ use leasehold_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Contents;
-use crate::load::MeasuredCount;
+use crate::load::RecentReports;
 use crate::store::{Digest, compute_digest};
 use crate::tables::{names, receipts};
 use crate::{delegation, lineage, state};
@@ -152,7 +152,7 @@ impl From<Lease> for state::Lease {
             granted_bytes: old.granted_bytes,
             intake_limit: old.intake_limit,
             min_usable_expiry_height: old.min_usable_expiry_height,
-            measured_count: MeasuredCount::default(),
+            recent_reports: RecentReports::default(),
             protected_count: 0,
         }
     }

@@ -1,0 +1,55 @@
+# Placement by load, admission and rebalancing
+
+## Problem
+
+Placement counted delegations and bytes, and nothing ever moved. After a rolling restart and one failure, 3,000 program matches stood at 0, 3,000 and 0 on
+three executors. Nothing refused a match that the cluster could not carry, or kept capacity for a failover.
+
+## What is measured
+
+The share of wall time in which the event loop does not wait, in one byte per commit. Processor time would miss a loop that other processes starve.
+
+A loop that handles its input in batches can be over 90% busy and keep up, and some scenarios fill a core on purpose. So the ceiling is 98%, and a loop above 90% reports 100
+if it misses ticks or refuses transactions. A ceiling of 100% overshot to 101.6% in the model, since a report of 99 always left some headroom.
+
+## The delay
+
+A report describes the delegations of about 3 s ago, and the ledger can place 6,000 meanwhile.
+
+| Estimate of the delegations that are not measured yet | Result |
+|---|---|
+| A moving average of the count (time constant 8 blocks), and a prior cost of 0.04% | Passed a model that offered 100 matches per block. On real processes, 12,000 simultaneous requests of about 0.2% each left 4,725 on four executors, which ran 45% of their ticks. An average counts a part of a burst as measured at once, before any of it shows in the report. |
+| The least count of the last 8 to 10 blocks, with the latest report | In the model, with ±4% of noise, each low report admitted more, up to 103%. |
+| The greatest report and the least count of the last 8 to 10 blocks, a prior of 8 delegations of 0.3% per executor, and a margin of an eighth | Chosen. The same 12,000 requests left 2,513 matches at 94 to 100%, which ran 99.3% and then 99.5% of their ticks. With standbys, 1,464 at 68% ran 99.8% in the 20 s after a kill, on survivors at 85 to 94%. One run each, with compilers paused. |
+
+The cost is that an empty executor takes about 300 delegations in its first 3 s. Light ones are unlimited from the first measurement on.
+
+## The reserve
+
+If a region loses `k` of its `n` executors, each survivor gains `k / (n - k)` of the mean protected load, and at least an eighth, because a primary has at most
+eight groups. 10% more is kept for the copies to new standbys. One ceiling per region keeps placement at O(log n). It assumes that groups are spread evenly:
+on two hosts of two executors, five groups per primary left the survivors at 104% and 84% in the model, so groups are now opened in pairs.
+
+One group for an executor with few matches would have saved a stream. But a primary with one peer cannot tell who is cut off, and a partition test failed. The minimum is two.
+
+## Rebalancing
+
+A round every 20 blocks adds requests to feeds, and keeps no state. The tolerance is a seventh of the mean, and a transfer must gain 5%.
+
+An executor first chose its moves by uncommitted transactions. Beside one delegation with huge transactions, it then moved the small ones away in every round, which
+changed nothing. It now weighs them by bytes, and moves none unless they make up a quarter of the request. It does not weigh fuel.
+
+Four executors at about 55% ran programs whose costs differ tenfold, and one was drained and restarted (`system/utilization.rs`). One run each, side by side on a machine with a load average of 30 to 50:
+
+| By | Matches | Utilization after 10 s | Ticks in those 10 s | Moves in the last 55 s |
+|---|---|---|---|---|
+| Switches | 1,000 | 52 to 59% | 100% | None |
+| Moves | 1,200 | 53 to 56% | 87% | None |
+
+Both balance in one round. A switch waits until the receiver has a copy and has compiled the program, while a moved match pauses for all of that. So protected matches are only switched.
+The share of compilation in the 13% was not measured.
+
+## Regions
+
+A saturated region refuses its new matches, while one without capacity sends them elsewhere. Saturation often passes within seconds, and a match would stay where it was sent.
+The ledger remembers every region that an executor has had, which tells a mistyped name from a region that is down.
