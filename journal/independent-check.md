@@ -25,15 +25,21 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | P3 freshness | Ledger reads are linearizable on every node. An executor's read has what it acknowledged. | P3, SDK |
 | P4 recovery time | A failed executor's delegations end within 15 s. Only time without three voters is excluded. So do those of an executor that only their owner cannot reach. A failover counts as an end. | P4 |
 | P5 healthy reverts | Every revert has an executor fault or an explicit revoke. A drain, a pause under 3 s, or a cut from the leader, the clients or the other executors is no cause. | P5, operations |
-| P6 standbys | A delegation that had a standby when one of its executors failed reverts only if the other has a fault too. | P6 |
+| P6 standbys | A delegation that had a standby when one of its executors failed reverts only if the other has a fault too, also under a one-way cut, and also by an automatic revoke. | P6 |
+| drains | A drained node exits with 0 within 30 s of quorum time, and none of its delegations reverts, also across a ledger outage. | Executor shutdown |
+| replicas | The replica answers a default read in every 15 s of quorum time. Its answers are checked like a voter's. | Operations |
 | handle continuity | No permitted call is refused, or waits 10 s while a healthy executor serves its match. | Standbys, connections |
 | reassignment | An expired delegation with `reassign` has a successor within 10 blocks, and no write precedes it. A revoked one is not reassigned. | Life cycle |
 | impaired routes | An owner's route that is congested, drops its connections silently, or is cut while another client plays ends no match. | Connections |
 | forwarding | An executor that is cut from the leader still commits. | Guarantees |
-| budget | Each charge follows the formula, a block has at most 800 writes, and seals are 400 ms apart. | Write budget |
+| budget | Each charge follows the formula, a block has at most 800 writes, and seals are 400 ms apart. A bundle splits into two or more signed parts, has an item for each, and costs at most 480 writes. | Write budget, bundles |
 | conservation | Wallets and the item match the transactions in the same read. None applies twice or in part. | Transactions |
 | payments | In every listing, each balance plus its held credit equals the fees, tips, prizes and refunds up to that height. No credit is held for a free record. | Payments |
 | changing keys | Every listing has each item once, and the keys and locks of one checkpoint. An addition took effect as reported. | Keys |
+| joins | A join that is sent three times charges at most once. In the end it has charged only if it happened and the match finished. | Keys, payments |
+| temporary records | Every listing has the same total, and has temporary records exactly from the start to the outcome. | Keys |
+| private records | Before the outcome, no read, listing, checkpoint, block, watch or handle's state shows a private value to an anonymous reader, or to a player who may not read it. Afterwards anyone can. | Private records |
+| refusals | None of eight kinds of invalid request, about 25 a second, starts a delegation or leaves a record on any node. | Transactions, SDK errors |
 | programs | Each committed input is applied once, in its writer's order and with the right reply. No other is, and only a revert loses one. | Programs |
 | token scopes | None of nine kinds of request beyond a token's rules applies, also after a failover or on a successor. | Tokens |
 | name outcomes | One outcome per name, with the result of `finish`, in a feed without gaps. | Life cycle |
@@ -42,7 +48,7 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | slot holders | The transaction of a handle that closes at once, or of a concurrent `leasehold apply`, applies once and as reported. Such holders do not use up the slot epochs. | Writer slots, command line |
 | damaged files | A voter sets a damaged log or snapshot aside, as `damaged` if it was synced, recovers, and ends its quarantine. | Operations |
 | watches | Every block in order or an explicit `gap`, with the same values as reads. | Event streams |
-| agreement | Equal state hashes at every polled height, and equal final reads on all five nodes. | Status |
+| agreement | Equal state hashes at every polled height, equal final reads on all six nodes, and no node that has diverged or disputes a state. | Status, one answer |
 | liveness | No node exits by itself, each recovers within 120 s, and every request ends. | Operations |
 | coverage | The run had its load, full blocks, an executor fault, and 90% of its blocks audited. | |
 
@@ -56,18 +62,21 @@ Matches are manual, auto-resumed, replayed with or without version guards, share
 resumed, are abandoned, or time out. Direct writes race with them, some with a 2 s timeout. `leasehold bench --profile` supplies load
 only, but P4 and P5 are checked on its delegations too.
 
-Three more workloads run beside those: markets, whose matches share wallets and items (`markets.js`); matches on the example program
-`tally` (`programs.js`); and matches on impaired routes (`routes.js`). Every match draws whether it has a standby, `reassign`, both or neither.
+Six more workloads run beside those: markets, whose matches share wallets and items (`markets.js`); matches on the example program
+`tally` (`programs.js`); matches on impaired routes (`routes.js`); matches with temporary pots and repeated joins (`escrows.js`); matches with
+private records (`secrets.js`); and invalid requests (`refusals.js`). Every match draws whether it has a standby, `reassign`, both or neither.
 The primaries and standbys are sampled once per block.
 
 Ledger faults and executor faults run concurrently: kills of one to five voters, two empty or old disks (also while all five are
 down), one inverted bit in the log or the snapshot of two voters (likewise), pauses, drains, silent partitions through loopback proxies,
 an executor that is cut from the last two leaders or from the recorded clients, and dropped client connections. With at most 200 background
-matches, an executor is also cut from the other executors, or from them and the ledger, while clients still reach it.
-`test/checks.test.js` alters a valid history in 98 ways, and each check must report its own.
+matches, an executor is also cut from the other executors, or from them and the ledger, while clients still reach it, or loses all bytes to it
+or all bytes from it. Such a one-way cut acts on the byte streams, so the other direction never stalls for lack of TCP acknowledgements.
+`test/checks.test.js` alters a valid history in 129 ways, and each check must report its own.
 
-Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way partitions, loss of large packets only, three
-damaged voters, a rollback that is learned 10 minutes late, replicas, TLS, permissions, a token's rates and `readable`, a program's timer and traps, the length of
+Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way cuts between voters, loss of large packets only, three
+damaged voters, a rollback that is learned 10 minutes late, a faulty replica, an injected divergence, regions, admission and rebalancing, a join that its executor declines,
+private data in a delta, a model or an error message, TLS, permissions, a token's rates, a program's timer and traps, the length of
 a failover's pause, a reservation that outlasts its block, backups, the scheduler's shares, and
 the Rust SDK's outcomes other than through `leasehold apply`. `items` and `delegations` of a charge are the node's own figures, because
 the encoding is not public; `bytes` is measured. Seal times are the leader's. A run has only 1 to 45 replays among the recorded matches.

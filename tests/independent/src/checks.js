@@ -7,9 +7,17 @@ import {
 } from "./feature-checks.js";
 import { groupBy, History, isActiveAt, listPairs } from "./history.js";
 import {
+  checkJoins,
+  checkPrivateRecords,
+  checkRefusals,
+  checkTemporaryRecords,
+} from "./record-checks.js";
+import {
+  checkDrains,
   checkHandleContinuity,
   checkImpairedRoutes,
   checkReassignment,
+  checkReplicas,
   checkStandbys,
   listImpairments,
   listProtectedFaults,
@@ -247,9 +255,15 @@ function* checkBudget(history) {
   for (const { height, writeCount, charges } of blocks) {
     const total = charges.reduce((sum, [charged]) => sum + charged, 0);
     if (total > 800 || total !== writeCount) yield ["wrong total", { height, total, writeCount }];
-    for (const [charged, bytes, items, delegations] of charges) {
+    for (const [charged, bytes, items, delegations, partLengths] of charges) {
       const cost = Math.ceil(Math.max(1, bytes / 4096, items / 64, delegations / 64));
       if (charged !== cost) yield ["wrong charge", { height, charged, bytes, items, delegations }];
+      if (!partLengths) continue;
+      // Each part has a 64-byte signature and at least one item. A bundle gets 60% of a block.
+      const hasSignedParts = partLengths.length > 1 && partLengths.every((length) => length > 64);
+      if (!hasSignedParts || items < Math.max(partLengths.length, delegations) || charged > 480) {
+        yield ["invalid bundle", { height, charged, items, delegations, partLengths }];
+      }
     }
   }
   for (const [earlier, later] of listPairs(blocks)) {
@@ -378,8 +392,15 @@ function* checkAgreement(history) {
   for (const group of heights) {
     if (group.some(({ hash }) => !hash || hash !== group[0].hash)) yield ["hashes differ", group];
   }
+  // A node that diverges repairs itself without publishing its hash, so only these fields show it.
+  for (const status of history.getEvents("status")) {
+    if (status.divergenceCount > 0 || ["diverged", "disputed"].includes(status.agreement)) {
+      yield ["a node computed another state", status];
+    }
+  }
   const endTime = history.getEvents("faults_ended")[0]?.at;
-  const isComplete = (group) => new Set(group.map(({ node }) => node)).size === 5;
+  const listVoters = (group) => group.map(({ node }) => node).filter((n) => n.startsWith("ledger"));
+  const isComplete = (group) => new Set(listVoters(group)).size === 5;
   if (!heights.some((group) => group[0].at > endTime && isComplete(group))) {
     yield ["the five nodes reached no common height after the faults"];
   }
@@ -440,15 +461,41 @@ function summarizeHistory(history) {
     heldCreditListingCount: history
       .getEvents("market")
       .filter(({ records }) => Object.values(records).some(({ held }) => held > 0)).length,
+    invalidRequests: countBy(history.getEvents("invalid_request"), ({ code }) => code),
+    repeatedJoins: countBy(history.getEvents("escrow_join"), ({ codes }) => codes.join()),
+    privateAnswers: countBy(history.getEvents("private_answer"), (a) => `${a.reader} ${a.source}`),
+    readableHandCount: history
+      .getEvents("private_answer")
+      .filter(
+        ({ reader, source, hands }) => reader === "player" && source === "read" && hands.length > 0,
+      ).length,
+    replicaReadCount: history
+      .getEvents("read")
+      .filter(({ source, isFinal }) => source?.startsWith("replica") && !isFinal).length,
+    bundleCount: blocks.flatMap(({ charges }) => charges).filter(([, , , , parts]) => parts).length,
+    longestDrainMs: Math.round(
+      Math.max(
+        0,
+        ...history.getEvents("drain").map(({ start, at }) => history.getQuorumTime(start, at)),
+      ),
+    ),
     calls: countBy(history.getEvents("call"), ({ code }) => code),
     forbiddenRequests: countBy(history.getEvents("forbidden_request"), ({ code }) => code),
     corruptFiles: countBy(history.getEvents("corruption"), ({ file }) => file.split(".").at(-1)),
     delegates: countBy(history.getEvents("delegate"), ({ code }) => code),
     delegations: countBy(history.delegations, ({ state, reason }) => `${state} ${reason}`),
     counts: Object.fromEntries(
-      ["read", "state", "replayed", "fenced", "watch", "outcome", "market", "placement"].map(
-        (type) => [type, history.getEvents(type).length],
-      ),
+      [
+        "read",
+        "state",
+        "replayed",
+        "fenced",
+        "watch",
+        "outcome",
+        "market",
+        "escrow",
+        "placement",
+      ].map((type) => [type, history.getEvents(type).length]),
     ),
     medianMatchCount: getMedian(getLoaded("load").map(({ matchCount }) => matchCount)),
     medianBlockWrites: getMedian(blocks.map(({ writeCount }) => writeCount)),
@@ -469,6 +516,12 @@ function* checkCoverage(history) {
     "additions of keys": [summary.additions.ok, 1],
     "committed calls": [summary.calls.committed, 1],
     "refusals of a token": [summary.forbiddenRequests.unauthorized, 1],
+    "failed operations of invalid requests": [summary.invalidRequests.operation_failed, 1],
+    "repeated joins": [summary.repeatedJoins["ok,ok,ok"], 1],
+    "anonymous reads of private records": [summary.privateAnswers["anonymous read"], 1],
+    "private values that a player may read": [summary.readableHandCount, 1],
+    "reads on the replica": [summary.replicaReadCount, 1],
+    bundles: [summary.bundleCount, 1],
     "samples of the standbys": [summary.counts.placement, 1],
     "watched blocks": [summary.counts.watch, 1],
     "locked time after an executor fault": [summary.longestLockMs, 1],
@@ -494,6 +547,8 @@ export const CHECKS = {
   "P4 recovery time": checkRecoveryTime,
   "P5 healthy reverts": checkHealthyReverts,
   "P6 standbys": checkStandbys,
+  drains: checkDrains,
+  replicas: checkReplicas,
   "handle continuity": checkHandleContinuity,
   reassignment: checkReassignment,
   "impaired routes": checkImpairedRoutes,
@@ -502,6 +557,10 @@ export const CHECKS = {
   conservation: checkConservation,
   payments: checkPayments,
   "changing keys": checkChangingKeys,
+  joins: checkJoins,
+  "temporary records": checkTemporaryRecords,
+  "private records": checkPrivateRecords,
+  refusals: checkRefusals,
   programs: checkPrograms,
   "token scopes": checkTokenScopes,
   "name outcomes": checkNameOutcomes,

@@ -11,6 +11,7 @@ import { IMPAIRED_ROUTES } from "./routes.js";
 import { fetchJson, waitUntil } from "./support.js";
 
 const SET_ASIDE_NAMES = ["damaged", "cut-tail"];
+const STOP_TIMEOUT_MS = 90000;
 
 export class Cluster {
   #children = new Set();
@@ -27,7 +28,7 @@ export class Cluster {
   async #startDevCommand(executorCount) {
     const basePort = 10000 + 100 * randomInt(200); // Below the ephemeral ports.
     const log = `${this.directory}/dev-${basePort}.log`;
-    const options = ["--dir", this.directory, "--executors", executorCount];
+    const options = ["--dir", this.directory, "--executors", executorCount, "--replicas", 1];
     const dev = this.spawnProcess([this.binary, "dev", ...options, "--base-port", basePort], log);
     const findVerdict = () => /^(ready|error).*/m.exec(readFileSync(log, "utf8"))?.[0];
     const verdict = await waitUntil("`leasehold dev`", 60000, findVerdict);
@@ -43,6 +44,7 @@ export class Cluster {
     const dev = await this.#startDevCommand(executorCount);
     this.nodes = JSON.parse(readFileSync(`${this.directory}/nodes.json`, "utf8"));
     this.voters = this.nodes.filter((node) => node.role === "ledger");
+    this.ledgerNodes = this.nodes.filter((node) => node.role !== "executor");
     this.executors = this.nodes.filter((node) => node.role === "executor");
     dev.kill("SIGTERM");
     await dev.exited;
@@ -75,7 +77,7 @@ export class Cluster {
     const assigners = [];
     if (this.hasPeerLinks) this.#addPeerLinks(configs, assigners);
     for (const [nodeIndex, source] of this.nodes.entries()) {
-      if (source.role === "ledger") {
+      if (source.role !== "executor") {
         configs[nodeIndex].snapshot_interval_bytes = snapshotIntervalBytes;
       } else {
         source.proxyAddresses = {};
@@ -86,8 +88,8 @@ export class Cluster {
       }
       for (const addresses of [configs[nodeIndex].peers ?? [], configs[nodeIndex].voters]) {
         for (const [index, address] of addresses.entries()) {
-          if (this.voters[index] === source) continue;
-          this.#links.push({ source: source.name, target: this.voters[index].name, address });
+          if (this.ledgerNodes[index] === source) continue;
+          this.#links.push({ source: source.name, target: this.ledgerNodes[index].name, address });
           assigners.push((proxyAddress) => (addresses[index] = proxyAddress));
         }
       }
@@ -128,10 +130,14 @@ export class Cluster {
     });
   }
 
+  /** Returns the exit code, which is null for a process that was killed. */
   async stopNode(node, signal) {
     node.isStopping = true;
     node.child.kill(signal);
-    await node.child.exited;
+    const timer = setTimeout(() => node.child.kill("SIGKILL"), STOP_TIMEOUT_MS);
+    const [exitCode] = await node.child.exited;
+    clearTimeout(timer);
+    return exitCode;
   }
 
   /** Copies the data directory of a stopped node, for a later `replaceDisk`. */
@@ -199,6 +205,12 @@ export class Cluster {
     this.#updateProxy();
   }
 
+  /** Drops the `inbound` or the `outbound` bytes of `executor`, or heals it without a `direction`. */
+  setOneWayCut(executor, direction) {
+    executor.cutDirection = direction;
+    this.#updateProxy();
+  }
+
   setRouteImpaired(route, isImpaired) {
     if (isImpaired) this.#impairedRoutes.add(route);
     else this.#impairedRoutes.delete(route);
@@ -211,11 +223,19 @@ export class Cluster {
       const [source, target] = [getNode(link.source), getNode(link.target)];
       if (!source) return link.route !== "advertised" && target.isCutFromClients;
       if (target.role === "executor") return source.isCutFromExecutors || target.isCutFromExecutors;
-      if (source.role === "ledger") return source.isIsolated || target.isIsolated;
+      if (source.role !== "executor") return source.isIsolated || target.isIsolated;
       return source.isIsolated || source.cutVoterNames?.includes(target.name);
     };
     const getImpairment = ({ route }) => (this.#impairedRoutes.has(route) ? route : undefined);
-    this.#proxy.postMessage(this.#links.map((link) => (isCut(link) ? "cut" : getImpairment(link))));
+    const getOneWayCut = ({ route, source, target }) => {
+      const executor = [source, target].map(getNode).find((node) => node?.cutDirection);
+      if (!executor || route === "advertised") return undefined;
+      const isToTarget = (executor.name === target) === (executor.cutDirection === "inbound");
+      return isToTarget ? "cut_to_target" : "cut_to_source";
+    };
+    const getCondition = (link) =>
+      isCut(link) ? "cut" : (getOneWayCut(link) ?? getImpairment(link));
+    this.#proxy.postMessage(this.#links.map(getCondition));
   }
 
   async waitUntilReady(nodes) {

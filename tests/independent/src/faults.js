@@ -35,10 +35,12 @@ const EXECUTOR_FAULTS = [
   { action: "cut_from_leader", durationMs: 18000 },
   { action: "cut_from_clients", durationMs: 18000 },
 ];
-/** Clients still reach the executor in both, so a primary and its standby could both serve them. */
+/** Clients still reach the executor in the first two, so a primary and its standby could both serve them. */
 const PEER_FAULTS = [
   { action: "cut_from_executors", durationMs: 6000 },
   { action: "isolate", durationMs: 9000 },
+  { action: "partition_inbound", durationMs: 18000 },
+  { action: "partition_outbound", durationMs: 18000 },
 ];
 
 /** Cuts at most the last two leaders, so that the executor reaches a member of every quorum. */
@@ -87,6 +89,10 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
     await sleep(durationMs);
     cluster.setCutFromExecutors(nodes[0], false);
     cluster.setIsolated(nodes, false);
+  } else if (action.startsWith("partition_")) {
+    cluster.setOneWayCut(nodes[0], action.replace("partition_", ""));
+    await sleep(durationMs);
+    cluster.setOneWayCut(nodes[0], undefined);
   } else if (action === "cut_from_leader") {
     await cutFromLeader(cluster, nodes[0], durationMs);
   } else if (action === "cut_from_clients") {
@@ -95,7 +101,8 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
     cluster.setCutFromClients(nodes[0], false);
   } else {
     const signal = action === "drain" ? "SIGTERM" : "SIGKILL";
-    await Promise.all(nodes.map((node) => cluster.stopNode(node, signal)));
+    const [exitCode] = await Promise.all(nodes.map((node) => cluster.stopNode(node, signal)));
+    if (action === "drain") recordEvent("drain", { node: names[0], start, exitCode });
     const diskChanges = nodes
       .filter((node) => node.data_dir)
       .slice(0, 2)

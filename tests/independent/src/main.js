@@ -12,12 +12,15 @@ import { loadProfile } from "@leasehold/client/node";
 import { parse, stringify } from "smol-toml";
 import { checkHistory } from "./checks.js";
 import { Cluster } from "./cluster.js";
+import { runEscrows } from "./escrows.js";
 import { runFaults } from "./faults.js";
 import { runSlotHolders } from "./holders.js";
 import { runMarkets } from "./markets.js";
 import { recordFinalState, startObservers } from "./observers.js";
 import { runPrograms } from "./programs.js";
+import { runRefusals } from "./refusals.js";
 import { IMPAIRED_ROUTES, runRoute } from "./routes.js";
+import { runSecrets } from "./secrets.js";
 import { createRandom, fetchJson, sleep, waitUntil } from "./support.js";
 import { KEY_PREFIX } from "./table.js";
 import { startWorkload } from "./workload.js";
@@ -107,6 +110,8 @@ async function createClients(cluster, sockets) {
   );
   return {
     ownerId: principals[0].id,
+    // Only an administrator gets the bytes of every transaction in a block.
+    administratorToken: await runCommand("reader-token", "--profile", `${directory}/admin.toml`),
     routeClients: Object.fromEntries(IMPAIRED_ROUTES.map(createRouteClient)),
     client: createClient(key),
     otherClient: createClient(key),
@@ -143,7 +148,12 @@ async function runCluster(cluster, recordEvent, options, context) {
   const workerIndexes = [...Array(Math.ceil(options.tables / 6)).keys()];
   const writers = [
     ...startWorkload(context),
-    ...workerIndexes.flatMap((index) => [runMarkets(context, index), runPrograms(context, index)]),
+    ...workerIndexes.flatMap((index) =>
+      [runMarkets, runPrograms, runEscrows, runSecrets].map((runWorker) =>
+        runWorker(context, index),
+      ),
+    ),
+    runRefusals(context),
     ...IMPAIRED_ROUTES.map((route) => runRoute(context, route)),
     dropConnections(context, sockets),
   ];
@@ -169,7 +179,7 @@ async function recordHistory(options, directory) {
     if (!context.isDone) output.write(`${JSON.stringify(event)}\n`);
     return event;
   };
-  recordEvent("run", { version: 2, ...options, unixMs: performance.timeOrigin });
+  recordEvent("run", { version: 3, ...options, unixMs: performance.timeOrigin });
   const cluster = new Cluster(getBinaryPath(), `${directory}/cluster`, recordEvent);
   await mkdir(cluster.directory);
   await runCluster(cluster, recordEvent, options, context).catch((error) =>

@@ -1,4 +1,6 @@
 /** The recorded readers: records, statuses, blocks, watches and the outcome feed. */
+import { isDeepStrictEqual } from "node:util";
+import { watchSecrets } from "./secrets.js";
 import { createRandom, fetchJson, sleep, waitUntil } from "./support.js";
 import { decodeTable, encodeMarks, KEY_PREFIX } from "./table.js";
 
@@ -43,19 +45,36 @@ async function repeatAction(context, intervalMs, action) {
 
 async function pollStatus({ recordEvent }, node) {
   const status = await fetchJson(`${node.http}/v1/status`, 2000);
-  if (!status || (status.height === node.lastHeight && status.role === node.lastRole)) return;
-  [node.lastHeight, node.lastRole] = [status.height, status.role];
-  const { height, role, state_hash: hash } = status;
-  recordEvent("status", { node: node.name, height, role, hash });
+  if (!status) return;
+  const { height, role, state_hash: hash, agreement, divergence_count: divergenceCount } = status;
+  const fields = { node: node.name, height, role, hash, agreement, divergenceCount };
+  if (!isDeepStrictEqual(fields, node.lastStatus)) recordEvent("status", fields);
+  [node.lastHeight, node.lastStatus] = [height, fields];
 }
 
 /** Asks the most advanced voter first, because one that is paused costs a timeout. */
-async function fetchBlock(voters, height) {
+async function fetchBlock({ cluster: { voters }, administratorToken }, height) {
   const sources = voters.filter((node) => node.lastHeight >= height);
   for (const { http } of sources.sort((left, right) => right.lastHeight - left.lastHeight)) {
-    const block = await fetchJson(`${http}/v1/blocks/${height}`, 2000);
+    const block = await fetchJson(`${http}/v1/blocks/${height}`, 2000, administratorToken);
     if (block) return block;
   }
+}
+
+/** Returns the lengths of a bundle's parts, each of which follows its length as a varint. */
+function splitBundle(raw) {
+  const lengths = [];
+  let offset = 0;
+  while (offset < raw.length) {
+    let length = 0;
+    for (let scale = 1, byte = 0x80; byte >= 0x80; scale *= 0x80) {
+      byte = raw[offset++];
+      length += (byte & 0x7f) * scale;
+    }
+    lengths.push(length);
+    offset += length;
+  }
+  return offset === raw.length ? lengths : [];
 }
 
 /** Fetches several blocks at once when it is behind, because only recent blocks are served. */
@@ -65,12 +84,15 @@ async function auditBlocks(context) {
   await repeatAction(context, 20, async () => {
     const lastHeight = Math.max(...voters.map((node) => node.lastHeight ?? 0));
     const length = Math.min(8, lastHeight - height + 1);
-    const requests = Array.from({ length }, (_, offset) => fetchBlock(voters, height + offset));
+    const requests = Array.from({ length }, (_, offset) => fetchBlock(context, height + offset));
     for (const block of await Promise.all(requests)) {
       if (block) {
         const charges = block.transactions.map((t) => {
           const rawBytes = Buffer.byteLength(t.raw, "base64");
-          return [t.write_count, rawBytes, t.items, t.delegations];
+          const charge = [t.write_count, rawBytes, t.items, t.delegations];
+          return t.kind === "bundle"
+            ? [...charge, splitBundle(Buffer.from(t.raw, "base64"))]
+            : charge;
         });
         const { write_count: writeCount, sealed_unix_ms: sealedMs } = block;
         context.recordEvent("block", { height, writeCount, sealedMs, charges });
@@ -130,7 +152,7 @@ export function startObservers(context) {
     });
   let streamCount = 0;
   return [
-    ...context.cluster.voters.flatMap((node) => [
+    ...context.cluster.ledgerNodes.flatMap((node) => [
       repeatAction(context, 50, () => pollStatus(context, node)),
       repeatAction(context, 350, () => pollPlacement(context, node)),
       ...[0, 1].map(() => startReader(50, (table) => readOverHttp(context, table, node))),
@@ -139,6 +161,7 @@ export function startObservers(context) {
     startReader(1000, (table) => readOverCommandLine(context, table)),
     auditBlocks(context),
     repeatAction(context, 100, () => watchTables(context, streamCount++)),
+    repeatAction(context, 100, () => watchSecrets(context)),
     repeatAction(context, 100, () => followOutcomes(context)),
     repeatAction(context, 1000, () => sampleLoad(context)),
   ];
@@ -152,7 +175,7 @@ export async function recordFinalState(context) {
       await waitUntil(`a final read`, 60000, () => readOverHttp(context, table, node, true));
     }
   };
-  await Promise.all(cluster.voters.map(readNode));
+  await Promise.all(cluster.ledgerNodes.map(readNode));
   let nextNumber = 1;
   const readDelegations = async ({ http }) => {
     for (;;) {

@@ -1,7 +1,8 @@
 /**
  * A worker thread with one TCP proxy per link. A link is healthy or has one of these conditions:
- * `cut` delivers nothing, not even a close; `stale` does that only to the connections that were open
- * when it began; `congested` delays and limits each direction of each connection.
+ * `cut` delivers nothing, not even a close; `cut_to_target` and `cut_to_source` do that in one direction,
+ * and open no connection; `stale` cuts only the connections that were open when it began; `congested`
+ * delays and limits each direction of each connection.
  */
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
@@ -14,8 +15,12 @@ const CONGESTED_INTERVAL_MS = 300;
 const states = links.map(() => ({ condition: undefined, since: 0 }));
 let changeWaiters = [];
 
-async function waitUntilHealed({ state, openedAt }) {
-  while (state.condition === "cut" || (state.condition === "stale" && openedAt < state.since)) {
+async function waitUntilHealed({ state, openedAt, oneWayCuts }) {
+  const cuts = ["cut", ...oneWayCuts];
+  while (
+    cuts.includes(state.condition) ||
+    (state.condition === "stale" && openedAt < state.since)
+  ) {
     await new Promise((resolve) => changeWaiters.push(resolve));
   }
 }
@@ -47,10 +52,10 @@ for (const [linkIndex, { address, linkIndexBySource }] of links.entries()) {
     const state = states[linkIndexBySource?.[inbound.remoteAddress] ?? linkIndex];
     const connection = { state, openedAt: performance.now() };
     inbound.on("error", () => {});
-    await waitUntilHealed(connection);
+    await waitUntilHealed({ ...connection, oneWayCuts: ["cut_to_target", "cut_to_source"] });
     const outbound = connect({ host, port: Number(port), ...options }).on("error", () => {});
-    forwardBytes(connection, inbound, outbound);
-    forwardBytes(connection, outbound, inbound);
+    forwardBytes({ ...connection, oneWayCuts: ["cut_to_target"] }, inbound, outbound);
+    forwardBytes({ ...connection, oneWayCuts: ["cut_to_source"] }, outbound, inbound);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   addresses.push(`127.0.0.1:${server.address().port}`);

@@ -1,8 +1,11 @@
-/** The checks of standbys, reassignment and impaired routes. They yield what `checks.js` does. */
-import { isActiveAt, RESERVATION_BLOCKS } from "./history.js";
+/** The checks of standbys, drains, replicas, reassignment and impaired routes. They yield what `checks.js` does. */
+import { groupBy, isActiveAt, listPairs, RESERVATION_BLOCKS } from "./history.js";
 
 const BLOCK_INTERVAL_MS = 400;
 const MAX_SERVED_WAIT_MS = 10000;
+/** A group has 16 s to switch, and its delegations then move. */
+const MAX_DRAIN_MS = 30000;
+const MAX_REPLICA_SILENCE_MS = 15000;
 
 const isExpired = ({ state, reason }) => state === "reverted" && reason === "lease_expired";
 const stopsProcess = ({ action }) => !action.startsWith("cut_from");
@@ -11,6 +14,12 @@ const stopsProcess = ({ action }) => !action.startsWith("cut_from");
 function hasFault(history, executor, start, end, isRelevant = () => true) {
   const overlaps = (fault) => fault.start < end && history.getQuorumTime(fault.at, start) < 2000;
   return history.faultsByNode.get(executor).filter(isRelevant).some(overlaps);
+}
+
+/** Whether `delegation` reverted although no recorded client had revoked it explicitly. */
+function isLost(history, { name, state, reason }) {
+  const isRevoked = () => history.getEvents("revoke").some((revoke) => revoke.name === name);
+  return state === "reverted" && !(reason === "revoked" && isRevoked());
 }
 
 /** Each executor fault that hit the primary or the standby of a delegation while it had both. */
@@ -30,7 +39,7 @@ export function* listProtectedFaults(history) {
 export function* checkStandbys(history) {
   const { timeline } = history;
   for (const { fault, placement, delegation, primary, standby } of listProtectedFaults(history)) {
-    if (!isExpired(delegation)) continue;
+    if (!isLost(history, delegation)) continue;
     const survivor = fault.nodes[0] === primary ? standby : primary;
     const end = timeline.getTime(delegation.endedHeight);
     const nextFault = history.faultsByNode
@@ -38,9 +47,11 @@ export function* checkStandbys(history) {
       .find(({ start }) => start > fault.start && start < end);
     if (nextFault || hasFault(history, survivor, placement.at, end, stopsProcess)) continue;
     // A primary may have asked for a detach just before it failed. That takes at most two blocks.
+    // Under a one-way cut it could also ask afterwards, which is the defect to detect.
     const laterHeight = timeline.getHeight(fault.start) + 2;
     const later = history.getEvents("placement").findLast(({ height }) => height <= laterHeight);
-    if (later?.delegations[delegation.number]?.join() === `${primary},`) continue;
+    const isDetached = later?.delegations[delegation.number]?.join() === `${primary},`;
+    if (isDetached && !fault.action.startsWith("partition_")) continue;
     yield ["reverted although its other executor was healthy", delegation, fault, survivor];
   }
   // The ledger's own view: an expiry promotes an attached standby whose lease is live.
@@ -51,6 +62,41 @@ export function* checkStandbys(history) {
     const standby = last?.delegations[delegation.number]?.[1];
     if (standby && !hasFault(history, standby, last.at - 15000, last.at, stopsProcess)) {
       yield ["reverted with an attached standby", delegation, standby];
+    }
+  }
+}
+
+/** A drain ends, and reverts none of its executor's delegations, also across a ledger outage. */
+export function* checkDrains(history) {
+  const { timeline } = history;
+  for (const drain of history.getEvents("drain")) {
+    const { node, start, at, exitCode } = drain;
+    if (exitCode !== 0 || history.getQuorumTime(start, at) > MAX_DRAIN_MS) {
+      yield [`expected exit code 0 within ${MAX_DRAIN_MS} ms`, drain];
+    }
+    const height = timeline.getHeight(start);
+    for (const delegation of history.delegations.filter((d) => isActiveAt(d, height))) {
+      if (history.getPrimary(delegation, height) !== node || !isLost(history, delegation)) continue;
+      const end = timeline.getTime(delegation.endedHeight);
+      const isCause = (fault) => stopsProcess(fault) && fault.action !== "drain";
+      // After a switch, the new primary's fault is a cause. So is one that the lease had not yet survived.
+      if (!hasFault(history, delegation.executor, start - 8000, end, isCause)) {
+        yield ["a drain reverted a delegation", drain, delegation];
+      }
+    }
+  }
+}
+
+/** The replica has no fault, so it serves default reads whenever three voters run. */
+export function* checkReplicas(history) {
+  const reads = history.getEvents("read").filter(({ source }) => source?.startsWith("replica"));
+  const [end] = history.getEvents("faults_ended");
+  for (const replicaReads of groupBy(reads, ({ source }) => source).values()) {
+    const times = [...replicaReads.map(({ at }) => at).filter((at) => at < end.at), end.at];
+    for (const [start, at] of listPairs(times)) {
+      if (history.getQuorumTime(start, at) > MAX_REPLICA_SILENCE_MS) {
+        yield ["a replica served no default read", replicaReads[0].source, { start, at }];
+      }
     }
   }
 }

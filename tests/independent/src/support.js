@@ -40,9 +40,10 @@ export async function waitUntil(description, timeoutMs, probe) {
 }
 
 /** Returns the response body, or undefined if the request fails or times out. */
-export async function fetchJson(url, timeoutMs = 5000) {
+export async function fetchJson(url, timeoutMs = 5000, token = undefined) {
   try {
-    const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) });
+    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    const response = await fetch(url, { headers, signal: AbortSignal.timeout(timeoutMs) });
     const body = await response.json();
     return response.ok ? body : undefined;
   } catch {

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { checkHistory, CHECKS } from "../src/checks.js";
+import { ESCROW_PLAYERS, JOIN_FEE } from "../src/escrows.js";
 import { PLAYERS, RAKE, STAKE, TIP } from "../src/markets.js";
 
 const NAME = "audit/t/0";
@@ -112,6 +113,44 @@ function addProgramAndRoute(add) {
   });
 }
 
+/** Player 1 joins an escrow's match, and its finish overtakes player 2. A private match ends with it. */
+function addEscrowAndSecret(add) {
+  const [name, secretName] = ["escrow/0/0", "secret/0/0"];
+  add("escrowOutcome", "outcome", 8770, { cursor: 4, height: 6, name, outcome: "finished" });
+  add("escrow", "delegation", 11006, {
+    ...{ number: 8, name, executor: "executor-4", startHeight: 1, endedHeight: 6 },
+    ...{ state: "returned", reason: "finished" },
+  });
+  add("joined", "escrow_join", 8900, { name, player: 1, codes: ["ok", "ok", "ok"] });
+  add("overtaken", "escrow_join", 8900, { name, player: 2, codes: ["join_refunded"] });
+  const wallets = Object.fromEntries(ESCROW_PLAYERS.map((player) => [`wallet/${player}`, 1e6]));
+  wallets["wallet/1"] -= JOIN_FEE;
+  const temporary = { "temporary/pot/fees": JOIN_FEE, "temporary/unit/0": 1 };
+  add("liveEscrow", "escrow", 8950, {
+    name,
+    height: 5,
+    amounts: { ...wallets, treasury: 1e6, ...temporary },
+  });
+  add("finalEscrow", "escrow", 8950, {
+    name,
+    height: 6,
+    amounts: { ...wallets, treasury: 1e6 + JOIN_FEE },
+    isFinal: true,
+  });
+
+  add("secretOutcome", "outcome", 8771, { cursor: 5, height: 6, name: secretName });
+  const addAnswer = (label, reader, height, index) =>
+    add(label, "private_answer", 8950, {
+      reader,
+      source: "read",
+      height,
+      hands: [{ name: secretName, index }],
+    });
+  addAnswer("ownHand", "player", 5, 0);
+  addAnswer("publicHand", "anonymous", 6, 1);
+  add("published", "published", 9000, { name: secretName, isPublic: true });
+}
+
 /**
  * Transaction 0 is the fee, 1 commits, 2 is replayed after the executor dies, 3 is refused as
  * delegated, 4 is fenced, 5 finishes and 6 is a direct write. Returns the events by label.
@@ -155,7 +194,7 @@ function createHistory() {
   addTransaction(4, "apply", 8200, { at: 8201, code: "displaced" });
   events.submit4.writer = "old";
   addTransaction(5, "finish", 8300, { at: 8700, height: 6 });
-  add("outcome", "outcome", 8800, { cursor: 4, name: NAME, number: 2, outcome: "finished" });
+  add("outcome", "outcome", 8800, { cursor: 6, name: NAME, number: 2, outcome: "finished" });
   events.outcome.result = "5";
   addTransaction(6, "direct", 9100, { at: 9500, height: 7 });
   addRead("final", 9600, 7, "1110011", "null.null");
@@ -176,6 +215,12 @@ function createHistory() {
   addSlotHolders(add);
   addMarket(add);
   addProgramAndRoute(add);
+  addEscrowAndSecret(add);
+  add("invalid", "invalid_request", 8900, { name: "refused/0", code: "operation_failed" });
+  add("refusedRecords", "refused_records", 9000, { keys: [] });
+  add("drain", "drain", 9000, { node: "executor-3", start: 8000, exitCode: 0 });
+  events.final.source = "replica-1";
+  events.block3.charges = [[2, 4097, 2, 1, [4000, 94]]];
   add("corruption", "corruption", 9000, {
     file: "0.log",
     offset: 90,
@@ -272,6 +317,39 @@ const ALTERATIONS = [
       e.fault.nodes = ["executor-2"];
     },
   ],
+  [
+    "P6 standbys",
+    "other executor was healthy",
+    (e) => {
+      revertProtectedMatch(e);
+      e.program.reason = "revoked";
+    },
+  ],
+  [
+    "P6 standbys",
+    "other executor was healthy",
+    (e) => {
+      revertProtectedMatch(e);
+      e.fault.action = "partition_inbound";
+      e.detached = {
+        type: "placement",
+        at: 1500,
+        height: 2,
+        delegations: { 6: ["executor-1", null] },
+      };
+    },
+  ],
+  ["drains", "exit code 0", (e) => (e.drain.exitCode = null)],
+  ["drains", "exit code 0", (e) => (e.drain.at = 38001)],
+  [
+    "drains",
+    "reverted",
+    (e) => {
+      e.fault.action = "drain";
+      Object.assign(e.drain, { node: "executor-1", start: 1000 });
+    },
+  ],
+  ["replicas", "no default read", (e) => (e.end.at = 24601)],
   ["handle continuity", "refused", (e) => (e.call2.code = "unauthorized")],
   ["handle continuity", "waited", (e) => delayCall(e, "executor-2")],
   ["reassignment", "no successor", (e) => (e.second.startHeight = 14)],
@@ -292,6 +370,10 @@ const ALTERATIONS = [
   ],
   ["budget", "wrong charge", (e) => (e.block2.charges = [[2, 4096, 129, 1]])],
   ["budget", "wrong total", (e) => (e.block2.writeCount = e.block2.charges[0][0] = 801)],
+  ["budget", "invalid bundle", (e) => (e.block3.charges = [[2, 4097, 2, 1, []]])],
+  ["budget", "invalid bundle", (e) => (e.block3.charges = [[2, 4097, 1, 1, [4000, 94]]])],
+  ["budget", "invalid bundle", (e) => (e.block3.charges = [[2, 4097, 2, 1, [4030, 64]]])],
+  ["budget", "invalid bundle", (e) => (e.block3.charges[0][0] = 481)],
   ["budget", "too early", (e) => e.block2.sealedMs--],
   ["conservation", "expected wallets", (e) => e.checkpoint.wallets[2]++],
   ["conservation", "expected wallets", (e) => e.rollback.items.push(1)],
@@ -316,7 +398,30 @@ const ALTERATIONS = [
   ["changing keys", "still locked", (e) => (e.live.records["wallet/3"].lock = "4.2")],
   ["payments", "expected the amount", (e) => (e.join.code = "join_refunded")],
   ["changing keys", "addition", (e) => (e.join.code = "delegated")],
+  [
+    "payments",
+    "expected the amount",
+    (e) => {
+      e.join.code = "outcome_unknown";
+      e.settled.records["stake/0/2"].value = 0;
+    },
+  ],
   ["changing keys", "addition", (e) => (e.join.player = 4)],
+  ["joins", "a charge of 0 or 13", (e) => (e.liveEscrow.amounts["wallet/1"] -= JOIN_FEE)],
+  ["joins", "a charge of 0 ", (e) => (e.finalEscrow.amounts["wallet/2"] -= JOIN_FEE)],
+  ["joins", "a charge of 0 ", (e) => (e.escrowOutcome.outcome = "abandoned")],
+  ["joins", "a charge of 0 ", (e) => (e.joined.codes = ["delegated"])],
+  ["joins", "a charge of 13", (e) => (e.overtaken.codes = ["outcome_unknown", "already_added"])],
+  ["temporary records", "a total", (e) => (e.finalEscrow.amounts.treasury -= JOIN_FEE)],
+  ["temporary records", "until the outcome", (e) => (e.liveEscrow.height = 6)],
+  ["temporary records", "until the outcome", (e) => (e.finalEscrow.height = 5)],
+  ["private records", "before the outcome", (e) => (e.publicHand.height = 5)],
+  ["private records", "before the outcome", (e) => (e.ownHand.hands[0].index = 1)],
+  ["private records", "before the outcome", (e) => (e.ownHand.reader = "anonymous")],
+  ["private records", "withheld", (e) => (e.published.isPublic = false)],
+  ["refusals", "succeeded", (e) => (e.invalid.code = "ok")],
+  ["refusals", "succeeded", (e) => (e.route.name = "refused/0")],
+  ["refusals", "wrote a record", (e) => e.refusedRecords.keys.push("audit/refused/0")],
   ["programs", "each committed input once", (e) => e.votes.votes.push(1)],
   ["programs", "each committed input once", (e) => e.votes.votes.pop()],
   ["programs", "reordered", (e) => e.votes.votes.reverse()],
@@ -324,7 +429,7 @@ const ALTERATIONS = [
   ["programs", "without a revert", (e) => (e.call2.code = "rolled_back")],
   ["token scopes", "beyond", (e) => (e.forbidden.code = "applied")],
   ["token scopes", "balance", (e) => e.votes.balances[0]--],
-  ["name outcomes", "several", (e) => (e.duplicate = { ...e.outcome, cursor: 5 })],
+  ["name outcomes", "several", (e) => (e.duplicate = { ...e.outcome, cursor: 7 })],
   ["name outcomes", "cursor", (e) => (e.outcome.cursor = 5)],
   ["name outcomes", "missing or wrong", (e) => delete e.outcome],
   ["name outcomes", "missing or wrong", (e) => (e.outcome.result = "4")],
@@ -345,11 +450,15 @@ const ALTERATIONS = [
   ["watches", "silent gap", (e) => delete e.watch4],
   ["watches", "differs", (e) => (e.watch7.changes = {})],
   ["agreement", "hashes differ", (e) => (e["ledger-3"].hash = "b")],
+  ["agreement", "another state", (e) => (e["ledger-3"].divergenceCount = 1)],
+  ["agreement", "another state", (e) => (e["ledger-3"].agreement = "disputed")],
   ["agreement", "no common height", (e) => delete e["ledger-3"]],
   ["agreement", "reads differ", (e) => (e.final.marks = "111001")],
   ["liveness", "failure", (e) => (e.exit = { type: "failure", at: 1, exited: "ledger-1" })],
   ["coverage", "writes per block", (e) => (e.run.matches = 5000)],
   ["coverage", "refusals of a token", (e) => (e.forbidden.code = "displaced")],
+  ["coverage", "a player may read", (e) => (e.ownHand.hands = [])],
+  ["coverage", "reads on the replica", (e) => delete e.final.source],
   ["coverage", "block fraction", (e) => delete e.block3],
 ];
 

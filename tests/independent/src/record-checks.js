@@ -1,0 +1,68 @@
+/** The checks of refusals, joins, and temporary and private records. They yield what `checks.js` does. */
+import { ESCROW_PLAYERS, JOIN_FEE } from "./escrows.js";
+import { groupBy } from "./history.js";
+import { INITIAL_BALANCE } from "./table.js";
+
+export function* checkRefusals(history) {
+  for (const request of history.getEvents("invalid_request")) {
+    const [delegation] = history.allDelegationsByName.get(request.name);
+    if (request.code === "ok" || delegation) yield ["an invalid request succeeded", request];
+  }
+  for (const listing of history.getEvents("refused_records")) {
+    if (listing.keys.length > 0) yield ["a refused request wrote a record", listing];
+  }
+}
+
+/** The charges that agree with the results of one player's identical joins, in a finished match. */
+function listAllowedCharges(codes) {
+  if (codes.includes("ok")) return [JOIN_FEE];
+  if (codes.includes("join_refunded")) return [0];
+  if (codes.includes("already_added")) return [JOIN_FEE];
+  return codes.includes("outcome_unknown") ? [0, JOIN_FEE] : [0];
+}
+
+export function* checkJoins(history) {
+  const joinsByName = groupBy(history.getEvents("escrow_join"), ({ name }) => name);
+  for (const listing of history.getEvents("escrow")) {
+    const isFinished = history.outcomesByName.get(listing.name)[0]?.outcome === "finished";
+    for (const join of joinsByName.get(listing.name)) {
+      const charge = INITIAL_BALANCE - listing.amounts[`wallet/${join.player}`];
+      const finalCharges = isFinished ? listAllowedCharges(join.codes) : [0];
+      const allowedCharges = listing.isFinal ? finalCharges : [0, JOIN_FEE];
+      if (!allowedCharges.includes(charge)) {
+        yield [`expected a charge of ${allowedCharges.join(" or ")}`, join, listing];
+      }
+    }
+  }
+}
+
+export function* checkTemporaryRecords(history) {
+  const expectedTotal = INITIAL_BALANCE * (ESCROW_PLAYERS.length + 1);
+  for (const listing of history.getEvents("escrow")) {
+    const keys = Object.keys(listing.amounts);
+    const balanceKeys = keys.filter((key) => !key.startsWith("temporary/unit/"));
+    const total = balanceKeys.reduce((sum, key) => sum + listing.amounts[key], 0);
+    if (total !== expectedTotal) yield [`expected a total of ${expectedTotal}`, total, listing];
+    const [start] = history.allDelegationsByName.get(listing.name);
+    const [outcome] = history.outcomesByName.get(listing.name);
+    const isLive = start?.startHeight <= listing.height && !(outcome?.height <= listing.height);
+    if (keys.some((key) => key.startsWith("temporary/")) !== isLive) {
+      yield ["expected temporary records exactly until the outcome", listing, outcome];
+    }
+  }
+}
+
+export function* checkPrivateRecords(history) {
+  for (const answer of history.getEvents("private_answer")) {
+    for (const { name, index } of answer.hands) {
+      const isReadable = answer.reader === "player" && index === 0;
+      const [outcome] = history.outcomesByName.get(name);
+      if (!isReadable && !(outcome?.height <= answer.height)) {
+        yield ["a private value was shown before the outcome", answer, outcome];
+      }
+    }
+  }
+  for (const read of history.getEvents("published")) {
+    if (!read.isPublic) yield ["a record is withheld after the outcome", read];
+  }
+}
