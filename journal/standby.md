@@ -103,10 +103,12 @@ A replicated transaction costs six socket calls, and 64% of an executor's time a
 | Also up to 750 µs, by the size of its group | 5,350 matches on 2, idle machine | 0.65 | 1.06, 2.02 ms |
 | The same | 5,000 on 2, busy machine | 0.32 | 1.42, 8.7 ms |
 | **Instead, up to 650 µs between the event loop's wakeups,** by its members and replicas | The same | 0.24 | 2.11, 7.1 ms |
+| The same | 40,000 on 8, with other load (read p99 10.8 ms, against 6.2 ms in the second row) | 0.47, with 454,000 | 2.88, 9.9 ms |
 
 The first rule is for networks whose round trip grows with their packets, and was not measured on one. The only run without it had faults, so it is not
 comparable. **Wrong guess:** that busy time which batching would remove is harmless. The ledger admits by the busy fraction, and in the third row it refused 34,650 of 40,000 matches.
-Spacing only the streams leaves a wakeup per client packet. With 10 matches each, executors used 0.03 cores.
+Spacing only the streams leaves a wakeup per client packet. With 10 matches each, executors used 0.03 cores. The limit is now 400 µs, which leaves more of the 5 ms
+for an ack. That value lies between two measured ones, and was not measured itself.
 
 ## Waiting for the standby, or acknowledging at once
 
