@@ -227,7 +227,7 @@ impl Audit<'_> {
             transaction;
         lock(&self.run.partial).add_count("unaudited_private_transactions", 1);
         if is_measured {
-            let is_commit = kind == "commit";
+            let is_commit = kind == "commit" || kind == BUNDLE_KIND_NAME;
             let class = if is_commit { "checkpoint" } else { kind };
             self.totals.checkpoint_count += if is_commit { delegations } else { 0 };
             self.totals.byte_count += bytes;
