@@ -18,3 +18,26 @@ Each block also reserved a write for every due lease, 314 in all, so only 1,030 
 A part never adds more than it costs alone, so every bound of the scheduler that counts whole writes still holds.
 
 Joins shared one queue per owner with new delegations, which holds two blocks of writes and refuses the rest. They now have their own class.
+
+## Results
+
+One run each, with all processes on one otherwise idle machine of 32 cores, which `fleet` nearly saturates.
+
+| `fleet` | Before (`078c97d`) | After (`4196a23`) |
+|---|---|---|
+| Commit lag, p99 | 4.42 s | 3.47 s |
+| Writes for empty renewals, of 80,000 | 15,690 | 609 |
+| Writes for checkpoints | 61,840 | 76,597 |
+| `commit_overhead_fraction` | 0.231 | 0.019 |
+| Ack, p99 | 8.0 ms | 11.9 ms |
+| Read, p99 | 13.6 ms | 18.4 ms |
+
+Both overheads are too low by an estimated 0.005 to 0.007, because the audit then measured a checkpoint in its own encoding, about 4 bytes longer than in a commit.
+Acks and reads became slower. A likely cause, not profiled, is that the same cores encode and decode a quarter more checkpoints.
+
+The changes were not run separately. By the writes above, bundled renewals give 19 of the 21 points of overhead, and the remainders the other 2.
+
+`peak-joins` passes: a join takes 0.74 s and a leave 0.43 s at p99, where a join took 4.4 s. Its 8 executors gain next to nothing from bundles.
+
+On 1,000 executors, 99,841 of 100,000 matches (at 1 tick a second) started within 75 s, which narrowly misses the aim. The remaining limit is the periodic
+share: it leaves 1,400 writes a second for new delegations, from which the replacements of ended matches and their final checkpoints also come.

@@ -262,9 +262,12 @@ impl Audit<'_> {
             class = if audited.delegation_count == 0 { "empty_renewal" } else { "checkpoint" };
         }
         for body in bodies {
-            if let Body::Commit(Commit { checkpoints, .. }) = body {
-                self.totals.commit_overhead_bytes -= encode_value(checkpoints).len() as u64;
-                self.totals.checkpoint_count += checkpoints.len() as u64;
+            if let Body::Commit(commit) = body {
+                // A checkpoint's own encoding is longer than the one in a commit's list.
+                let header = Commit { checkpoints: Vec::new(), ..*commit };
+                let checkpoint_bytes = encode_value(commit).len() - encode_value(&header).len();
+                self.totals.commit_overhead_bytes -= checkpoint_bytes as u64;
+                self.totals.checkpoint_count += commit.checkpoints.len() as u64;
             }
         }
         self.totals.byte_count += audited.bytes;
