@@ -104,7 +104,7 @@ impl Plan {
     }
 
     /// A match takes consecutive records, so the private ones are spread evenly over the indexes.
-    fn is_private(&self, RecordId { pool, index }: RecordId) -> bool {
+    pub fn is_private(&self, RecordId { pool, index }: RecordId) -> bool {
         let group = self.scenario.match_groups.get(pool as usize);
         let fraction = group.map_or(0.0, |group| group.private_fraction);
         (f64::from(index + 1) * fraction) as u32 > (f64::from(index) * fraction) as u32

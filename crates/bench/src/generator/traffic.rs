@@ -266,7 +266,12 @@ impl<'a> Generator<'a> {
             match result {
                 // Another owner's match has taken a record of one that ended.
                 Ok(answer) if answer.iter().any(|record| record.is_private) => {
-                    this.output.increment_counter("withheld_reads")
+                    this.output.increment_counter("withheld_reads");
+                    let mut pairs = answer.iter().zip(&records);
+                    if pairs.any(|(record, &id)| record.is_private && !this.run.plan.is_private(id))
+                    {
+                        this.output.statistics.add_failure("a read withheld a public record");
+                    }
                 }
                 Ok(answer) => {
                     this.record_event(to_read_event(started_at, node, records, &answer, false))

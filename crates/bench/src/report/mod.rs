@@ -25,7 +25,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 27] = [
+pub const MEASURED_NAMES: [&str; 28] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -39,6 +39,7 @@ pub const MEASURED_NAMES: [&str; 27] = [
     "handback_p99_s",
     "join_p99_s",
     "leave_p99_s",
+    "tick_delivery_p99_ms",
     "writable_s",
     "resume_s",
     "lost_ticks",
@@ -157,6 +158,7 @@ fn compute_measured(
         Some(get_quantile(Metric::Handback, 0.99)),
         has_visitors.then(|| get_quantile(Metric::Join, 0.99)),
         has_visitors.then(|| get_quantile(Metric::Leave, 0.99)),
+        Some(1e3 * get_quantile(Metric::TickDelivery, 0.99)),
         Some(to_seconds(totals.worst_writable)),
         Some(to_seconds(totals.worst_resume)),
         Some(totals.lost_ticks as f64),
