@@ -183,7 +183,10 @@ impl Audit<'_> {
     fn audit_height(&mut self, height: u64, block: Option<Block>) {
         self.has_new_leases |= block.is_none();
         let Some(block) = block else { return self.unaudited_count += 1 };
-        self.audited_count += 1;
+        // The charge of a withheld transaction can be checked only against the node's own sizes.
+        let is_whole = block.transactions.iter().all(|transaction| transaction.raw.is_some());
+        self.audited_count += u64::from(is_whole);
+        self.unaudited_count += u64::from(!is_whole);
         if let Err(error) = self.audit_block(height, &block) {
             let message = format!("block {height} cannot be decoded: {error:#}");
             self.auditor.violations.add(ViolationKind::BudgetOverrun, message);
