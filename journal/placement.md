@@ -12,6 +12,10 @@ The share of wall time in which the event loop does not wait, in one byte per co
 A loop that handles its input in batches can be over 90% busy and keep up, and some scenarios fill a core on purpose. So the ceiling is 98%, and a loop above 90% reports 100
 if it misses ticks or refuses transactions. A ceiling of 100% overshot to 101.6% in the model, since a report of 99 always left some headroom.
 
+The plain busy share is far from linear, which I had suspected and not measured before the first version. In `failover`, 500 matches per executor kept the loop 28% busy and 3,000 kept it 82% busy,
+so admission stopped at 24,000 of the 40,000 matches, with a p99 ack of 5 ms. An idle loop makes a socket call for every few messages, and a busy one batches them.
+Time outside the engine now counts in full only up to 0.1% per connection, and by 0.3 beyond it.
+
 ## The delay
 
 A report describes the delegations of about 3 s ago, and the ledger can place 6,000 meanwhile.

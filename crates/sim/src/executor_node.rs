@@ -109,7 +109,8 @@ impl ExecutorNode {
         let elapsed = now - self.last_timeout.replace(now).unwrap_or(now);
         let cost_percent = context.cluster.get_settings(self.process).delegation_percent;
         let busy_percent = (cost_percent * self.engine.count_delegations() as u32).min(100);
-        self.engine.record_busy_time(elapsed * busy_percent / 100);
+        let busy_time = elapsed * busy_percent / 100;
+        self.engine.record_busy_time(busy_time, busy_time);
         self.engine.run_tasks(now);
     }
 

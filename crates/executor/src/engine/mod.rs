@@ -142,7 +142,7 @@ impl Engine {
     /// Does what is due, renewals first. The work of one call is bounded to a fraction of a
     /// millisecond, or to one delegation if that takes longer.
     pub fn run_tasks(&mut self, now: Time) {
-        self.utilization.update_percent(&self.counters, now);
+        self.utilization.update_percent(&self.counters, self.channels.connections.len(), now);
         self.voters.run_timers(now);
         self.maintain_lease(now);
         self.update_standby(now, Standby::run_tasks);
@@ -156,9 +156,11 @@ impl Engine {
         self.channels.connections.schedule_heartbeats(now);
     }
 
-    /// Reports time that the driver did not spend waiting for input or for a deadline.
-    pub fn record_busy_time(&mut self, duration: Duration) {
+    /// Reports time that the driver did not spend waiting, and the part of it that it spent in
+    /// `run_tasks` and `handle_client_payload`. The rest counts as socket calls.
+    pub fn record_busy_time(&mut self, duration: Duration, engine_duration: Duration) {
         self.utilization.busy_time += duration;
+        self.utilization.engine_time += engine_duration;
     }
 
     /// Returns when `run_tasks` has work, which may be in the past.

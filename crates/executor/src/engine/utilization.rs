@@ -11,14 +11,19 @@ const WINDOW: Duration = Duration::from_secs(2);
 const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
 /// A loop that handles its input in batches can be nearly always busy and keep up. So it reports
 /// 100 only if it is this busy, and also misses or refuses one in `LATE_DIVISOR` transactions.
-const MIN_SATURATED_PERCENT: u8 = 90;
+const MIN_SATURATED_SHARE: f64 = 0.9;
 const LATE_DIVISOR: u64 = 500;
+/// A loop with idle time makes a socket call for every few messages, and a busier one fewer. So the
+/// time in those calls counts in full up to this share per connection, and beyond it by `BATCH_WEIGHT`.
+const CONNECTION_SHARE: f64 = 0.001;
+const BATCH_WEIGHT: f64 = 0.3;
 
 /// Totals since the start.
 #[derive(Clone, Copy)]
 struct Sample {
     time: Time,
     busy_time: Duration,
+    engine_time: Duration,
     applied_count: u64,
     late_count: u64,
 }
@@ -26,6 +31,7 @@ struct Sample {
 #[derive(Default)]
 pub(super) struct UtilizationMeter {
     pub busy_time: Duration,
+    pub engine_time: Duration,
     samples: VecDeque<Sample>,
     percent: u8,
 }
@@ -36,13 +42,14 @@ impl UtilizationMeter {
         self.percent.max((!self.busy_time.is_zero()).into())
     }
 
-    pub fn update_percent(&mut self, counters: &Counters, now: Time) {
+    pub fn update_percent(&mut self, counters: &Counters, connection_count: usize, now: Time) {
         if self.samples.back().is_some_and(|last| now < last.time + SAMPLE_PERIOD) {
             return;
         }
         let last = Sample {
             time: now,
             busy_time: self.busy_time,
+            engine_time: self.engine_time,
             applied_count: counters.applied_transactions,
             late_count: counters.missed_ticks + counters.overloaded_transactions,
         };
@@ -51,12 +58,15 @@ impl UtilizationMeter {
             self.samples.pop_front();
         }
         let first = self.samples[0];
-        let busy_share =
-            (last.busy_time - first.busy_time).div_duration_f64((now - first.time).max(WINDOW));
-        let percent = (100.0 * busy_share).min(99.0) as u8;
+        let to_share =
+            |duration: Duration| duration.div_duration_f64((now - first.time).max(WINDOW));
+        let busy_share = to_share(last.busy_time - first.busy_time);
+        let socket_share = busy_share - to_share(last.engine_time - first.engine_time);
+        let batched_share = (socket_share - CONNECTION_SHARE * connection_count as f64).max(0.0);
+        let percent = (100.0 * (busy_share - (1.0 - BATCH_WEIGHT) * batched_share)).min(99.0) as u8;
         let is_late = (last.late_count - first.late_count) * LATE_DIVISOR
             > last.applied_count - first.applied_count;
-        self.percent = if is_late && percent >= MIN_SATURATED_PERCENT { 100 } else { percent };
+        self.percent = if is_late && busy_share >= MIN_SATURATED_SHARE { 100 } else { percent };
     }
 }
 
@@ -74,10 +84,22 @@ mod tests {
             for _ in 0..25 {
                 now += Duration::from_millis(100);
                 meter.busy_time += Duration::from_millis(busy_ms);
+                meter.engine_time = meter.busy_time;
                 counters.applied_transactions += 1000;
                 counters.missed_ticks += missed_count;
-                meter.update_percent(&counters, now);
+                meter.update_percent(&counters, 0, now);
             }
+            assert_eq!(meter.get_percent(), expected);
+        }
+    }
+
+    #[test]
+    fn discounts_only_the_socket_calls_that_larger_batches_would_save() {
+        for (connection_count, expected) in [(20, 39), (2000, 80)] {
+            let (mut meter, counters) = (UtilizationMeter::default(), Counters::default());
+            meter.update_percent(&counters, connection_count, Time::ZERO);
+            (meter.busy_time, meter.engine_time) = (WINDOW * 8 / 10, WINDOW * 2 / 10);
+            meter.update_percent(&counters, connection_count, Time::ZERO + WINDOW);
             assert_eq!(meter.get_percent(), expected);
         }
     }

@@ -55,6 +55,8 @@ pub(super) struct Context {
     pub write_buffer: Vec<u8>,
     /// The last reading of the clock.
     pub now: Time,
+    /// The time in the engine since the last report of busy time.
+    pub engine_time: Duration,
 }
 
 pub(super) struct Client {
@@ -150,6 +152,7 @@ impl Client {
         {
             self.refuse_client(context, error);
         }
+        context.engine_time += read_clock() - context.now;
         if let Some(id) = self.get_connection().filter(|_| length > 0) {
             context.engine.record_input(id, length, context.now);
         }

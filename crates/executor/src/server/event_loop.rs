@@ -109,6 +109,7 @@ impl EventLoop {
             read_buffer: vec![0; READ_BYTES].into(),
             write_buffer: Vec::new(),
             now: read_clock(),
+            engine_time: Duration::ZERO,
         };
         Ok(Self {
             context,
@@ -175,7 +176,8 @@ impl EventLoop {
         let deadline =
             self.context.engine.get_deadline().min(self.timeout_scan_at).min(max_deadline);
         let timeout = if is_busy { Duration::ZERO } else { deadline - self.context.now };
-        self.context.engine.record_busy_time(self.context.now - self.busy_since);
+        let engine_time = std::mem::take(&mut self.context.engine_time);
+        self.context.engine.record_busy_time(self.context.now - self.busy_since, engine_time);
         self.busy_since = self.context.now;
         let batch_delay = (self.wake_time + self.context.engine.get_batch_interval()
             - self.context.now)
@@ -376,6 +378,7 @@ impl EventLoop {
         if self.context.now >= self.context.engine.get_deadline() {
             self.context.now = read_clock();
             self.context.engine.run_tasks(self.context.now);
+            self.context.engine_time += read_clock() - self.context.now;
         }
         self.streams.flush_streams(&mut self.context);
         while let Some(action) = self.context.engine.poll_ledger_action() {
