@@ -299,7 +299,7 @@ ended a healthy match or stranded a fee.
 | A divergent voter had the longest log while all others restarted. They waited for its log, and it for their snapshot, for good. | 2 of 100,000 | It campaigns after 3 s without a leader, replicates, and hands over. |
 | Two leaders in a dispute handed over only to each other | 1 of 104,000 | Each hands over to its peers in turn. |
 | A primary whose lease had expired answered a read, with the acknowledgement of a standby that had not seen its promotion | 3 of 104,000 | A bug of a new check: that standby had served nobody, so the answer was current. Exactly that case is exempt. |
-| The simulator's own stale commits filled a link of 8 kB/s, and the lease expired | 1 of 100,000 | A bug of the simulator, inferred from the trace. It sends none while a link is limited. |
+| The simulator's own stale commits filled a link of 8 kB/s, and the lease expired | 1 of 100,000 | A bug of the simulator, inferred from the trace. An executor sends none while its own link is limited. |
 | A checkpoint of an earlier term was refused for its base, not as stale | 2 of 14,000 | A bug of a new check. The check now also fails if such a checkpoint is accepted. |
 | **Open:** P4 took 15.04 s where 15 s are allowed | 1 of 100,000 | Under 20% loss, two voters lost their disks, and heartbeats of the dead leader that the network had delayed by seconds kept resetting the election timers. The check is unchanged. |
 

@@ -89,6 +89,12 @@ impl Context {
         links.any(|link| link.bytes_per_s.is_some() && link.senders == VOTERS)
     }
 
+    /// Whether what `executor` sends to the voters is limited.
+    pub fn has_slow_uplink(&self, executor: ProcessIndex) -> bool {
+        let mut links = self.network.bandwidth.links.iter();
+        links.any(|link| link.bytes_per_s.is_some() && link.senders == (executor..executor + 1))
+    }
+
     /// Queues the payload on the link between the two processes, or transmits it at once.
     pub(crate) fn queue_payload(
         &mut self,

@@ -271,7 +271,7 @@ impl ExecutorNode {
             })
             .collect();
         // The executor cannot pace these bytes, so on a slow link they would block its renewals.
-        commit.checkpoints.first().filter(|_| !context.has_slow_executor())?;
+        commit.checkpoints.first().filter(|_| !context.has_slow_uplink(self.process))?;
         context.increment_counter("executor.stale_commit");
         let transaction = transaction.sign(&get_key(self.process)).encoding;
         Some(LedgerRequest::Commit { id: RequestId::MAX, transaction, is_renewal: false })

@@ -140,6 +140,8 @@ impl Faults {
     /// Three voters stay correct. The node repairs itself.
     pub(super) fn inject_divergence(&mut self, world: &mut World) -> Option<()> {
         let index = pick_ledger(world)?;
+        // A second injection would replace the first, and excuse a real divergence.
+        world.processes[index].get_ledger().filter(|node| !node.may_be_diverged())?;
         let voters = VOTERS.filter_map(|voter| world.processes[voter].get_ledger());
         if voters.filter(|node| node.may_be_diverged()).count() >= 2 {
             return None;
