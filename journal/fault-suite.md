@@ -170,26 +170,26 @@ set-up. So no run of `random` is complete on this code.
 ## Review of the test changes since `a5ade5c`
 
 These verdicts are model-reviewed: a model that wrote none of the changes read the removed lines of the tests, the simulator, the checker and
-the benchmark up to `ed18426`, and compared the lists of test names. It ran nothing. Added tests and renames are not listed.
-[Open work](open-work.md) has each weaker check until it is restored.
+the benchmark up to `ec42a12`, and compared the lists of test names. It ran nothing. Added tests and renames are not listed.
+It also read each fix. [Open work](open-work.md) has the checks that are still weaker.
 
 | Test or check | Change | Verdict |
 |---|---|---|
-| `commit_overhead_fraction` | Subtracts the checkpoints in their general encoding, although a commit now has the shorter list form. | **Wrong**: too low by about 4 bytes per checkpoint since `b4e718a`. |
+| `commit_overhead_fraction` | Subtracts the checkpoints in their general encoding, although a commit now has the shorter list form. | **Wrong**: too low by about 4 bytes per checkpoint since `b4e718a`. Fixed in `dde1a90`. |
 | The budget audit, and `check_budget` | A bundle is charged for its raw bytes with their length prefixes, for all delegations, and for one item per empty part. | As strict. The audit decodes each part itself. |
-| The budget audit, without `raw` | Uses the node's own sizes. | **Weaker**: in any scenario, and without a limit. Such a block used to count as unaudited. |
-| `bench`, reads | A read with a withheld record is counted and not checked. | **Weaker**: it does not require that the record is private. |
-| `tick_fraction` of `program_players` (`58e1c24`) | A tick counts for its due time, as a client's tick counts for its scheduled time. Every player must still receive it. | Follows the definition, but **weaker**: a growing backlog lowered the figure, and `tick_delivery` has no limit. |
+| The budget audit, without `raw` | Uses the node's own sizes. | **Weaker**: in any scenario, and without a limit. Such a block used to count as unaudited, and does again since `3ddeef2`. |
+| `bench`, reads | A read with a withheld record is counted and not checked. | **Weaker**: it does not require that the record is private. Fixed in `640df24`. |
+| `tick_fraction` of `program_players` (`58e1c24`) | A tick counts for its due time, as a client's tick counts for its scheduled time. Every player must still receive it. | Follows the definition, but **weaker**: a growing backlog lowered the figure, and no scenario limits `tick_delivery_p99_ms`, which `640df24` added. |
 | `second_writer` | Compares heights instead of arrivals. A change after the resume must also follow the successor's end. | The check was wrong, and is as strict. A test has writes before, at and during the successor. |
 | `bench`, joins and failovers | `join_refunded` is an interrupted join. A change of executor sets samples aside, and they count unless a fault explains it. | As strict: `outcome_unknown` failed no run either. |
 | `fleet.toml`; `[random_faults]` | Two tighter limits; two more actions, so each seed has a new schedule | Stricter |
 | `sim`, P6 after a single fault | A new check, which exempts `fault.connection_delay`. The old check remains, with a narrower excuse. | Stricter. The exemption is justified, since no ping predicts a later delay, but it is a limit of P6 itself. |
 | `sim`, reads of a deposed primary | A new check, which allows them until the feed of a standby that an expiry promoted shows that. | Justified: nobody else serves meanwhile, and the check of sequences still applies. |
-| `sim`, P4 and the stall check | A voter with an injected divergence does not count among the three. | Justified: it is not recovered, and runs without that fault are unchanged. **Weaker** after two injections before one block, which count twice and diverge once. |
+| `sim`, P4 and the stall check | A voter with an injected divergence does not count among the three. | Justified: it is not recovered, and runs without that fault are unchanged. **Weaker** after two injections before one block, which count twice and diverge once. Fixed in `ec42a12`. |
 | `sim`, P2 | Follows each block's transactions, and needs an earlier release. Exempts the target of a late payment if the same match holds it. | Stricter. Conservation checks that target's balance plus its held credit in every block. |
 | `sim`, rollbacks and drains | A rollback must equal a checkpoint. A stuck drain is no longer killed, and a drained standby's exemption is narrower. | Stricter |
 | `sim`, liveness | 45 s for the recovery, and then the same 90 s for the work, which no client finishes earlier | Stricter in what it requires. The total time is longer. |
-| `sim`, stale commits | None is forged while any executor's link is limited. | **Weaker**: only the limited executor needs the exemption. |
+| `sim`, stale commits | None is forged while any executor's link is limited. | **Weaker**: only the limited executor needs the exemption. Fixed in `ec42a12`. |
 | `check-injected-bugs` | Searches 3,000 seeds instead of 1,000. The control runs the seeds that were used. | As strict on each detection. It demands less sensitivity. |
 | `follower_refuses_a_block_that_no_leader_builds` | Such a transaction is now a charged no-op. | Follows the new rule. Followers no longer refuse a block above the budget, but skip the excess. |
 | `engine/standby.rs`, two tests | The client pings, or asks the standby. The 350 ms stay. | Follow the new rule, by which an executor without client contact waits longer. |
@@ -198,3 +198,5 @@ the benchmark up to `ed18426`, and compared the lists of test names. It ran noth
 | `scopes.rs`, `models.rs`, `sdk/programs.rs`, `keys.rs`, the tests of failed programs | Expect the new rules, with the same or more assertions. | As strict |
 | `groups.rs`, `migration.rs`, `compatibility.rs`, `replay.test.js`, `dashboard.test.js` | Keep their cases, and add larger or further ones. | Stricter |
 | `tests/independent`, joins | An overtaken join must be refunded. After `outcome_unknown`, either balance is accepted. | Follows the new rule. The amounts must still add up. |
+| `tests/independent`, P6 and the budget | Any revert that the owner did not ask for counts, and the parts of a bundle are checked. | Stricter |
+| `examples/arena` | Rewritten for a lobby that charges nothing. The test of a cancelled match's refund is gone with that fee. | Follows the new rules, and keeps the failover, the rollback and the single payment. |

@@ -20,7 +20,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 
 - The commit lag of `trace-struct` is above 0.8 s ([block pipeline](block-pipeline.md)).
 - `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
-- Acks in `fleet` took 142 ms at p99, probably in the generator, which was not confirmed.
+- On 1,000 executors, 99,841 of 100,000 matches start within 75 s. Acks and reads in `fleet` became slower with [bundles](bundles.md), which was not profiled.
 
 ## Checks that are weaker than they should be
 
@@ -28,22 +28,20 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 | Check | Strict form |
 |---|---|
-| `commit_overhead_fraction` | Subtract the checkpoints' bytes in the commit's own encoding. |
-| `tick_delivery` | Add it to `measured`, and limit it. |
-| The budget audit | Accept a transaction without `raw` only with `private_fraction`, and count its block as unaudited. Count unlocked keys and credit targets as items. |
-| Withheld reads in the benchmark | Fail unless the record is private. |
-| The simulator's stale commits | Omit only those of the executor with the limited link. |
-| The simulator's divergence | Inject none into a node that has one pending. |
+| `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
+| The budget audit | Count unlocked keys and credit targets as items. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
 
 ## Not tested
 
+- A link that slows just before a short pause of its executor has only a scripted test, because no known seed draws that run any more.
 - The limits of the validation queue, an exception on the C# event thread, and a hidden tab in a real browser.
 - Private records: the renewal of an expired reader token, an executor as the reader, and the audit without an administrator's key.
 - On real processes: growth beside another owner's idle matches.
 - The tests of payments, of agreement on real processes and of the limits on programs were not seen to fail on `a5ade5c`.
 - Three patches of planned switches were detected by nothing on `47bc5e3`: `switch-without-marker`, `switch-replica-replaced` and `standby-replacement-not-awaited`.
+  `159a6a5` added a test for a late marker. `scripts/check-injected-bugs` shows which remain.
 - The [independent check](independent-check.md#method) lists what it does not cover. None of its checks of standbys, payments, keys and programs has run against an injected bug.
   It also has no test of a revoke by number, of `RevokeLease` under a lower budget, of certificates at a wall clock of 1970, or of a TLS close_notify.
 
@@ -51,5 +49,6 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 - Public reads beside private records, and `trace-struct` with half of its records private.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.
-- `peak-joins` and the economy test at 5,000 matches, since payments were bounded.
+- The economy test at 5,000 matches, since payments were bounded.
+- `failover` with the present `MAX_BATCH_INTERVAL`, and `trace-json` and `live-game` with the block pipeline.
 - `faults/outage.toml` on free cores with its present limit, `faults/failover-one-way.toml` at 40,000 matches, and a complete run of `faults/random.toml` since `c84b94f`.
