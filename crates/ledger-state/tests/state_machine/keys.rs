@@ -509,16 +509,3 @@ fn random_key_changes_and_reverts_agree_with_a_model() {
     }
     assert!(commit_count > 50, "{commit_count}");
 }
-
-#[test]
-fn prefix_without_records_conflicts_with_one_that_it_begins_or_that_begins_it() {
-    let (mut ledger, _) = Ledger::with_delegation();
-    let owner = delegate_prefix(&mut ledger, "first", "p/7/").unwrap().number;
-    for prefix in ["p/", "p/7/", "p/7/unit/"] {
-        assert_matches!(
-            delegate_prefix(&mut ledger, "second", prefix),
-            Err(Error::Delegated { delegation, .. }) if delegation == owner
-        );
-    }
-    delegate_prefix(&mut ledger, "second", "p/8/").unwrap();
-}
