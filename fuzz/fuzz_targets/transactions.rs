@@ -37,8 +37,11 @@ fn create_state() -> State {
         capacity: 9,
         capacity_bytes: u64::MAX,
         predecessor: None,
+        region: None,
+        utilization_percent: 0,
     };
     let delegate = Body::Delegate(Delegate {
+        private_prefixes: Default::default(),
         name: "m".into(),
         keys: KeyList::new(["a", "b"]).unwrap(),
         operations: Default::default(),
