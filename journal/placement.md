@@ -14,7 +14,8 @@ if it misses ticks or refuses transactions. A ceiling of 100% overshot to 101.6%
 
 The plain busy share is far from linear, which I had suspected and not measured before the first version. In `failover`, 500 matches per executor kept the loop 28% busy and 3,000 kept it 82% busy,
 so admission stopped at 24,000 of the 40,000 matches, with a p99 ack of 5 ms. An idle loop makes a socket call for every few messages, and a busy one batches them.
-Time outside the engine now counts in full only up to 0.1% per connection, and by 0.3 beyond it.
+Time outside the engine now counts in full only up to 0.1% per connection, and by 0.3 beyond it. With that, and with the batching of replicating loops that came at the same time,
+all 40,000 start within 37 s, and report 21 to 32% at 0.52 cores per executor (one run with a window of 10 s).
 
 ## The delay
 
@@ -24,7 +25,7 @@ A report describes the delegations of about 3 s ago, and the ledger can place 6,
 |---|---|
 | A moving average of the count (time constant 8 blocks), and a prior cost of 0.04% | Passed a model that offered 100 matches per block. On real processes, 12,000 simultaneous requests of about 0.2% each left 4,725 on four executors, which ran 45% of their ticks. An average counts a part of a burst as measured at once, before any of it shows in the report. |
 | The least count of the last 8 to 10 blocks, with the latest report | In the model, with ±4% of noise, each low report admitted more, up to 103%. |
-| The greatest report and the least count of the last 8 to 10 blocks, a prior of 8 delegations of 0.3% per executor, and a margin of an eighth | Chosen. The same 12,000 requests left 2,513 matches at 94 to 100%, which ran 99.3% and then 99.5% of their ticks. With standbys, 1,464 at 68% ran 99.8% in the 20 s after a kill, on survivors at 85 to 94%. One run each, with compilers paused. |
+| The greatest report and the least count of the last 8 to 10 blocks, a prior of 8 delegations of 0.3% per executor, and a margin of an eighth | Chosen. The same 12,000 requests left 2,513 matches at 94 to 100%, which ran 99.3% and then 99.5% of their ticks. With standbys, 1,464 at 68% ran 99.8% in the 20 s after a kill, on survivors at 85 to 94%. One run each, with compilers paused. A later run beside other work ran 99.6% with standbys, but only 95% without: at 98%, a slower machine has no slack. |
 
 The cost is that an empty executor takes about 300 delegations in its first 3 s. Light ones are unlimited from the first measurement on.
 
