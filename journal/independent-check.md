@@ -39,7 +39,7 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | joins | A join that is sent three times charges at most once. In the end it has charged only if it happened and the match finished. | Keys, payments |
 | temporary records | Every listing has the same total, and has temporary records exactly from the start to the outcome. | Keys |
 | private records | Before the outcome, no read, listing, checkpoint, block, watch or handle's state shows a private value to an anonymous reader, or to a player who may not read it. Afterwards anyone can. | Private records |
-| refusals | None of eight kinds of invalid request, about 25 a second, starts a delegation or leaves a record on any node. | Transactions, SDK errors |
+| refusals | None of eight kinds of invalid request starts a delegation or leaves a record on any node. | Transactions, SDK errors |
 | programs | Each committed input is applied once, in its writer's order and with the right reply. No other is, and only a revert loses one. | Programs |
 | token scopes | None of nine kinds of request beyond a token's rules applies, also after a failover or on a successor. | Tokens |
 | name outcomes | One outcome per name, with the result of `finish`, in a feed without gaps. | Life cycle |
@@ -251,3 +251,34 @@ cuts between executors. Seed 1 had the defaults, and 800 writes in its median bl
 
 "Keys added; released" counts players who joined and left, with several keys each. The cuts between executors alone hit only standbys; the cuts from
 both the executors and the ledger hit 8 primaries. Each new check is shown to fail on an altered history, and none was run against an injected bug.
+
+## On `ca413c6`
+
+A release build. Each seed ran once for 240 s, the two concurrently at a load average of 17 to 45, and passed all 37 checks. They were chosen
+beforehand for their fault order: seed 19 pauses a quorum early, and seed 18, with `--matches 150 --tables 24`, has both one-way cuts early.
+Seed 19 had the defaults, and 800 writes in its median block. Every block was audited. The check was not run at 40,000 matches.
+
+| Seed | Median matches | Faults | Committed on executors | Protected delegations that a fault hit; a one-way cut | Invalid requests | Bundles | Repeated joins; refunded | Answers searched for private values | Reads on the replica | Longest drain | Longest lock (P4) |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 19 | 5,107 | 30 | 57,374 | 253; 0 | 3,463 | 1,584 | 644; 97 | 16,411 | 3,861 | 1.1 s | 8.2 s |
+| 18 | 198 | 42 | 36,020 | 156; 24 | 5,795 | 563 | 470; 53 | 10,318 | 3,313 | 0.5 s | 8.0 s |
+
+Each run had only one drain of an executor and one of a voter. Both had four executors, so client affinity, which begins at nine, played no part.
+Earlier runs with the same checks:
+
+| Binary | Seed | Seconds | Background matches | Executors | Result |
+|---|---|---|---|---|---|
+| `5ccf673` | 14; 5 | 120 | 100; 200 | 4; 10 | Only `coverage` failed, because that binary has no bundles |
+| `60d7bb4` | 16 | 100 | 5,000 | 4 | Passed |
+| `60d7bb4` | 9; 24 | 200 | 100; 200 | 4; 3 | Passed |
+| `4d2c7c9` | 23 | 200 | 150 | 10 | Passed |
+
+- **Can the new checks fail?** Each fails on an altered history. In a real run without `privatePrefixes` and `readable`, `private records` failed, and every
+  probe of that run found the hidden value, the block's too. No check was run against an injected bug. The short form took 53 s on two cores with a debug binary.
+- **P6 had a blind spot.** It excused a revert if the standby was detached within two blocks of the fault. A primary that receives nothing and detaches
+  its healthy standby looks exactly like that, so one-way cuts get no such excuse. It also ignored reverts by an automatic revoke.
+- **The review of `0bc7b52`,** which made `payments` expect the refund of an overtaken join, found it sound. After `outcome_unknown` it accepts a charge or a refund,
+  but requires that the wallet and the stake agree. That branch had no test, and now has one.
+- **Repeated joins at a match's end.** `docs/keys.md` promises `already_added` or `join_refunded` for a repetition after the end. Through a handle that has seen the end,
+  it gets `stale_delegation`. A repetition of a successful join got `outcome_unknown` 21 times in the two runs; the three cases examined in an earlier run overlapped the finish.
+  None charged twice, but a caller who has only `outcome_unknown` cannot learn the result by repeating the call once its handle has ended.
