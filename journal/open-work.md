@@ -4,7 +4,9 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 
 ## Defects and limits
 
-- P4 took 15.04 s in 1 of 100,000 simulated runs, under 20% loss with two lost disks ([simulator](simulator.md#what-the-sweeps-found)).
+- P4 took up to 15.04 s in 3 of 309,000 simulated runs, each with an election under 20% loss between the voters ([simulator](simulator.md#the-last-sweep-and-the-injected-bugs)).
+- P5 failed in 1 of 105,000 simulated runs: a leader change, a pause of 2 s and a slow link, within 4 s.
+- `apply_delegate` recurses without a bound until its prerequisites are met. Only injected bugs have made it overflow the stack.
 - P6 does not hold if one executor's messages are delayed at random: its ping can be answered and its later renewals late. With only two executors, a symmetric cut between them is a race.
 - If all voters restart between a block and its successor, and three compute another result for it, nothing notices ([agreement](agreement.md)).
 - Two hosts that cannot run a program can pass its match back and forth, although a third could run it.
@@ -42,8 +44,6 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 - Private records: the renewal of an expired reader token, an executor as the reader, and the audit without an administrator's key.
 - On real processes: growth beside another owner's idle matches.
 - The tests of payments, of agreement on real processes and of the limits on programs were not seen to fail on `a5ade5c`.
-- Three patches of planned switches were detected by nothing on `47bc5e3`: `switch-without-marker`, `switch-replica-replaced` and `standby-replacement-not-awaited`.
-  `159a6a5` added a test for a late marker. `scripts/check-injected-bugs` shows which remain.
 - The [independent check](independent-check.md#method) lists what it does not cover. None of its checks of standbys, payments, keys and programs has run against an injected bug.
   It also has no test of a revoke by number, of `RevokeLease` under a lower budget, of certificates at a wall clock of 1970, or of a TLS close_notify.
 

@@ -316,3 +316,31 @@ A loss through any of them needs three or four faults in order, so the simulator
 | `revocation-not-in-promotion` | An executor without a fault returns a revoked delegation within 10 blocks. |
 | `base-not-from-ledger` | The ledger refuses a checkpoint only as stale. |
 | `checkpoint-of-earlier-term` | No accepted checkpoint was made before its delegation left the lease. Planned switches made the case frequent enough: seed 671. |
+
+### The last sweep, and the injected bugs
+
+105,120 runs on `d5121c0` took 1.59 core-seconds each on 8-core virtual machines. 105,116 passed. The checks are unchanged, and the first two rows are open.
+
+| Seeds | Failure | Cause, from the trace |
+|---|---|---|
+| 13980070, 14060382 | P4, at 15.0001 s and 15.03 s | Both had a long period of 20% loss between the voters, and an election. Blocks took far longer than 400 ms, and a lease counts blocks. |
+| 13641343 | P5 | An executor renewed through a leader that had just diverged and handed over. It was then paused for 2.05 s. Afterwards its link was limited, its feed was nine blocks behind, and its renewals named heights that were too old. Each fault is harmless alone. |
+| 13691496 | A trapping program's match was resumed again and again | A bug of the workload, since fixed. It asked for a resume without the read that completes one. |
+
+Not tried for P5: taking the height for a renewal from a status answer while the feed catches up.
+
+All 78 injected bugs are detected, on `ed18426` with up to 800 seeds from 0. The simulator finds 66, among them all 18 weakenings of the standby model and the reverted fixes below.
+Three of the shards were stopped before their control run, and two patches ran separately on `d5121c0`.
+
+| Reverted fix | Patch | First failed seed |
+|---|---|---|
+| A refused placement forks the ledger | `ended-lease-in-affinity-order` | 50 |
+| A replica stays behind | `abandoned-connection-replaces-route` | 23 |
+| An executor that receives nothing removes its partner | `standby-request-without-ping` | 137 |
+| A full executor, or a full quota, ends a match | `full-executor-ends-match`, `full-quota-ends-match` | 10, 14 |
+| A load outlives its delegation | `load-outlives-delegation` | 10 |
+| A join that does not happen keeps its fee | `missed-join-keeps-fee`, `declined-join-keeps-fee` | 0, 12 |
+
+Only scripted tests detect the other 12: `checkpoint-prepared-with-replaced-model`, `divergent-voter-never-campaigns`, `ended-group-restored`, `no-idle-ping`, `one-poll-round`,
+`prefix-overlaps-prefix`, both `renewal-*`, `standby-isolated-does-not-yield` and the three `switch-*`. With `prefix-overlaps-prefix` the test overflows its stack:
+`apply_delegate` calls itself until its prerequisites are met, and has no bound if a bug keeps them from being met.
