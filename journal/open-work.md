@@ -13,7 +13,8 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - A write can get `overloaded` while more than 8,192 payments are queued.
 - A listing scans withheld records without a bound. The check of a token's `readable` misses keys that are added later.
-- Without standbys, admission fills an executor to 98%. Its matches ran 99.3% of their ticks on a quiet machine, and 95% on a busy one ([placement](placement.md)).
+- Without `standby` or `reassign`, admission refuses only once an executor falls behind, so a burst overfills it and its matches miss ticks ([placement](placement.md)).
+- Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes, and does not even out the standbys.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - A handle that is displaced after `close()` reports `invalid`, not `displaced`.

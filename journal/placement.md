@@ -12,9 +12,12 @@ The share of wall time in which the event loop does not wait, in one byte per co
 A loop that handles its input in batches can be over 90% busy and keep up, and some scenarios fill a core on purpose. So the ceiling is 98%, and a loop above 90% reports 100
 if it misses ticks or refuses transactions. A ceiling of 100% overshot to 101.6% in the model, since a report of 99 always left some headroom.
 
+That ceiling and the estimates below now apply only to a region with protected delegations. On a busy machine they kept `one-core-guarded` and `program` from starting all
+matches within the warm-up. Other regions refuse only while a loop falls behind, so a burst of expensive unprotected matches overfills them.
+
 The plain busy share is far from linear, which I had suspected and not measured before the first version. In `failover`, 500 matches per executor kept the loop 28% busy and 3,000 kept it 82% busy,
 so admission stopped at 24,000 of the 40,000 matches, with a p99 ack of 5 ms. An idle loop makes a socket call for every few messages, and a busy one batches them.
-Time outside the engine now counts in full only up to 0.1% per connection, and by 0.3 beyond it. With that, and with the batching of replicating loops that came at the same time,
+Time outside the engine now counts by 0.3. Counting it in full for many connections refused half of `program-players`, whose loop is always busy and keeps up. With that, and with the batching of replicating loops that came at the same time,
 all 40,000 start within 37 s, and report 21 to 32% at 0.52 cores per executor (one run with a window of 10 s).
 
 ## The delay

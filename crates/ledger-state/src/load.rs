@@ -71,10 +71,12 @@ pub(crate) struct RegionLoad {
     pub mean: Load,
     /// An executor with this load takes no new delegation.
     pub ceiling: Load,
+    has_protected: bool,
 }
 
 impl RegionLoad {
-    const UNMEASURED: Self = Self { delegation_cost: 0, mean: 0, ceiling: FULL_LOAD };
+    const UNMEASURED: Self =
+        Self { delegation_cost: 0, mean: 0, ceiling: FULL_LOAD, has_protected: false };
 
     fn new(leases: &[&Lease]) -> Self {
         let sum = |get: &dyn Fn(&Lease) -> u64| leases.iter().map(|lease| get(lease)).sum::<u64>();
@@ -99,7 +101,13 @@ impl RegionLoad {
                     + RECOVERY_LOAD * protected_mean / mean.max(1)
             }
         };
-        Self { mean, ceiling: FULL_LOAD.saturating_sub(reserve).min(MAX_CEILING), ..region }
+        let has_protected = leases.iter().any(|lease| lease.protected_count > 0);
+        Self {
+            mean,
+            has_protected,
+            ceiling: FULL_LOAD.saturating_sub(reserve).min(MAX_CEILING),
+            ..region
+        }
     }
 
     pub fn estimate_load(&self, lease: &Lease) -> Load {
@@ -108,8 +116,12 @@ impl RegionLoad {
         lease.get_peak_load() + new_count * self.delegation_cost
     }
 
+    /// Without a failover to provide for, an executor may be filled until it falls behind.
     pub fn is_admitting(&self, lease: &Lease) -> bool {
-        self.estimate_load(lease) < self.ceiling
+        match self.has_protected || lease.protected_count > 0 {
+            true => self.estimate_load(lease) < self.ceiling,
+            false => lease.get_reported_load() < FULL_LOAD,
+        }
     }
 }
 

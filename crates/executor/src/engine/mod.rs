@@ -142,7 +142,7 @@ impl Engine {
     /// Does what is due, renewals first. The work of one call is bounded to a fraction of a
     /// millisecond, or to one delegation if that takes longer.
     pub fn run_tasks(&mut self, now: Time) {
-        self.utilization.update_percent(&self.counters, self.channels.connections.len(), now);
+        self.utilization.update_percent(&self.counters, now);
         self.voters.run_timers(now);
         self.maintain_lease(now);
         self.update_standby(now, Standby::run_tasks);

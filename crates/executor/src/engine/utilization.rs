@@ -14,9 +14,8 @@ const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
 const MIN_SATURATED_SHARE: f64 = 0.9;
 const LATE_DIVISOR: u64 = 500;
 /// A loop with idle time makes a socket call for every few messages, and a busier one fewer. So the
-/// time in those calls counts in full up to this share per connection, and beyond it by `BATCH_WEIGHT`.
-const CONNECTION_SHARE: f64 = 0.001;
-const BATCH_WEIGHT: f64 = 0.3;
+/// time in those calls counts only by this factor.
+const SOCKET_WEIGHT: f64 = 0.3;
 
 /// Totals since the start.
 #[derive(Clone, Copy)]
@@ -42,7 +41,7 @@ impl UtilizationMeter {
         self.percent.max((!self.busy_time.is_zero()).into())
     }
 
-    pub fn update_percent(&mut self, counters: &Counters, connection_count: usize, now: Time) {
+    pub fn update_percent(&mut self, counters: &Counters, now: Time) {
         if self.samples.back().is_some_and(|last| now < last.time + SAMPLE_PERIOD) {
             return;
         }
@@ -62,8 +61,7 @@ impl UtilizationMeter {
             |duration: Duration| duration.div_duration_f64((now - first.time).max(WINDOW));
         let busy_share = to_share(last.busy_time - first.busy_time);
         let socket_share = busy_share - to_share(last.engine_time - first.engine_time);
-        let batched_share = (socket_share - CONNECTION_SHARE * connection_count as f64).max(0.0);
-        let percent = (100.0 * (busy_share - (1.0 - BATCH_WEIGHT) * batched_share)).min(99.0) as u8;
+        let percent = (100.0 * (busy_share - (1.0 - SOCKET_WEIGHT) * socket_share)).min(99.0) as u8;
         let is_late = (last.late_count - first.late_count) * LATE_DIVISOR
             > last.applied_count - first.applied_count;
         self.percent = if is_late && busy_share >= MIN_SATURATED_SHARE { 100 } else { percent };
@@ -87,20 +85,18 @@ mod tests {
                 meter.engine_time = meter.busy_time;
                 counters.applied_transactions += 1000;
                 counters.missed_ticks += missed_count;
-                meter.update_percent(&counters, 0, now);
+                meter.update_percent(&counters, now);
             }
             assert_eq!(meter.get_percent(), expected);
         }
     }
 
     #[test]
-    fn discounts_only_the_socket_calls_that_larger_batches_would_save() {
-        for (connection_count, expected) in [(20, 39), (2000, 80)] {
-            let (mut meter, counters) = (UtilizationMeter::default(), Counters::default());
-            meter.update_percent(&counters, connection_count, Time::ZERO);
-            (meter.busy_time, meter.engine_time) = (WINDOW * 8 / 10, WINDOW * 2 / 10);
-            meter.update_percent(&counters, connection_count, Time::ZERO + WINDOW);
-            assert_eq!(meter.get_percent(), expected);
-        }
+    fn discounts_the_time_in_socket_calls() {
+        let (mut meter, counters) = (UtilizationMeter::default(), Counters::default());
+        meter.update_percent(&counters, Time::ZERO);
+        (meter.busy_time, meter.engine_time) = (WINDOW * 3 / 4, WINDOW / 2);
+        meter.update_percent(&counters, Time::ZERO + WINDOW);
+        assert_eq!(meter.get_percent(), 57);
     }
 }

@@ -181,17 +181,17 @@ const CONFIGURATIONS: [fn(&mut Delegate); 3] =
 #[test]
 fn unprotected_matches_are_admitted_until_the_executors_are_saturated() {
     let mut fleet = Fleet::new(&[0, 1]);
-    let refused_count: usize =
-        (0..80).map(|_| fleet.offer_matches(&[0.1; 50], CONFIGURATIONS[0])).sum();
-    assert!(refused_count > 1800, "{refused_count} were refused");
-    assert!((92.0..=104.0).contains(&fleet.get_max_load()), "{:?}", fleet.history[0]);
+    while fleet.offer_matches(&[0.1; 10], CONFIGURATIONS[0]) < 10 {
+        assert!(fleet.get_max_load() < 105.0, "{:?}", fleet.history[0]);
+    }
+    assert!(fleet.get_mean_load() > 100.0, "{:?}", fleet.history[0]);
 }
 
 #[test]
-fn burst_on_an_empty_cluster_is_admitted_only_as_fast_as_it_is_measured() {
+fn protected_burst_on_an_empty_cluster_is_admitted_only_as_fast_as_it_is_measured() {
     for (cost, block_count, expected_loads) in [(0.2, 40, 85.0..=101.0), (0.002, 20, 4.0..=8.0)] {
-        let mut fleet = Fleet::new(&[0, 1]);
-        (0..block_count).for_each(|_| _ = fleet.offer_matches(&[cost; 400], CONFIGURATIONS[0]));
+        let mut fleet = Fleet::new(&[0]);
+        (0..block_count).for_each(|_| _ = fleet.offer_matches(&[cost; 200], CONFIGURATIONS[1]));
         assert!(expected_loads.contains(&fleet.get_max_load()), "{:?}", fleet.history[0]);
     }
 }
