@@ -14,6 +14,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - A write can get `overloaded` while more than 8,192 payments are queued.
 - A listing scans withheld records without a bound. The check of a token's `readable` misses keys that are added later.
 - Without `standby` or `reassign`, admission refuses only once an executor falls behind, so a burst overfills it and its matches miss ticks ([placement](placement.md)).
+- `rebalance` has not passed: a drain switches each group to its standby, which can saturate that executor until the next round.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes, and does not even out the standbys.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.

@@ -57,6 +57,9 @@ Four executors at about 55% ran programs whose costs differ tenfold, and one was
 Both balance in one round. A switch waits until the receiver has a copy and has compiled the program, while a moved match pauses for all of that. So protected matches are only switched.
 The share of compilation in the 13% was not measured.
 
+`rebalance` narrowly failed its one run, at a load average of 19 to 33: 98.0% of the ticks (limit 98.5%) and a p99 lag of 2.08 s (limit 2). Nothing reverted, and the longest pause was 0.39 s.
+The executors were within 13% of their mean from 10 s after the rolling restart, and again after the kill. During the rolling restart one held 6,290 of the 12,000 matches, because a drain switches each group to its standby, whatever that one's load.
+
 ## Regions
 
 A saturated region refuses its new matches, while one without capacity sends them elsewhere. Saturation often passes within seconds, and a match would stay where it was sent.
