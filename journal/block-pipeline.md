@@ -54,3 +54,19 @@ With all of them, one run of `peak-hot` with a window of 12 s had a lag of 3.28 
 - Zeroing new pages costs as much as decoding while a ledger node's heap grows. It keeps 40 states for watches and feeds, each with its own copy of every changed match, about 4 KB. That is an estimated 6 GB at the
   full rate, and it grows for 16 s after the last match has started. Keeping deltas for old heights would remove it. Faulting pages in ahead of time needs a forecast that idle matches would get wrong.
 - The base sequence and the checksum are 6 of the header's 9 bytes. Shortening either weakens a fence, and was not tried.
+
+## Against `a5ade5c`
+
+`trace-struct` with a 25 s window, alternating, on `4d2c7c9`, which also has the faster codec, the deeper trees, bundles and placement by load. All runs are invalid.
+
+| Round | The host | Lag p99, s | Ack p99, ms | Read p99, ms |
+|---|---|---|---|---|
+| 1 | Contended | 2.00 to 1.54 | 155 to 85 | 211 to 103 |
+| 2 | Contended | 1.90 to 1.29 | 166 to 26 | 208 to 35 |
+| 3 | Quiet | 1.35 to 1.04 | 13.6 to 8.6 | 19.7 to 14.6 |
+
+The calculation that 3 bytes less would fit every match was not borne out: with 2.6 B less the lag is no lower than above. These runs also moved matches for rebalancing, with
+pauses of 0.4 to 0.7 s, and the two were not separated. `trace-json` has a quarter of the matches and still 0.94 s, in a valid run, so bytes are not the only limit.
+With half of the records private, round 1 had 1.45 s, which is too contended to resolve 5%.
+
+With random bytes at random offsets, executors used 3.05 to 3.16 cores on `1b825f5` against 2.72 to 2.79 on `a4b9bbc`, in three alternating runs each. The cause is still unknown.

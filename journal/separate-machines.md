@@ -83,3 +83,24 @@ Each ran once on `c84b94f`, was valid, and had no violation and no healthy rever
 - `distributed/power-loss.toml`: all five voters lost power at once, four times, for 6 s each. A leader was elected within 4 s of each restart,
   without an operator or a `quarantine/`. Nothing reverted, in 2.5 million verified reads and 5 million compared final records. The longest
   block interval was 10.8 s. No voter had to cut its log, so this run did not exercise a torn record. The storage unit tests do.
+
+## 100,000 matches on 960 executors
+
+Commit `4d2c7c9`, with TLS: five voters of 8 cores, 80 hosts of 2 cores with 12 executors each, and 128 generators of 2 cores. One run each. Both are valid, and have no violation
+and no healthy revert. No bare echo was run beside them.
+
+| | `distributed/headroom.toml` | 40,000 recorded matches, 50,000 reads/s, a 40 s window |
+|---|---|---|
+| Ticks | 98.97% | 99.96% |
+| Commit lag: p50, p99 | 4.8 s, **9.83 s** (limit 8.76) | 0.82 s, 1.63 s |
+| Ack: p50, p99 | 3.1 ms, 24.8 ms | 2.3 ms, 16.1 ms |
+| Read p99 | 153 ms | 81 ms |
+| Not started within the warm-up | **7,237** after 75 s | None after 60 s |
+| After the faults | 10,526 reverts; writable in 10.0 s, resumed in 10.3 s | No fault |
+| Checked | 18 million reads, 31 million final records, 602 blocks | 5 million reads, 14 million final records, 408 blocks |
+
+On `a5ade5c` a similar layout was invalid, with 76,000 matches started after 75 s. The late starts fall into the measured window, where they take writes from checkpoints.
+The recorded game had 22,000 checkpoints per block, of 141 B each with everything else in the block, and models took 2% of the writes. Each executor trains its own model on
+about 42 matches. That may explain the bytes, but was not examined.
+
+A partial report holds the scenario's debug text as its identity, which with a trace is 29 MB.
