@@ -19,14 +19,20 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes, and does not even out the standbys.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - A handle that is displaced after `close()` reports `invalid`, not `displaced`.
+- A congested stream keeps its standby, but the p99 ack then rose to 40 s, and one match paused for 23 s. The cause is unknown.
+- At the full rate, a ledger node's 40 retained states take an estimated 6 GB.
+- On Node 20, `new Client` without `createSocket` reports the missing `WebSocket` only after 30 s.
+- The partial report of a scenario with a trace holds the whole trace.
 - The browser bundle has about 300 bytes left of its 200 kB.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
 
 ## Targets that are missed
 
-- The commit lag of `trace-struct` is above 0.8 s ([block pipeline](block-pipeline.md)).
+- The commit lag of `trace-struct` and `trace-json` is above 0.8 s ([block pipeline](block-pipeline.md)).
 - `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
-- On 1,000 executors, 99,841 of 100,000 matches start within 75 s. Acks and reads in `fleet` became slower with [bundles](bundles.md), which was not profiled.
+- On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
+- With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`.
+- On one machine with 1,000 executors, 99,841 of 100,000 matches start within 75 s. Acks and reads in `fleet` became slower with [bundles](bundles.md), which was not profiled.
 
 ## Checks that are weaker than they should be
 
@@ -35,6 +41,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 | Check | Strict form |
 |---|---|
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
+| Twice the capacity | Has a test only with standbys. Restore the one without, with an admission that passes it. |
 | The budget audit | Count unlocked keys and credit targets as items. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
@@ -53,6 +60,5 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 - Public reads beside private records, and `trace-struct` with half of its records private.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.
-- The economy test at 5,000 matches, since payments were bounded.
 - `failover` with the present `MAX_BATCH_INTERVAL`, and `trace-json` and `live-game` with the block pipeline.
 - `faults/outage.toml` on free cores with its present limit, `faults/failover-one-way.toml` at 40,000 matches, and a complete run of `faults/random.toml` since `c84b94f`.
