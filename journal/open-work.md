@@ -13,7 +13,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - A write can get `overloaded` while more than 8,192 payments are queued.
 - A listing scans withheld records without a bound. The check of a token's `readable` misses keys that are added later.
-- Without `standby` or `reassign`, admission refuses only once an executor falls behind, so a burst overfills it and its matches miss ticks ([placement](placement.md)).
+- Without `standby` or `reassign`, admission refuses only once an executor falls behind, so a burst overfills it and its matches miss ticks ([placement](placement.md)). The full-size test `admitted_matches_keep_their_ticks_at_twice_the_capacity` has failed for that, at 95% of the ticks.
 - `rebalance` has not passed: a drain switches each group to its standby, which can saturate that executor until the next round.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes, and does not even out the standbys.
@@ -29,6 +29,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 ## Targets that are missed
 
 - The commit lag of `trace-struct` and `trace-json` is above 0.8 s ([block pipeline](block-pipeline.md)).
+- `rebalance` ran 98.0% of its ticks, at a lag of 2.08 s, on a busy machine: a drain switches each group to its standby whatever that one's load.
 - `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`.
@@ -41,7 +42,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 | Check | Strict form |
 |---|---|
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
-| Twice the capacity | Has a test only with standbys. Restore the one without, with an admission that passes it. |
+| Admission without standbys | The two model tests of `load.rs` expect refusal only once an executor falls behind. Restore their earlier form with an admission that passes it. |
 | The budget audit | Count unlocked keys and credit targets as items. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |

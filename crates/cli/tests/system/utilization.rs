@@ -71,14 +71,13 @@ fn get_mean(values: &[f64]) -> f64 {
     values.iter().sum::<f64>() / values.len() as f64
 }
 
-#[test]
-#[ignore = "needs 8 idle cores"]
-fn admitted_matches_with_standbys_keep_their_ticks_when_an_executor_fails() {
+fn offer_excess_load(has_standby: bool) {
     run_system(configure_executors, async |system| {
         const OFFERED_COUNT: usize = 12_000;
         let hash = deploy_loop(&system.client, 25_000).await?;
         let client = system.client.with_timeout(Duration::from_secs(15));
-        let requests = (0..OFFERED_COUNT).map(|index| start_match(&client, index, hash, true));
+        let requests =
+            (0..OFFERED_COUNT).map(|index| start_match(&client, index, hash, has_standby));
         let errors = join_all(requests).await.into_iter().filter_map(Result::err);
         let overloaded_count = errors.filter(|error| error.get_code() == "overloaded").count();
         system.wait_for_blocks(10).await?;
@@ -92,13 +91,27 @@ fn admitted_matches_with_standbys_keep_their_ticks_when_an_executor_fails() {
         let mut executors: Vec<_> = system.list_executors().collect();
         let steady =
             measure_tick_fraction(system, &executors, match_count, Duration::from_secs(10)).await?;
-        system.kill_node(executors.remove(0))?;
+        if has_standby {
+            system.kill_node(executors.remove(0))?;
+        }
         let later =
             measure_tick_fraction(system, &executors, match_count, Duration::from_secs(20)).await?;
         println!("ticks: {steady:.4}, then {later:.4} at {:?}", list_loads(system).await?.0);
         assert!(steady.min(later) >= 0.99);
         Ok(())
     });
+}
+
+#[test]
+#[ignore = "needs 8 idle cores"]
+fn admitted_matches_keep_their_ticks_at_twice_the_capacity() {
+    offer_excess_load(false);
+}
+
+#[test]
+#[ignore = "needs 8 idle cores"]
+fn admitted_matches_with_standbys_keep_their_ticks_when_an_executor_fails() {
+    offer_excess_load(true);
 }
 
 fn rebalance_after_restart(has_standby: bool) {
