@@ -104,3 +104,15 @@ The recorded game had 22,000 checkpoints per block, of 141 B each with everythin
 about 42 matches. That may explain the bytes, but was not examined.
 
 A partial report holds the scenario's debug text as its identity, which with a trace is 29 MB.
+
+## A soak with standbys, programs and changing keys
+
+`distributed/soak.toml` on `5ccf673`, which has planned switches and placement by load but not yet bundles: five voters of 8 cores, and 32 executor and 32 generator
+machines of 2 cores, most of them at 95 to 100% of their processors. One run, valid and passed.
+
+| Violations, reverts, lost ticks | Ticks | p99 lag | p99 ack | Protected | Needless standby changes | Longest pause | p99 join, leave |
+|---|---|---|---|---|---|---|---|
+| 0 | 99.96% | 3.64 s | 39 ms | 99.997% | 21 in 45 minutes | 0.72 s | 0.71 s, 0.75 s |
+
+`a5ade5c` had 276 detachments in 150 s on fewer, larger machines. 140 million reads, 13 million final records and 7,113 blocks were checked, and 7,499 results were undetermined.
+From the sixth minute to the 45th, two sampled voters grew from 2,327 to 2,337 MiB and from 2,466 to 2,488 MiB, and two sampled executors from 87 to 106 MiB and from 90 to 99 MiB.
