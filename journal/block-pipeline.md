@@ -67,6 +67,9 @@ With all of them, one run of `peak-hot` with a window of 12 s had a lag of 3.28 
 
 The calculation that 3 bytes less would fit every match was not borne out: with 2.6 B less the lag is no lower than above. These runs also moved matches for rebalancing, with
 pauses of 0.4 to 0.7 s, and the two were not separated. `trace-json` has a quarter of the matches and still 0.94 s, in a valid run, so bytes are not the only limit.
-With half of the records private, round 1 had 1.45 s, which is too contended to resolve 5%.
+
+On `95a1006` and another idle 32-core machine, with a 20 s window, the lag was 1.36 and 1.29 s, and 1.33 and 1.38 s with half of the records private, alternating. One run of
+`a5ade5c` there had 1.40 s, with reads at 31 ms against 15 ms. All five are invalid. Whether the machine or the later changes to utilization and admission explain the
+distance from 1.04 s was not examined.
 
 With random bytes at random offsets, executors used 3.05 to 3.16 cores on `1b825f5` against 2.72 to 2.79 on `a4b9bbc`, in three alternating runs each. The cause is still unknown.
