@@ -31,6 +31,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 
 - The commit lag of `trace-struct` and `trace-json` is above 0.8 s ([block pipeline](block-pipeline.md)).
 - `rebalance` ran 98.0% of its ticks, at a lag of 2.08 s, on a busy machine: a drain switches each group to its standby whatever that one's load.
+- On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s, and `failover` an ack of 7.5 ms.
 - `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
 - `trace-struct` had 1.04 s on `4d2c7c9` and 1.3 s on `95a1006`, on different machines. That may be a regression.
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
@@ -63,5 +64,4 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 - Public reads beside private records.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.
-- `failover` with the present `MAX_BATCH_INTERVAL`, and `trace-json` and `live-game` with the block pipeline.
 - `faults/outage.toml` on free cores with its present limit, `faults/failover-one-way.toml` at 40,000 matches, and a complete run of `faults/random.toml` since `c84b94f`.
