@@ -130,6 +130,7 @@ impl Harness {
             write_count: 800,
             large_write_count: 0,
             deadline_in_us: 390_000,
+            execution_time_us: 0,
         };
         self.respond(LedgerResponse::WriteCredit(credit));
     }

@@ -13,9 +13,12 @@ use leasehold_consensus::{Entry, Term};
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
-use leasehold_protocol::{Error, NodeIndex, Time, TransactionId, WriteCredit};
+use leasehold_protocol::{
+    Error, Height, NodeIndex, Time, TransactionId, TransactionKind, WriteCredit,
+};
 
 use crate::builder::{Allotment, Builder, OPEN_DURATION, OpenBlock, Outcome};
+use crate::execution_timer::ExecutionTimer;
 use crate::{BlockRecord, Command, Output, PerClass, Requester};
 
 /// After a commit, the least time for the executors to report their demand.
@@ -67,6 +70,7 @@ pub(crate) struct Leader {
     seal_time: Time,
     /// The open block may be able to take a queued commit.
     has_new_commits: bool,
+    execution_timer: ExecutionTimer,
     /// Has every transaction that is queued, or executed in a block that has not committed.
     waiters: BTreeMap<TransactionId, Vec<Waiter>>,
 }
@@ -81,6 +85,7 @@ impl Leader {
             phase: Phase::Idle(now),
             seal_time,
             has_new_commits: false,
+            execution_timer: ExecutionTimer::default(),
             waiters: BTreeMap::new(),
         }
     }
@@ -144,6 +149,7 @@ impl Leader {
         outputs: &mut VecDeque<Output>,
     ) -> Option<Step> {
         self.get_deadline().filter(|deadline| *deadline <= now)?;
+        self.execution_timer.finish_step(now);
         let step;
         (step, self.phase) = match mem::replace(&mut self.phase, Phase::Idle(now)) {
             Phase::Idle(_) => {
@@ -152,24 +158,16 @@ impl Leader {
             }
             Phase::Crediting(block, credits) => {
                 self.seal_time = self.seal_time.max(self.delay_step(now, MIN_CREDIT_DURATION));
-                let height = state.get_height() + 1;
-                let deadline_in_us = (self.seal_time - CREDIT_MARGIN - now).as_micros() as u32;
-                outputs.extend(credits.into_iter().map(
-                    |Allotment { connection, write_count, large_write_count }| {
-                        let credit =
-                            WriteCredit { height, write_count, large_write_count, deadline_in_us };
-                        Output::Respond {
-                            connection,
-                            response: LedgerResponse::WriteCredit(credit),
-                        }
-                    },
-                ));
+                self.send_credits(now, state.get_height() + 1, credits, outputs);
                 (Step::SendCredits, Phase::Open(block))
             }
             Phase::Open(mut block) if now < self.seal_time => {
                 // A step that is still running at the seal time would stretch the block time.
                 self.has_new_commits = now + CREDIT_MARGIN < self.seal_time
                     && self.builder.apply_early_commits(&mut block);
+                if self.has_new_commits {
+                    self.execution_timer.start_step(now, block.get_commit_bytes());
+                }
                 let preview = block.take_preview(state.get_hash());
                 outputs.extend(preview.map(|preview| Output::Preview(preview.encode())));
                 (Step::ApplyCommits, Phase::Open(block))
@@ -178,6 +176,9 @@ impl Leader {
                 self.seal_time = now + BLOCK_TIME;
                 let (data, block, outcomes) =
                     self.builder.seal_block(now, unix_ms, state.get_hash(), block);
+                let commits =
+                    block.transactions.iter().filter(|it| it.kind == TransactionKind::Commit);
+                self.execution_timer.finish_block(commits.map(|it| it.encoding.len()).sum());
                 outputs.push_back(Output::Propose { term: self.term, data: data.clone() });
                 (Step::Seal, Phase::Proposed { data, block: Arc::new(block), outcomes })
             }
@@ -216,11 +217,45 @@ impl Leader {
         }
     }
 
-    /// A block opens once the demand is known, and early enough for the slowest executor to encode
-    /// its credit. Opening earlier would leave less room for the transactions that arrive meanwhile.
+    fn send_credits(
+        &self,
+        now: Time,
+        height: Height,
+        credits: Vec<Allotment>,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        let duration = self.seal_time - CREDIT_MARGIN - now;
+        let execution_time = self.execution_timer.get_estimate().min(duration);
+        tracing::debug!(
+            duration_ms = duration.as_millis(),
+            execution_ms = self.execution_timer.get_estimate().as_millis(),
+            "sent credits"
+        );
+        let max_stagger = execution_time.min(duration.saturating_sub(MIN_CREDIT_DURATION));
+        let credit_count = credits.len() as u32;
+        for (index, Allotment { connection, write_count, large_write_count }) in (0..).zip(credits)
+        {
+            // A credit of few writes cannot be spread, so the deadlines of those are spread instead.
+            let stagger = max_stagger * index / credit_count / write_count;
+            let response = LedgerResponse::WriteCredit(WriteCredit {
+                height,
+                write_count,
+                large_write_count,
+                deadline_in_us: (duration - stagger).as_micros() as u32,
+                execution_time_us: execution_time.as_micros() as u32,
+            });
+            outputs.push_back(Output::Respond { connection, response });
+        }
+    }
+
+    /// A block opens once the demand is known, and early enough to encode and execute the credited
+    /// commits. Opening earlier would leave less room for the transactions that arrive meanwhile.
     fn compute_open_time(&self, publication_time: Time) -> Time {
         let (open_duration, report_duration) = match self.builder.get_lead_time() {
-            Some(lead_time) => (OPEN_DURATION.max(lead_time + CREDIT_MARGIN), MIN_REPORT_DURATION),
+            Some(lead_time) => {
+                let lead_time = lead_time.max(self.execution_timer.get_estimate() + CREDIT_MARGIN);
+                (OPEN_DURATION.max(lead_time + CREDIT_MARGIN), MIN_REPORT_DURATION)
+            }
             None => (OPEN_DURATION, MAX_REPORT_DURATION),
         };
         (self.seal_time - open_duration).max(self.delay_step(publication_time, report_duration))

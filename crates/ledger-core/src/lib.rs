@@ -6,6 +6,7 @@
 
 mod builder;
 mod class;
+mod execution_timer;
 mod forwarding;
 mod leader;
 mod message;

@@ -111,4 +111,7 @@ pub struct WriteCredit {
     pub large_write_count: u32,
     /// The time from sending this message until the leader needs the commits.
     pub deadline_in_us: u32,
+    /// How long the ledger needs to execute the commits of all credits. An executor spreads its
+    /// commits over at least this time before the deadline.
+    pub execution_time_us: u32,
 }

@@ -204,6 +204,7 @@ impl Fixture {
             write_count: self.credit,
             large_write_count: self.large_credit,
             deadline_in_us: 140_000,
+            execution_time_us: 0,
         };
         self.respond(self.leader, LedgerResponse::WriteCredit(credit));
     }

@@ -10,8 +10,8 @@ use super::{Allowance, Builder, CommitKind, OpenBlock};
 
 /// The rest of each block keeps finishes and direct writes going during a mass reassignment.
 const REASSIGNMENT_PERCENT: u32 = 75;
-/// This part of a block is filled only at the seal, so that failovers and renewals find room.
-const SEAL_RESERVE_DIVISOR: u32 = 16;
+/// This part of a block is filled only at the seal, so that failovers find room beside the renewals.
+const SEAL_RESERVE_DIVISOR: u32 = 64;
 /// Bounds how long one step can delay the seal, and the followers' start on the same commits.
 const EARLY_BATCH_WRITES: u32 = 64;
 /// That of a usual commit without checkpoints.
@@ -77,6 +77,7 @@ impl Builder {
         let limit = if bundle.items == 0 { 0 } else { block.get_free_writes() };
         let write_count = self.parameters.budget.count_writes(bundle).min(limit);
         block.reserved_writes += write_count;
+        block.due_renewal_writes = write_count;
         write_count
     }
 
@@ -110,7 +111,8 @@ impl Builder {
 
     /// Executes some of the credited commits that have arrived. Returns whether there were any.
     pub fn apply_early_commits(&mut self, block: &mut OpenBlock) -> bool {
-        let kept_writes = self.parameters.budget.get_block_writes().div_ceil(SEAL_RESERVE_DIVISOR);
+        let kept_writes = block.due_renewal_writes
+            + self.parameters.budget.get_block_writes().div_ceil(SEAL_RESERVE_DIVISOR);
         let write_count = block.pending.get_remaining_writes().saturating_sub(kept_writes);
         let allowance =
             Allowance { write_count: write_count.min(EARLY_BATCH_WRITES), may_skip: true };

@@ -60,6 +60,8 @@ pub(crate) struct OpenBlock {
     pub outcomes: Vec<Outcome>,
     /// Writes that are set aside for credits, expiries and expected arrivals.
     reserved_writes: u32,
+    /// The part of `reserved_writes` for renewals that had not arrived at the opening.
+    due_renewal_writes: u32,
     /// Whether executors' demand is served with credits. After the deadline only commits count.
     grants_credits: bool,
     /// The leases that have used their one renewal without credit.
@@ -81,6 +83,10 @@ pub(crate) struct OpenBlock {
 impl OpenBlock {
     fn get_free_writes(&self) -> u32 {
         self.pending.get_remaining_writes().saturating_sub(self.reserved_writes)
+    }
+
+    pub fn get_commit_bytes(&self) -> usize {
+        self.commit_bytes
     }
 
     fn allow_free_writes(&self) -> Allowance {
@@ -255,6 +261,7 @@ impl Builder {
             pending: state.begin_block(),
             outcomes: Vec::new(),
             reserved_writes: expiry_count,
+            due_renewal_writes: 0,
             grants_credits: true,
             renewed_leases: BTreeSet::new(),
             spent_credits: BTreeMap::new(),

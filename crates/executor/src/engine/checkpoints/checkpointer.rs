@@ -6,11 +6,12 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Commit, Ending, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
+    Body, Budget, Commit, Ending, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
 };
 
 use super::commits::{Commits, SentCheckpoint, SentCommit};
 use super::modeler::{Modeler, PUBLICATION_VALIDITY_BLOCKS};
+use super::pacer::Pacer;
 use super::packer::{CheckpointSize, Packer, count_minimum_writes};
 use crate::engine::clients::gate::{Gate, Gates};
 use crate::engine::ledger::lease::Renewal;
@@ -74,7 +75,7 @@ enum Step {
     /// Small checkpoints, without the writes that were granted for large ones.
     Small,
     Large,
-    /// Small checkpoints again, with whatever is left.
+    /// Small checkpoints again, also those that fell due meanwhile, with whatever is left.
     Remainder,
 }
 
@@ -85,13 +86,12 @@ struct Plan {
     /// The writes that no sealed commit has used.
     write_count: u32,
     large_write_count: u32,
-    start_at: Time,
+    pacer: Pacer,
     step: Step,
     /// Set by the first slice of each step.
     candidates: Option<BinaryHeap<Candidate>>,
     /// Whether the first step passed over a large checkpoint.
     has_large_candidates: bool,
-    started_at: Time,
     spent_write_count: u32,
     /// What the schedule had estimated for the packed checkpoints.
     estimated_milliwrites: u32,
@@ -100,22 +100,26 @@ struct Plan {
 }
 
 impl Plan {
-    fn new(target_height: Height, write_count: u32, start_at: Time) -> Self {
+    fn new(target_height: Height, write_count: u32, pacer: Pacer) -> Self {
         Self {
             target_height,
             is_renewal: false,
             write_count,
             large_write_count: 0,
-            start_at,
+            pacer,
             step: Step::Small,
             candidates: None,
             has_large_candidates: false,
-            started_at: start_at,
             spent_write_count: 0,
             estimated_milliwrites: 0,
             oversized_count: 0,
             packer: Packer::default(),
         }
+    }
+
+    fn count_used_milliwrites(&self, budget: &Budget) -> u32 {
+        (self.spent_write_count + self.write_count) * 1000
+            - self.packer.get_free_milliwrites(budget, self.write_count)
     }
 
     fn get_step_writes(&self) -> u32 {
@@ -137,8 +141,8 @@ impl Plan {
         self.oversized_count = 0;
         self.step = match self.step {
             Step::Small if self.has_large_candidates => Step::Large,
-            Step::Large => Step::Remainder,
-            Step::Small | Step::Remainder => return false,
+            Step::Small | Step::Large => Step::Remainder,
+            Step::Remainder => return false,
         };
         self.write_count > 0
     }
@@ -149,7 +153,7 @@ pub(in crate::engine) struct Checkpointer {
     pub commits: Commits,
     plan: Option<Plan>,
     pub modeler: Modeler,
-    /// The elapsed time per write of recent plans, transactions in between included.
+    /// The elapsed time per write of recent plans, with transactions but without pauses.
     time_per_write: Option<Duration>,
     /// The share of their estimate that recent plans did not need. An estimate is the last
     /// checkpoint's cost if it had been alone, and that one may have covered two blocks.
@@ -159,7 +163,8 @@ pub(in crate::engine) struct Checkpointer {
     /// Is added to `START_MARGIN`.
     extra_margin: Duration,
     next_demand_at: Time,
-    /// The sum over the backlogs of the last report.
+    /// The sums over the backlogs of the last report.
+    demand_milliwrites: u64,
     min_write_count: u32,
     commit_count: u64,
 }
@@ -168,7 +173,7 @@ impl Checkpointer {
     pub fn get_deadline(&self, delegations: &Delegations) -> Time {
         let is_stale = delegations.schedule.is_demand_stale();
         let demand_at = if is_stale { self.next_demand_at } else { Time::MAX };
-        self.plan.as_ref().map_or(Time::MAX, |plan| plan.start_at).min(demand_at)
+        self.plan.as_ref().map_or(Time::MAX, |plan| plan.pacer.get_deadline()).min(demand_at)
     }
 
     pub fn has_plan(&self) -> bool {
@@ -179,8 +184,11 @@ impl Checkpointer {
         context.delegations.schedule.measure_commit_lag(context.now);
         if context.delegations.schedule.is_demand_stale() && context.now >= self.next_demand_at {
             self.report_demand(context);
+            // A running plan lists its candidates again, so that it has the urgent ones.
+            self.plan.iter_mut().for_each(|plan| plan.candidates = None);
         }
-        if let Some(mut plan) = self.plan.take_if(|plan| context.now >= plan.start_at) {
+        if let Some(mut plan) = self.plan.take_if(|plan| context.now >= plan.pacer.get_deadline()) {
+            plan.pacer.start_slice(context.now);
             // A late plan continues until the next credit: its commits go into the next block.
             if self.run_slice(context, &mut plan) {
                 self.plan = Some(plan);
@@ -202,10 +210,12 @@ impl Checkpointer {
         for bucket in &mut demand.backlogs.small.periodic {
             bucket.milliwrites -= bucket.milliwrites * u64::from(self.overestimate_percent) / 100;
         }
-        self.min_write_count = 0;
+        (self.demand_milliwrites, self.min_write_count) = (0, 0);
         for backlog in [&mut demand.backlogs.small, &mut demand.backlogs.large] {
             backlog.limit_writes(context.count_uplink_writes(backlog.min_write_count));
             self.min_write_count += backlog.min_write_count;
+            self.demand_milliwrites += backlog.urgent_milliwrites
+                + backlog.periodic.iter().map(|bucket| bucket.milliwrites).sum::<u64>();
         }
         context.voters.send_to_leader(LedgerRequest::Demand(demand));
     }
@@ -223,11 +233,17 @@ impl Checkpointer {
         let margin = self.update_margin();
         let duration =
             self.time_per_write.map(|time_per_write| time_per_write * write_count * 3 / 2);
-        let start_at = duration.map_or(context.now, |duration| deadline - margin - duration);
+        let milliwrites = self.demand_milliwrites.min(u64::from(write_count) * 1000) as u32;
+        let execution_time = Duration::from_micros(credit.execution_time_us.into());
+        let pacer = duration.map_or(Pacer::create_immediate(context.now), |duration| {
+            let end_at = deadline - margin;
+            let start_at = context.now.max(end_at - duration.max(execution_time));
+            Pacer::new(start_at..end_at, milliwrites, execution_time)
+        });
         self.lead_time = START_MARGIN + duration.unwrap_or_default();
         let plan = Plan {
             large_write_count: credit.large_write_count,
-            ..Plan::new(credit.height, write_count, start_at)
+            ..Plan::new(credit.height, write_count, pacer)
         };
         self.plan = (write_count > 0).then_some(plan);
     }
@@ -267,7 +283,8 @@ impl Checkpointer {
     /// Sends the commit without checkpoints, which needs no credit because the leader bundles it.
     pub fn send_renewal(&mut self, context: &mut CommitContext<'_>) {
         // It may be too late for the next block, so it counts as pending for one more.
-        let mut plan = Plan { is_renewal: true, ..Plan::new(context.height + 2, 1, context.now) };
+        let pacer = Pacer::create_immediate(context.now);
+        let mut plan = Plan { is_renewal: true, ..Plan::new(context.height + 2, 1, pacer) };
         if self.commits.upload.is_stalled() {
             return tracing::warn!(
                 "not renewing the lease, because checkpoints do not reach the ledger"
@@ -287,15 +304,16 @@ impl Checkpointer {
             self.overestimate_percent = self.overestimate_percent.midpoint(percent);
         }
         if plan.spent_write_count > 0 {
-            // A missed block costs more than an early snapshot, so the estimate falls slowly.
-            let (duration, unused_writes) = (context.now - plan.started_at, plan.write_count);
             tracing::debug!(
-                ?duration,
+                duration_ms = (context.now - plan.pacer.get_start()).as_millis(),
+                extra_margin_ms = self.extra_margin.as_millis(),
                 writes = plan.spent_write_count,
-                unused_writes,
+                unused_writes = plan.write_count,
+                demand_writes = self.demand_milliwrites / 1000,
                 "spent a credit"
             );
-            let sample = duration / plan.spent_write_count;
+            // A missed block costs more than an early snapshot, so the estimate falls slowly.
+            let sample = plan.pacer.compute_time_per_write();
             let estimate = self.time_per_write.get_or_insert(sample);
             *estimate = sample.max((*estimate * 7 + sample) / 8);
             // If commits are late, so is the report after the next block. The leader would then
@@ -309,12 +327,10 @@ impl Checkpointer {
     /// Encodes the next checkpoints of `plan`. Returns whether it has more.
     fn run_slice(&mut self, context: &mut CommitContext<'_>, plan: &mut Plan) -> bool {
         let budget = context.delegations.get_budget();
-        let mut candidates = plan.candidates.take().unwrap_or_else(|| {
-            if plan.step == Step::Small {
-                plan.started_at = context.now;
-            }
-            plan.list_candidates(&context.delegations.schedule, context.now)
-        });
+        let mut candidates = plan
+            .candidates
+            .take()
+            .unwrap_or_else(|| plan.list_candidates(&context.delegations.schedule, context.now));
         let mut work_bytes = 0;
         while work_bytes < SLICE_BYTES {
             let write_count = plan.get_step_writes();
@@ -331,6 +347,7 @@ impl Checkpointer {
                 candidates.retain(|other| other.milliwrites <= free_milliwrites);
             }
         }
+        plan.pacer.finish_slice(plan.count_used_milliwrites(&budget), !candidates.is_empty());
         plan.candidates = Some(candidates);
         true
     }
@@ -386,7 +403,7 @@ impl Checkpointer {
             SentCheckpoint { number, incarnation, state },
         );
         barrier.inspect(|&barrier| plan.packer.add_barrier(barrier));
-        if plan.packer.is_full(&budget) {
+        if plan.packer.is_full(&budget, plan.pacer.get_commit_writes()) {
             self.seal_commit(context, plan);
         }
         work_bytes

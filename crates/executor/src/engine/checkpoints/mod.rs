@@ -3,5 +3,6 @@
 pub(super) mod checkpointer;
 pub(super) mod commits;
 pub(super) mod modeler;
+mod pacer;
 pub(super) mod packer;
 pub(super) mod upload;

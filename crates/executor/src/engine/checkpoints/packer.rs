@@ -146,10 +146,10 @@ impl Packer {
             .max(count_item_milliwrites(self.item_count))
     }
 
-    /// Returns whether sealing now would waste almost nothing.
-    pub fn is_full(&self, budget: &Budget) -> bool {
+    /// Returns whether sealing now would waste almost nothing of at least `target_writes`.
+    pub fn is_full(&self, budget: &Budget, target_writes: u32) -> bool {
         let milliwrites = self.get_milliwrites(budget);
-        milliwrites > (TARGET_WRITES - 1) * 1000
+        milliwrites > (target_writes.clamp(1, TARGET_WRITES) - 1) * 1000
             && milliwrites.next_multiple_of(1000) - milliwrites <= MAX_UNUSED_MILLIWRITES
     }
 }

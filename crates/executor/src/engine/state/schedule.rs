@@ -15,7 +15,7 @@ use super::ids::DelegationIndex;
 const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);
 const EXPLICIT_BURST: u32 = 4;
 const DEMAND_BUCKET_COUNT: usize = 64;
-const MIN_BUCKET_WIDTH_MS: u64 = 50;
+const MIN_BUCKET_WIDTH_MS: u64 = 10;
 /// The time from a block to the next snapshots. Demand includes what falls due meanwhile.
 const DEMAND_HORIZON: Duration = Duration::from_millis(350);
 /// For this long after its snapshot, a delegation that has not changed is still expected to.
@@ -294,7 +294,13 @@ impl Schedule {
             let class = SizeClass::classify(entry.milliwrites);
             let urgency = Entry { changed_at: now, ..*entry }.get_due_urgency(snapshot_time);
             if urgency == Some(Urgency::Periodic) && firsts[class].is_some() {
-                buckets[class][0].milliwrites += u64::from(entry.milliwrites);
+                // Distinct ages make all executors share a shortage of credit.
+                let age_ms = Entry { changed_at: entry.expected_until, ..*entry }
+                    .get_weighted_age_ms(snapshot_time)
+                    .min(max_age_ms);
+                let bucket = &mut buckets[class][(age_ms / width_ms) as usize];
+                bucket.weighted_age_ms = bucket.weighted_age_ms.max(age_ms);
+                bucket.milliwrites += u64::from(entry.milliwrites);
             }
         }
         for class in SizeClass::ALL {
