@@ -19,7 +19,7 @@ use leasehold_protocol::{
 
 use crate::builder::{Allotment, Builder, OPEN_DURATION, OpenBlock, Outcome};
 use crate::execution_timer::ExecutionTimer;
-use crate::{BlockRecord, Command, Output, PerClass, Requester};
+use crate::{BlockRecord, Class, Command, Output, PerClass, Requester};
 
 /// After a commit, the least time for the executors to report their demand.
 const MIN_REPORT_DURATION: Duration = Duration::from_millis(20);
@@ -29,6 +29,9 @@ const MAX_REPORT_DURATION: Duration = Duration::from_millis(80);
 const MIN_CREDIT_DURATION: Duration = Duration::from_millis(50);
 /// The part of a credit's time that covers decoding, signature checks and scheduling delays.
 const CREDIT_MARGIN: Duration = Duration::from_millis(10);
+/// The seal waits, for at most `MAX_SEAL_DELAY`, while the queued commits would take longer than this.
+const MAX_SEAL_DURATION: Duration = Duration::from_millis(40);
+const MAX_SEAL_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the memory that repeated submissions of one transaction take.
 const MAX_WAITERS: usize = 8;
 
@@ -161,12 +164,17 @@ impl Leader {
                 self.send_credits(now, state.get_height() + 1, credits, outputs);
                 (Step::SendCredits, Phase::Open(block))
             }
-            Phase::Open(mut block) if now < self.seal_time => {
+            Phase::Open(mut block) if now < self.seal_time || self.is_seal_postponed(now) => {
                 // A step that is still running at the seal time would stretch the block time.
-                self.has_new_commits = now + CREDIT_MARGIN < self.seal_time
-                    && self.builder.apply_early_commits(&mut block);
+                let max_writes = match self.is_seal_postponed(now) {
+                    true => u32::MAX,
+                    false => self.execution_timer.estimate_write_count(self.seal_time - now),
+                };
+                let remaining_writes = block.get_remaining_writes();
+                self.has_new_commits = self.builder.apply_early_commits(&mut block, max_writes);
                 if self.has_new_commits {
-                    self.execution_timer.start_step(now, block.get_commit_bytes());
+                    let write_count = remaining_writes - block.get_remaining_writes();
+                    self.execution_timer.start_step(now, write_count);
                 }
                 let preview = block.take_preview(state.get_hash());
                 outputs.extend(preview.map(|preview| Output::Preview(preview.encode())));
@@ -178,7 +186,7 @@ impl Leader {
                     self.builder.seal_block(now, unix_ms, state.get_hash(), block);
                 let commits =
                     block.transactions.iter().filter(|it| it.kind == TransactionKind::Commit);
-                self.execution_timer.finish_block(commits.map(|it| it.encoding.len()).sum());
+                self.execution_timer.finish_block(commits.map(|it| it.charge.write_count).sum());
                 outputs.push_back(Output::Propose { term: self.term, data: data.clone() });
                 (Step::Seal, Phase::Proposed { data, block: Arc::new(block), outcomes })
             }
@@ -217,6 +225,15 @@ impl Leader {
         }
     }
 
+    /// What the seal executes, the followers execute only afterwards, and both times are missing
+    /// from the next credits. Their commits would then be late too, and so on without end.
+    fn is_seal_postponed(&self, now: Time) -> bool {
+        let max_writes = self.execution_timer.estimate_write_count(MAX_SEAL_DURATION);
+        self.has_new_commits
+            && now < self.seal_time + MAX_SEAL_DELAY
+            && self.builder.get_queued_writes()[Class::Periodic] > max_writes
+    }
+
     fn send_credits(
         &self,
         now: Time,
@@ -225,10 +242,10 @@ impl Leader {
         outputs: &mut VecDeque<Output>,
     ) {
         let duration = self.seal_time - CREDIT_MARGIN - now;
-        let execution_time = self.execution_timer.get_estimate().min(duration);
+        let execution_time = self.execution_timer.estimate_block_duration().min(duration);
         tracing::debug!(
             duration_ms = duration.as_millis(),
-            execution_ms = self.execution_timer.get_estimate().as_millis(),
+            execution_ms = self.execution_timer.estimate_block_duration().as_millis(),
             "sent credits"
         );
         let max_stagger = execution_time.min(duration.saturating_sub(MIN_CREDIT_DURATION));
@@ -253,7 +270,8 @@ impl Leader {
     fn compute_open_time(&self, publication_time: Time) -> Time {
         let (open_duration, report_duration) = match self.builder.get_lead_time() {
             Some(lead_time) => {
-                let lead_time = lead_time.max(self.execution_timer.get_estimate() + CREDIT_MARGIN);
+                let lead_time =
+                    lead_time.max(self.execution_timer.estimate_block_duration() + CREDIT_MARGIN);
                 (OPEN_DURATION.max(lead_time + CREDIT_MARGIN), MIN_REPORT_DURATION)
             }
             None => (OPEN_DURATION, MAX_REPORT_DURATION),

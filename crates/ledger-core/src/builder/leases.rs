@@ -109,13 +109,15 @@ impl Builder {
         }
     }
 
-    /// Executes some of the credited commits that have arrived. Returns whether there were any.
-    pub fn apply_early_commits(&mut self, block: &mut OpenBlock) -> bool {
+    /// Executes up to `max_writes` of the credited commits. Returns whether there were any.
+    pub fn apply_early_commits(&mut self, block: &mut OpenBlock, max_writes: u32) -> bool {
         let kept_writes = block.due_renewal_writes
             + self.parameters.budget.get_block_writes().div_ceil(SEAL_RESERVE_DIVISOR);
         let write_count = block.pending.get_remaining_writes().saturating_sub(kept_writes);
-        let allowance =
-            Allowance { write_count: write_count.min(EARLY_BATCH_WRITES), may_skip: true };
+        let allowance = Allowance {
+            write_count: write_count.min(max_writes).min(EARLY_BATCH_WRITES),
+            may_skip: true,
+        };
         block.takes_early_commits
             && self.apply_credited_commits(block, allowance, |kind| kind == CommitKind::Checkpoints)
     }

@@ -85,8 +85,8 @@ impl OpenBlock {
         self.pending.get_remaining_writes().saturating_sub(self.reserved_writes)
     }
 
-    pub fn get_commit_bytes(&self) -> usize {
-        self.commit_bytes
+    pub fn get_remaining_writes(&self) -> u32 {
+        self.pending.get_remaining_writes()
     }
 
     fn allow_free_writes(&self) -> Allowance {

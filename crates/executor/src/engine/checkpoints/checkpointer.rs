@@ -32,9 +32,9 @@ const MAX_OVERSIZED_CHECKPOINTS: u32 = 8;
 /// Covers scheduling delays between the planned start and the leader's receipt.
 const START_MARGIN: Duration = Duration::from_millis(10);
 /// A missed deadline can leave part of a block unused, and an early start only adds itself to
-/// the commit lag. So the margin grows by a step with each miss, and halves in about 90 blocks.
+/// the commit lag. So the margin grows by a step with each miss, and halves in about 22 blocks.
 const MARGIN_STEP: Duration = Duration::from_millis(20);
-const MARGIN_DECAY_BLOCKS: u32 = 128;
+const MARGIN_DECAY_BLOCKS: u32 = 32;
 /// A smaller plan says little about the estimates, because its last write is partly empty.
 const MIN_CALIBRATION_WRITES: u32 = 16;
 /// Bounds the harm when the estimates of one plan were too high by chance.
