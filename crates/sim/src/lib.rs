@@ -20,5 +20,5 @@ mod workload;
 mod world;
 
 pub use context::Counters;
-pub use run::{RunSummary, run_simulation};
+pub use run::{RunOptions, RunSummary, run_simulation};
 pub use suite::{Failure, SuiteReport, run_seeds};

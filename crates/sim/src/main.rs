@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use leasehold_guard_pages as _;
-use leasehold_sim::run_seeds;
+use leasehold_sim::{RunOptions, run_seeds};
 
 #[cfg(not(feature = "guard-pages"))]
 #[global_allocator]
@@ -24,17 +24,16 @@ struct Arguments {
     /// Stop after this many failed runs.
     #[arg(long, default_value = "1")]
     max_failures: NonZeroUsize,
-    /// Print each fault and protocol step.
-    #[arg(long)]
-    trace: bool,
+    #[command(flatten)]
+    options: RunOptions,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, count, threads, max_failures, trace } = Arguments::parse();
+    let Arguments { first_seed, count, threads, max_failures, options } = Arguments::parse();
     let threads = threads.or_else(|| std::thread::available_parallelism().ok());
     let start_time = Instant::now();
     let seeds = first_seed..first_seed.saturating_add(count);
-    let report = run_seeds(seeds, threads.map_or(1, usize::from), max_failures.get(), trace);
+    let report = run_seeds(seeds, threads.map_or(1, usize::from), max_failures.get(), &options);
     for (name, count) in &report.counters {
         println!("{name:<40} {count:>14}");
     }

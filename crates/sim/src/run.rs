@@ -7,7 +7,7 @@ use leasehold_protocol::{Height, StateHash, Time};
 
 use crate::cluster::{CLIENTS, PROCESS_COUNT, VOTERS};
 use crate::context::{Context, Counters, Phase};
-use crate::faults::Faults;
+use crate::faults::{FAULTS, Faults};
 use crate::liveness::{
     describe_missing_recovery, describe_unfinished_drain, describe_unfinished_work,
 };
@@ -30,6 +30,25 @@ pub struct RunSummary {
     pub state_hash: StateHash,
 }
 
+/// Apart from the seed, only `faults` affects the result of a run.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct RunOptions {
+    /// Draw only the faults whose name contains one of these comma-separated strings.
+    #[arg(long, value_delimiter = ',', value_parser = parse_fault_pattern)]
+    pub faults: Vec<String>,
+    /// Print each fault and protocol step.
+    #[arg(long)]
+    pub trace: bool,
+}
+
+fn parse_fault_pattern(pattern: &str) -> Result<String, String> {
+    let names: Vec<_> = FAULTS.iter().map(|(name, _)| *name).collect();
+    match names.iter().any(|name| name.contains(pattern)) {
+        true => Ok(pattern.to_owned()),
+        false => Err(format!("it matches none of {}", names.join(", "))),
+    }
+}
+
 struct Run {
     world: World,
     faults: Faults,
@@ -40,12 +59,12 @@ struct Run {
 }
 
 /// Panics if a promise is broken.
-pub fn run_simulation(seed: u64, is_tracing: bool) -> RunSummary {
-    let context = Context::new(seed, is_tracing);
+pub fn run_simulation(seed: u64, options: &RunOptions) -> RunSummary {
+    let context = Context::new(seed, options.trace);
     context.write_trace(PROCESS_COUNT, format_args!("{:?}", context.cluster));
     let mut world = World::start(context);
     let mut run = Run {
-        faults: Faults::new(&mut world),
+        faults: Faults::new(&mut world, &options.faults),
         world,
         sample_time: Time::ZERO,
         was_available: false,
@@ -149,7 +168,8 @@ impl Run {
         };
         let responsive_leases: Vec<_> =
             context.cluster.executors.clone().filter_map(get_responsive_lease).collect();
-        context.checker.check_silent_leases(available_time, &responsive_leases, is_electing);
+        let Context { checker, counters, .. } = context;
+        checker.check_silent_leases(available_time, &responsive_leases, is_electing, counters);
         let height = context.checker.get_height();
         let has_advanced = std::mem::replace(&mut self.sampled_height, height) < height;
         let is_stalled = is_available && !has_advanced && !self.faults.is_ledger_degraded();

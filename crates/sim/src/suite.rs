@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::context::Counters;
 use crate::faults::FAULTS;
-use crate::run_simulation;
+use crate::{RunOptions, run_simulation};
 
 /// Besides every fault, a suite is expected to reach these.
 const RARE_PATHS: &[&str] = &[
@@ -96,7 +96,8 @@ const RARE_PATHS: &[&str] = &[
 ];
 
 thread_local! {
-    static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
+    /// The seed and `RunOptions::faults`.
+    static CURRENT_RUN: Cell<Option<(u64, Vec<String>)>> = const { Cell::new(None) };
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -134,21 +135,23 @@ fn install_panic_hook() {
     let default_hook = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
         default_hook(information);
-        if let Some(seed) = CURRENT_SEED.get() {
+        if let Some((seed, faults)) = CURRENT_RUN.take() {
+            let faults: String =
+                faults.iter().flat_map(|pattern| [" --faults ", pattern]).collect();
             let message = information.payload_as_str().and_then(|text| text.lines().next());
             eprintln!("seed {seed} failed: {}", message.unwrap_or_default());
             eprintln!(
                 "reproduce with: cargo run --profile simulation -p leasehold-sim -- \
-                 --first-seed {seed} --count 1 --trace"
+                 --first-seed {seed} --count 1 --trace{faults}"
             );
         }
     }));
 }
 
-fn run_seed(seed: u64, is_tracing: bool) -> SuiteReport {
-    CURRENT_SEED.set(Some(seed));
-    let result = panic::catch_unwind(|| run_simulation(seed, is_tracing));
-    CURRENT_SEED.set(None);
+fn run_seed(seed: u64, options: &RunOptions) -> SuiteReport {
+    CURRENT_RUN.set(Some((seed, options.faults.clone())));
+    let result = panic::catch_unwind(|| run_simulation(seed, options));
+    CURRENT_RUN.set(None);
     match result {
         Ok(summary) => {
             SuiteReport { passed_count: 1, counters: summary.counters, failures: Vec::new() }
@@ -166,7 +169,7 @@ pub fn run_seeds(
     seeds: Range<u64>,
     thread_count: usize,
     max_failures: usize,
-    is_tracing: bool,
+    options: &RunOptions,
 ) -> SuiteReport {
     static INSTALL_HOOK: Once = Once::new();
     INSTALL_HOOK.call_once(install_panic_hook);
@@ -177,7 +180,7 @@ pub fn run_seeds(
         seed.filter(|_| failure_count.load(Ordering::Relaxed) < max_failures)
     };
     let run_worker = || {
-        (std::iter::from_fn(take_seed).map(|seed| run_seed(seed, is_tracing)))
+        (std::iter::from_fn(take_seed).map(|seed| run_seed(seed, options)))
             .inspect(|report| _ = failure_count.fetch_add(report.failures.len(), Ordering::Relaxed))
             .fold(SuiteReport::default(), SuiteReport::merge)
     };

@@ -2,12 +2,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use leasehold_sim::{run_seeds, run_simulation};
+use leasehold_sim::{RunOptions, run_seeds, run_simulation};
 
 #[test]
 fn keeps_every_promise_and_reaches_every_fault() {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(4));
-    let report = run_seeds(0..48, thread_count, 1, false);
+    let report = run_seeds(0..48, thread_count, 1, &RunOptions::default());
     assert_eq!(report.failures, []);
     let unreached_paths = report.list_unreached_paths();
     assert!(!unreached_paths.iter().any(|path| path.starts_with("fault.")), "{unreached_paths:?}");
@@ -15,8 +15,9 @@ fn keeps_every_promise_and_reaches_every_fault() {
 
 #[test]
 fn repeats_a_run_exactly() {
+    let options = RunOptions::default();
     for seed in 0..4 {
-        assert_eq!(run_simulation(seed, false), run_simulation(seed, false));
+        assert_eq!(run_simulation(seed, &options), run_simulation(seed, &options));
     }
 }
 

@@ -18,6 +18,10 @@ const MAX_REVERT_TIME: Duration = Duration::from_secs(15);
 const EXTRA_ELECTION_TIME: Duration = Duration::from_secs(3);
 /// The registration of a process that has died can still be included for this many blocks.
 const REGISTER_VALIDITY_BLOCKS: u64 = 10;
+/// Indexed by the whole seconds that a silence had left. A sweep shows a shrinking margin in these
+/// long before a run fails.
+const MARGIN_COUNTERS: [&str; 4] =
+    ["p4_margin.0_to_1_s", "p4_margin.1_to_2_s", "p4_margin.2_to_3_s", "p4_margin.3_to_4_s"];
 
 fn compute_silence_limit(won_count: usize, is_electing: bool) -> Duration {
     let extra_count = (won_count + usize::from(is_electing)).saturating_sub(1);
@@ -28,6 +32,8 @@ struct Silence {
     /// Excludes the time without three connected, recovered voters.
     duration: Duration,
     initial_election_count: usize,
+    /// The least time that was left until the limit.
+    min_margin: Duration,
 }
 
 struct DrainExit {
@@ -177,18 +183,30 @@ impl Checker {
         available_time: Duration,
         responsive: &[LeaseId],
         is_electing: bool,
+        counters: &mut Counters,
     ) {
         let election_count = self.get_election_count();
         let leases = self.get_state().iterate_leases().map(|lease| lease.info.id);
         let silent: Vec<_> = leases.filter(|lease| !responsive.contains(lease)).collect();
-        self.leases.silences.retain(|lease, _| silent.contains(lease));
+        for (_, silence) in self.leases.silences.extract_if(.., |lease, _| !silent.contains(lease))
+        {
+            if let Some(name) = MARGIN_COUNTERS.get(silence.min_margin.as_secs() as usize) {
+                *counters.entry(name).or_default() += 1;
+            }
+        }
         for lease in silent {
-            let new = Silence { duration: Duration::ZERO, initial_election_count: election_count };
+            let new = Silence {
+                duration: Duration::ZERO,
+                initial_election_count: election_count,
+                min_margin: MAX_REVERT_TIME,
+            };
             let silence = self.leases.silences.entry(lease).or_insert(new);
             silence.duration += available_time;
             let won_count = election_count - silence.initial_election_count;
+            let limit = compute_silence_limit(won_count, is_electing);
+            silence.min_margin = silence.min_margin.min(limit.saturating_sub(silence.duration));
             assert!(
-                silence.duration <= compute_silence_limit(won_count, is_electing),
+                silence.duration <= limit,
                 "P4: lease {lease} is live {:?} after its executor stopped",
                 silence.duration
             );

@@ -55,11 +55,16 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn new(world: &mut World) -> Self {
+    /// Without `patterns`, the seed chooses the faults.
+    pub fn new(world: &mut World, patterns: &[String]) -> Self {
         let rng = &mut world.context.rng;
         let count = rng.random_range(2..=FAULTS.len());
+        let is_selected = |name: &str| patterns.iter().any(|pattern| name.contains(pattern));
         Self {
-            enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
+            enabled: match patterns {
+                [] => FAULTS.choose_multiple(rng, count).copied().collect(),
+                _ => FAULTS.iter().filter(|(name, _)| is_selected(name)).copied().collect(),
+            },
             mean_interval: Duration::from_millis(
                 [400, 1_500, 3_000, 3_000, 6_000][rng.random_range(0..5)],
             ),
