@@ -13,6 +13,7 @@ mod log;
 mod memory_disk;
 mod message;
 mod node;
+mod ordering;
 mod peers;
 mod reads;
 mod recovery;

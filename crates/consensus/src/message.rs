@@ -88,7 +88,7 @@ pub enum Body {
     Preview(Bytes),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RaftKind {
     Append,
     AppendResponse,
@@ -120,6 +120,8 @@ const KINDS: [(RaftKind, MessageType); 10] = [
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaftMessage {
     pub kind: RaftKind,
+    /// Increases with each message of the sender's process.
+    pub sequence: u64,
     pub term: Term,
     pub log_term: Term,
     pub index: LogIndex,
@@ -136,7 +138,7 @@ impl RaftMessage {
         LogPosition { term: self.log_term, index: self.index }
     }
 
-    pub(crate) fn from_raft(mut message: eraftpb::Message) -> Self {
+    pub(crate) fn from_raft(mut message: eraftpb::Message, sequence: u64) -> Self {
         let (kind, _) = *KINDS
             .iter()
             .find(|(_, message_type)| *message_type == message.msg_type)
@@ -147,6 +149,7 @@ impl RaftMessage {
         }
         Self {
             kind,
+            sequence,
             term: message.term,
             log_term: message.log_term,
             index: message.index,

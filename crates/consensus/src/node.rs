@@ -14,6 +14,7 @@ use crate::election::{Election, LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TI
 use crate::local::{LocalNode, is_voter};
 use crate::log::{BATCH_BYTES, Log, build_snapshot};
 use crate::message::{from_raft_id, to_raft_id};
+use crate::ordering::MessageOrder;
 use crate::peers::{MAX_INFLIGHT_APPENDS, Peers, resume_appends};
 use crate::reads::Reads;
 use crate::recovery::{Answer, Recovery};
@@ -33,6 +34,9 @@ pub struct Consensus {
     local: LocalNode,
     next_tick: Time,
     peers: Peers,
+    order: MessageOrder,
+    /// That of the last `RaftMessage` sent.
+    last_sequence: u64,
     election: Election,
     recovery: Recovery,
     writes: Writes,
@@ -80,6 +84,8 @@ impl Consensus {
             },
             next_tick: now,
             peers: Peers::new(),
+            order: MessageOrder::default(),
+            last_sequence: 0,
             election: Election::default(),
             recovery: Recovery::new(stored),
             writes: Writes::new(stored.hard_state),
@@ -108,12 +114,14 @@ impl Consensus {
         if now >= self.next_tick {
             // A pause counts as one tick, so that a resumed follower first reads its heartbeats.
             self.next_tick = now + TICK;
+            self.order.remove_expired(now);
             // A divergent leader sends heartbeats until its successor takes over.
             let runs_timers =
                 self.can_campaign() || (self.agreement.is_diverged() && self.local.is_leader());
             self.election.tick_raft(&mut self.local, runs_timers);
             self.recovery.tick_recovery(&mut self.local);
             self.peers.tick_leader(&mut self.local, self.writes.is_backlogged());
+            self.peers.repeat_appends(&mut self.local);
             self.agreement.tick_agreement(&mut self.local, &mut self.peers);
             if !self.is_fetching_snapshot
                 && let Some(from) = self.agreement.poll_repair_source(&self.local)
@@ -130,6 +138,11 @@ impl Consensus {
         }
         self.local.now = now;
         let process_id = message.sender_process;
+        if let Body::Raft(message) = &message.body
+            && !self.order.accept_message(now, (from, process_id), message)
+        {
+            return;
+        }
         self.peers.observe_peer(&mut self.local, from, process_id);
         let is_for_this_process = message.receiver_process == Some(self.local.config.process_id);
         match message.body {
@@ -428,7 +441,8 @@ impl Consensus {
         for message in std::mem::take(&mut self.local.raft.msgs) {
             let to = from_raft_id(message.to).expect("raft-rs addresses only known peers");
             self.election.observe_vote_request(&message);
-            let message = RaftMessage::from_raft(message);
+            self.last_sequence += 1;
+            let message = RaftMessage::from_raft(message, self.last_sequence);
             self.peers.observe_sent(&mut self.local, to, &message);
             // These state something about this node's term, vote or log, which must be on disk.
             let needs_sync = matches!(

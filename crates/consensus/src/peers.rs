@@ -14,7 +14,11 @@ use crate::{Body, Execution, LogPosition, PeerStatus, ProcessId, RaftKind, RaftM
 
 pub(crate) const MAX_INFLIGHT_APPENDS: usize = 8;
 /// raft-rs repeats an unanswered append after every heartbeat, which is too often for megabytes.
-const APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+const MAX_APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// A small append is repeated sooner: with three voters connected, each loss delays the chain.
+const MIN_APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(40);
+/// Between those limits, the repetitions to one peer use this bandwidth.
+const APPEND_RETRY_BYTES_PER_MS: u64 = 200;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 /// A peer that lacks more committed entries is not reported as current.
@@ -138,6 +142,26 @@ impl Peers {
         }
     }
 
+    /// Probes the voters whose acknowledgement a commit is waiting for. raft-rs does so only after
+    /// a heartbeat's response, so four messages in a row would have to arrive.
+    pub(crate) fn repeat_appends(&self, local: &mut LocalNode) {
+        let last_index = local.get_log().get_last_index();
+        if !local.is_leader() || local.raft.raft_log.committed == last_index {
+            return;
+        }
+        for (&node, peer) in self.peers.iter().filter(|(node, _)| is_voter(**node)) {
+            if self.is_responsive(local, node)
+                && local.now >= peer.append_retry_time
+                && peer.held_response.is_none()
+                && let Some(progress) = local.raft.mut_prs().get_mut(to_raft_id(node))
+                && progress.matched < last_index
+            {
+                progress.resume();
+                local.raft.send_append(to_raft_id(node));
+            }
+        }
+    }
+
     pub(crate) fn observe_sent(
         &mut self,
         local: &mut LocalNode,
@@ -147,7 +171,10 @@ impl Peers {
         if !message.entries.is_empty()
             && let Some(peer) = self.peers.get_mut(&to)
         {
-            peer.append_retry_time = local.now + APPEND_RETRY_INTERVAL;
+            let byte_count: u64 = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
+            let interval = Duration::from_millis(byte_count / APPEND_RETRY_BYTES_PER_MS);
+            peer.append_retry_time =
+                local.now + interval.clamp(MIN_APPEND_RETRY_INTERVAL, MAX_APPEND_RETRY_INTERVAL);
         }
         // The follower drives the transfer, and acknowledges the first offer that it can match.
         if message.kind == RaftKind::SnapshotOffer

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod fixture;
+mod unreliable_network;
 
 use std::time::Duration;
 
