@@ -20,6 +20,16 @@ const SLICE_BYTES: usize = 192 * 1024;
 const EVENT_BYTES: usize = 512;
 const CHECKPOINT_BYTES: usize = 2048;
 
+/// Returns a published height, if `response` names one and is not part of the feed.
+fn find_ledger_height(response: &LedgerResponse) -> Option<Height> {
+    match response {
+        LedgerResponse::Status { status, .. } => Some(status.height),
+        LedgerResponse::Answer { height, .. }
+        | LedgerResponse::Refused { error: Error::Expired { height, .. }, .. } => Some(*height),
+        _ => None,
+    }
+}
+
 impl Engine {
     pub fn poll_ledger_action(&mut self) -> Option<LedgerAction> {
         self.voters.poll_action()
@@ -36,6 +46,8 @@ impl Engine {
     }
 
     pub fn handle_ledger_response(&mut self, node: NodeIndex, response: LedgerResponse, now: Time) {
+        let is_feed_behind = find_ledger_height(&response)
+            .is_some_and(|height| self.feed.record_ledger_height(height));
         match response {
             LedgerResponse::Status { status, .. } => {
                 if self.voters.handle_status(node, &status, now) {
@@ -109,6 +121,9 @@ impl Engine {
             | LedgerResponse::BackupChunk { .. }
             | LedgerResponse::Operated { .. } => {}
         }
+        if is_feed_behind {
+            self.schedule_renewal(now);
+        }
     }
 
     /// Returns `None` without a lease.
@@ -140,13 +155,23 @@ impl Engine {
             self.counters.suspensions += u64::from(is_suspended);
             self.channels.connections.force_heartbeats();
         }
-        let (height, has_plan) = (self.feed.get_height(), self.checkpointer.has_plan());
-        let pending_reference = self.checkpointer.commits.get_pending_reference(height);
+        let (height, has_plan) = (self.feed.get_renewal_height(), self.checkpointer.has_plan());
+        let ledger_height = self.feed.get_ledger_height();
+        let pending_reference = self.checkpointer.commits.get_pending_reference(ledger_height);
         if self.lease.poll_renewal(height, pending_reference, has_plan, &self.voters.loader, now)
             && let Some((checkpointer, mut context)) = self.borrow_checkpointer(now)
         {
-            checkpointer.send_renewal(&mut context);
+            context.height = height;
+            checkpointer.send_renewal(&mut context, ledger_height);
         }
+    }
+
+    fn schedule_renewal(&mut self, now: Time) {
+        let Self { lease, feed, checkpointer, voters, .. } = self;
+        let pending_reference =
+            checkpointer.commits.get_pending_reference(feed.get_ledger_height());
+        lease.schedule_renewal(feed.get_renewal_height(), pending_reference, &voters.loader, now);
+        self.maintain_lease(now);
     }
 
     pub(super) fn process_feed(&mut self, now: Time) {
@@ -252,10 +277,8 @@ impl Engine {
             checkpointer.commits.resend_commits(context.voters, false, now);
             checkpointer.maintain_model(&mut context);
             checkpointer.report_demand(&mut context);
-            let pending_reference = checkpointer.commits.get_pending_reference(height);
-            self.lease.schedule_renewal(height, pending_reference, &self.voters.loader, now);
             self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
-            self.maintain_lease(now);
+            self.schedule_renewal(now);
             self.revoke_unreachable(height, now);
         }
     }

@@ -201,3 +201,23 @@ fn renews_through_another_voter_while_bulk_data_blocks_the_link_to_the_leader() 
     assert_eq!(fixture.read_value("m/0").unwrap(), b"renews");
     assert!(get_expiry_height(&fixture) > expiry_height);
 }
+
+#[test]
+fn keeps_the_lease_while_its_feed_is_behind_by_more_than_the_ttl() {
+    let (mut fixture, assignment, mut writer) = start_match();
+    fixture.holds_feed = true;
+    fixture.run_blocks(20);
+    // Only the feed moves the self-fence.
+    assert_eq!(fixture.apply(&mut writer, &[]), Err(Error::Suspended));
+    fixture.holds_feed = false;
+    fixture.run_blocks(3);
+    assert_eq!(fixture.get_info(assignment).end, None);
+    assert_eq!(fixture.apply(&mut writer, &[]), Ok(Sequence(2)));
+}
+
+#[test]
+fn loses_the_lease_when_only_its_feed_has_stopped() {
+    let (mut fixture, assignment, mut writer) = start_match();
+    fixture.holds_feed = true;
+    run_until_reverted(&mut fixture, assignment, &mut writer);
+}

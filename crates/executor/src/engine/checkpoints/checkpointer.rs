@@ -281,10 +281,10 @@ impl Checkpointer {
     }
 
     /// Sends the commit without checkpoints, which needs no credit because the leader bundles it.
-    pub fn send_renewal(&mut self, context: &mut CommitContext<'_>) {
+    pub fn send_renewal(&mut self, context: &mut CommitContext<'_>, ledger_height: Height) {
         // It may be too late for the next block, so it counts as pending for one more.
         let pacer = Pacer::create_immediate(context.now);
-        let mut plan = Plan { is_renewal: true, ..Plan::new(context.height + 2, 1, pacer) };
+        let mut plan = Plan { is_renewal: true, ..Plan::new(ledger_height + 2, 1, pacer) };
         if self.commits.upload.is_stalled() {
             return tracing::warn!(
                 "not renewing the lease, because checkpoints do not reach the ledger"

@@ -2,11 +2,18 @@
 
 use std::collections::VecDeque;
 
+use leasehold_protocol::limits::{
+    FEED_RETENTION_BLOCKS, LEADER_GRACE_BLOCKS, MAX_LEASE_TTL_BLOCKS,
+};
 use leasehold_protocol::{FeedBlock, GroupId, Height, LeaseEvent};
 
 /// A drain ends within the 30 s that service managers commonly allow. After these 20 s its
 /// remaining delegations move at once, and wait on their new executors until they are loaded.
 const MAX_PACED_DRAIN_BLOCKS: u64 = 50;
+/// How far a renewal may be ahead of the feed. The voters still have the next block of a live lease's
+/// feed, and an executor whose feed has stopped loses its lease.
+const MAX_RENEWAL_LEAD_BLOCKS: u64 =
+    FEED_RETENTION_BLOCKS - MAX_LEASE_TTL_BLOCKS - LEADER_GRACE_BLOCKS - 1;
 
 pub(in crate::engine) enum FeedItem {
     Event(Height, LeaseEvent),
@@ -17,6 +24,8 @@ pub(in crate::engine) enum FeedItem {
 pub(in crate::engine) struct Feed {
     /// The last block whose events have all been consumed.
     height: Height,
+    /// The greatest published height that a voter has reported outside the feed.
+    reported_height: Height,
     /// Received blocks, from `height + 1` on, with their remaining events.
     blocks: VecDeque<(Height, std::vec::IntoIter<LeaseEvent>)>,
     /// That of the last received block.
@@ -31,6 +40,26 @@ impl Feed {
 
     pub fn get_height(&self) -> Height {
         self.height
+    }
+
+    /// Returns the greatest height that the ledger is known to have published.
+    pub fn get_ledger_height(&self) -> Height {
+        self.reported_height.max(self.height)
+    }
+
+    /// Returns the `reference_height` for a commit without checkpoints. It may name a block that is
+    /// not consumed yet, because the self-fence moves only when the feed shows the commit, and so
+    /// after every revoke up to that block.
+    pub fn get_renewal_height(&self) -> Height {
+        self.get_ledger_height().min(self.height + MAX_RENEWAL_LEAD_BLOCKS)
+    }
+
+    /// Returns whether `height` is new, and shows that more than one block has yet to arrive.
+    pub fn record_ledger_height(&mut self, height: Height) -> bool {
+        let next_height = self.height + self.blocks.len() as u64 + 1;
+        let is_behind = height > self.reported_height.max(next_height);
+        self.reported_height = self.reported_height.max(height);
+        is_behind
     }
 
     pub fn push_block(&mut self, block: FeedBlock) {
