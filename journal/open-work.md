@@ -4,8 +4,6 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 
 ## Defects and limits
 
-- P4 took up to 15.04 s in 3 of 309,000 simulated runs, each with an election under 20% loss between the voters ([simulator](simulator.md#the-last-sweep-and-the-injected-bugs)).
-- P5 failed in 1 of 105,000 simulated runs: a leader change, a pause of 2 s and a slow link, within 4 s.
 - The economy test at 5,000 matches passed with the seeds 147, 148 and 150 on `ca413c6`, on 8 cores. With 149, it timed out after the faults. The cause is unknown.
 - `apply_delegate` recurses without a bound until its prerequisites are met. Only injected bugs have made it overflow the stack.
 - P6 does not hold if one executor's messages are delayed at random: its ping can be answered and its later renewals late. With only two executors, a symmetric cut between them is a race.

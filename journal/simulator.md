@@ -301,9 +301,9 @@ ended a healthy match or stranded a fee.
 | A primary whose lease had expired answered a read, with the acknowledgement of a standby that had not seen its promotion | 3 of 104,000 | A bug of a new check: that standby had served nobody, so the answer was current. Exactly that case is exempt. |
 | The simulator's own stale commits filled a link of 8 kB/s, and the lease expired | 1 of 100,000 | A bug of the simulator, inferred from the trace. An executor sends none while its own link is limited. |
 | A checkpoint of an earlier term was refused for its base, not as stale | 2 of 14,000 | A bug of a new check. The check now also fails if such a checkpoint is accepted. |
-| **Open:** P4 took 15.04 s where 15 s are allowed | 1 of 100,000 | Under 20% loss, two voters lost their disks, and heartbeats of the dead leader that the network had delayed by seconds kept resetting the election timers. The check is unchanged. |
+| P4 took 15.04 s where 15 s are allowed | 1 of 100,000 | Under 20% loss, two voters lost their disks, and heartbeats of the dead leader that the network had delayed by seconds kept resetting the election timers. Fixed [below](#the-margins-of-p4-and-p5). |
 
-The last row is seed 6057966 on `28b7ac2`. Not tried: ignoring a process whose successor has already polled.
+The last row is seed 6057966 on `28b7ac2`.
 
 ### The five standby rules that only scripted tests had caught
 
@@ -319,15 +319,13 @@ A loss through any of them needs three or four faults in order, so the simulator
 
 ### The last sweep, and the injected bugs
 
-105,120 runs on `d5121c0` took 1.59 core-seconds each on 8-core virtual machines. 105,116 passed. The checks are unchanged, and the first two rows are open.
+105,120 runs on `d5121c0` took 1.59 core-seconds each on 8-core virtual machines. 105,116 passed. The first two rows are fixed [below](#the-margins-of-p4-and-p5).
 
 | Seeds | Failure | Cause, from the trace |
 |---|---|---|
 | 13980070, 14060382 | P4, at 15.0001 s and 15.03 s | Both had a long period of 20% loss between the voters, and an election. Blocks took far longer than 400 ms, and a lease counts blocks. |
 | 13641343 | P5 | An executor renewed through a leader that had just diverged and handed over. It was then paused for 2.05 s. Afterwards its link was limited, its feed was nine blocks behind, and its renewals named heights that were too old. Each fault is harmless alone. |
 | 13691496 | A trapping program's match was resumed again and again | A bug of the workload, since fixed. It asked for a resume without the read that completes one. |
-
-Not tried for P5: taking the height for a renewal from a status answer while the feed catches up.
 
 All 78 injected bugs are detected, on `ed18426` with up to 800 seeds from 0. The simulator finds 66, among them all 18 weakenings of the standby model and the reverted fixes below.
 Three of the shards were stopped before their control run, and two patches ran separately on `d5121c0`.
@@ -344,3 +342,23 @@ Three of the shards were stopped before their control run, and two patches ran s
 Only scripted tests detect the other 12: `checkpoint-prepared-with-replaced-model`, `divergent-voter-never-campaigns`, `ended-group-restored`, `no-idle-ping`, `one-poll-round`,
 `prefix-overlaps-prefix`, both `renewal-*`, `standby-isolated-does-not-yield` and the three `switch-*`. With `prefix-overlaps-prefix` the test overflows its stack:
 `apply_delegate` calls itself until its prerequisites are met, and has no bound if a bug keeps them from being met.
+
+## The margins of P4 and P5
+
+Any change redraws every run, so a seed that passes after a fix shows nothing, and a failure in 50,000 runs is too rare to compare. `--faults` now selects the faults, and the
+`p4_margin` counters report the leases that ended within 4 s of the limit. No check changed.
+
+| Cause of P4's failures | Fix | Not built |
+|---|---|---|
+| Duplicated and delayed heartbeats of a dead leader restarted the election timers. One election took 4.7 s. Old responses likewise pass the quorum check of a leader that is cut off. | Each Raft message has a sequence number, and is discarded if a later one of its kind and process has arrived. | Ignoring a process whose successor has polled: the leader of seed 13980070 stayed down for 3 s, and that of 14060382 was only paused. One order for all kinds: heartbeats overtake appends by design. |
+| With three voters and 20% loss, blocks took over 1 s. A lost append was repeated after 300 ms at the earliest, and only after a heartbeat's round trip. | While a commit waits, the leader probes every 50 ms. The wait before a repetition grows with the append, from 40 ms at 8 kB to 300 ms at 60 kB. | A shorter grace period or TTL, which takes the margin from P5. |
+
+| 1,000 runs with `--faults unreliable,disk_loss,ledger_one_way,ledger_kill,host_power` | Under 1 s left | 1 to 2 s | 2 to 3 s | 3 to 4 s |
+|---|---|---|---|---|
+| Before | 5 | 1 | 19 | 18 |
+| With both fixes, which were not measured separately | 0 | 0 | 0 | 0 |
+
+In the P5 run, the executor learned the ledger's height from a status answer 1.5 s before its lease expired. It still built its renewals on the feed's height, and they were
+past their validity when they arrived. A renewal now names the greatest height that any voter has reported. That is safe for P2, because the self-fence moves only when the feed
+shows the renewal, and so after every earlier revoke. The lead is at most 9 blocks: the voters keep 40, and an executor whose feed has stopped must still lose its lease.
+1,000 runs with only slow links, pauses, cuts from the leader, divergences and handovers did not reach the failure before the fix, so it rests on the trace and a scripted test.
