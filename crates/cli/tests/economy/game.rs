@@ -73,7 +73,9 @@ pub async fn run_game_server(
             units: VecDeque::new(),
             joins: Vec::new(),
         };
-        let committed_count = match game.start_match(&run, &client, &mut random).await {
+        let start = game.start_match(&run, &client, &mut random);
+        let started = run.progress.track_step((&game.name, "its start"), None, start).await;
+        let committed_count = match started {
             Ok(handle) => {
                 run.count_event("matches");
                 handle.set_auto_resume(recovery != Recovery::DelayedResume);
@@ -136,17 +138,22 @@ impl Match {
         random: &mut StdRng,
     ) -> Result<u64> {
         self.load_state(handle.get_snapshot());
-        let first_number = handle.get_number();
+        let (first_number, name, progress) =
+            (handle.get_number(), self.name.clone(), &run.progress);
         let (tick_count, mut applied) = (random.random_range(50..300), Vec::<Applied>::new());
         let is_finished = loop {
             let result = if applied.len() < tick_count && run.is_running() {
                 tokio::time::sleep(run.tick_interval).await;
                 if self.accounts.len() < MAX_PLAYER_COUNT && random.random_bool(0.01) {
-                    self.add_player(run, handle, random).await?;
+                    let join = self.add_player(run, handle, random);
+                    progress.track_step((&name, "a join"), Some(handle), join).await?;
                 }
-                handle.apply(self.play_tick(run, random)).await.map(|tick| applied.push(tick))
+                let tick = handle.apply(self.play_tick(run, random));
+                let result = progress.track_step((&name, "an ack"), Some(handle), tick).await;
+                result.map(|tick| applied.push(tick))
             } else {
-                match self.finish_match(run, handle, random).await {
+                let finish = self.finish_match(run, handle, random);
+                match progress.track_step((&name, "its finish"), Some(handle), finish).await {
                     Ok(()) => break true,
                     error => error,
                 }
@@ -161,7 +168,7 @@ impl Match {
                 tokio::time::sleep(RESUME_DELAY).await;
             }
             handle.acknowledge_rollback();
-            match handle.resume().await {
+            match progress.track_step((&name, "a resume"), Some(handle), handle.resume()).await {
                 Ok(state) => self.load_state(&state),
                 Err(Error::Conflict(_)) => break false,
                 Err(error) => bail!("delegation {} did not resume: {error}", handle.get_number()),
@@ -176,7 +183,7 @@ impl Match {
         }
         let mut committed_count = u64::from(is_finished);
         for tick in applied {
-            match tick.committed().await {
+            match progress.track_step((&name, "a commit"), Some(handle), tick.committed()).await {
                 Ok(_) => committed_count += 1,
                 Err(Error::RolledBack(_)) => run.count_event("ticks rolled back"),
                 Err(error) => bail!("an applied transaction ended with: {error}"),
