@@ -55,7 +55,8 @@ pub(crate) struct Context {
 /// A driver calls it with commands, with the bytes of its connections, and with
 /// [`handle_timeout`](Self::handle_timeout) at [`get_deadline`](Self::get_deadline). After each
 /// call it drains [`poll_action`](Self::poll_action), [`drain_events`](Self::drain_events),
-/// [`poll_reply`](Self::poll_reply) and [`poll_revoke_result`](Self::poll_revoke_result).
+/// [`poll_reply`](Self::poll_reply), [`poll_failed_read`](Self::poll_failed_read) and
+/// [`poll_revoke_result`](Self::poll_revoke_result).
 ///
 /// `now` never decreases. Equal seeds and inputs give equal outputs. A method that takes a
 /// [`HandleId`] ignores or refuses a released handle.
@@ -146,6 +147,11 @@ impl Core {
     /// Returns the result of a query, status request, submission or watch.
     pub fn poll_reply(&mut self) -> Option<(RequestId, Result<Reply>)> {
         self.replies.pop_front()
+    }
+
+    /// Returns a handle whose oldest pending [read](Self::request_read) has failed.
+    pub fn poll_failed_read(&mut self) -> Option<(HandleId, Error)> {
+        self.context.environment.failed_reads.pop()
     }
 
     /// Returns a handle whose records are writable after [`request_revoke`](Self::request_revoke).
@@ -254,7 +260,8 @@ impl Core {
         handle.submit_transaction(&mut self.context, transaction, result)
     }
 
-    /// Requests one `Snapshot` event, which `Closed` may preempt.
+    /// Requests one `Snapshot` event, which `Closed` may preempt. The read
+    /// [fails](Self::poll_failed_read) if the handle starts to wait for a call that resumes it.
     pub fn request_read(&mut self, id: HandleId) -> Result<()> {
         let handle = self.handles.get_mut(id).ok_or_else(|| Error::not_found("the handle"))?;
         handle.request_read(&mut self.context)

@@ -2,17 +2,17 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use leasehold_client::protocol::Error as Refusal;
 use leasehold_client::{Applied, Client, Delegation, Error, State, Transaction};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 
-use crate::Run;
 use crate::accounts::{Account, TREASURY, get_account_key, get_wallet_key};
+use crate::{Run, TIMEOUT};
 
 const PLAYER_COUNT: usize = 3;
 const MAX_PLAYER_COUNT: usize = 5;
@@ -210,7 +210,10 @@ impl Match {
         let (buyer, seller) =
             (self.wallets[1], random.random_range(0..run.population.wallet_count));
         self.joins.push(Join { key: key.clone(), buyer, seller });
-        match self.submit_join(handle, self.joins.len() - 1).await {
+        let started_at = Instant::now();
+        let result = self.submit_join(handle, self.joins.len() - 1).await;
+        ensure!(started_at.elapsed() < TIMEOUT, "a join of {} timed out: {result:?}", self.name);
+        match result {
             Ok(state) => self.accounts.push((key.clone(), Account::decode(state.get_value(&key)))),
             // The purchase took effect. The player is in the state that follows the rollback.
             Err(Error::Incomplete { .. }) => run.count_event("incomplete joins"),

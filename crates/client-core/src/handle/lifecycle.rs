@@ -303,14 +303,21 @@ impl Handle {
             }
             (Continuation::Resumable, _) => {
                 if self.get_idle_end().is_some() {
-                    self.outcomes
-                        .reject_unapplied(&mut context.environment, &Error::Ended(info.clone()));
+                    self.reject_waiting_calls(context, &Error::Ended(info.clone()));
                 }
                 if !self.requests.is_resuming() && !info.is_reserved {
                     self.complete_revoke(context);
                 }
                 self.start_poll(context);
             }
+        }
+    }
+
+    /// Their caller may be the one that has to resume the delegation.
+    fn reject_waiting_calls(&mut self, context: &mut Context, error: &Error) {
+        self.outcomes.reject_unapplied(&mut context.environment, error);
+        for _ in 0..self.reads.take_all() {
+            context.environment.failed_reads.push((self.outcomes.handle, error.clone()));
         }
     }
 

@@ -48,6 +48,11 @@ impl Reads {
         self.unsent_count = self.pending_count;
     }
 
+    /// Removes the pending reads, and returns their number.
+    pub fn take_all(&mut self) -> u32 {
+        std::mem::take(self).pending_count
+    }
+
     pub fn complete_one(&mut self) {
         self.pending_count -= 1;
     }

@@ -47,6 +47,30 @@ fn classifies_unacknowledged_transactions_of_a_holder_that_was_displaced_while_d
 }
 
 #[test]
+fn reports_a_displacement_that_follows_the_detach_of_a_handle() {
+    let (mut fixture, handles) = open_handles(1, 1, false);
+    fixture.core.detach_handle(fixture.now, handles[0]);
+    let reason = Box::new(CloseReason::Error(Error::Displaced));
+    fixture.send_from_executor(ExecutorResponse::Closed { channel: 0, reason });
+    assert_eq!(take_outcomes(&mut fixture), ["rejected 1: displaced", "closed: displaced"]);
+}
+
+#[test]
+fn fails_pending_reads_only_if_the_handle_waits_for_a_resume() {
+    let (mut fixture, handles) = open_handles(2, 0, false);
+    fixture.core.set_auto_resume(fixture.now, handles[0], false);
+    for handle in [handles[0], handles[0], handles[1]] {
+        fixture.core.request_read(handle).unwrap();
+    }
+    revert_delegations(&mut fixture, Continuation::Resumable);
+    fixture.advance_time(2 * BLOCK_TIME);
+    let failures = std::iter::from_fn(|| fixture.core.poll_failed_read());
+    let failures =
+        failures.map(|(id, error)| (id, matches!(error, leasehold_client_core::Error::Ended(_))));
+    assert_eq!(Vec::from_iter(failures), [(handles[0], true); 2]);
+}
+
+#[test]
 fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
     let (mut fixture, handles) = open_handles(1, 4, true);
     acknowledge_run(&mut fixture, 0, 3, 3);

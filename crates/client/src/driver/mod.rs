@@ -319,6 +319,10 @@ impl Shared {
                 waiters.deliver_event(event, &mut self.streams, &mut self.full_stream_count);
             }
         }
+        while let Some((id, error)) = self.core.poll_failed_read() {
+            let sender = self.waiters.get_mut(id).and_then(|it| it.get_futures().reads.pop_front());
+            waiters::send_result(sender, Err(error));
+        }
         while let Some((id, result)) = self.core.poll_revoke_result() {
             if let Some(waiters) = self.waiters.get_mut(id) {
                 waiters

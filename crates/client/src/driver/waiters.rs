@@ -211,7 +211,7 @@ impl Futures {
 }
 
 /// A receiver that was dropped is no error: its caller lost interest.
-fn send_result<T>(sender: Option<Sender<T>>, result: T) {
+pub(super) fn send_result<T>(sender: Option<Sender<T>>, result: T) {
     if let Some(sender) = sender {
         drop(sender.send(result));
     }

@@ -53,6 +53,10 @@ impl Checker {
         self.outputs.handles.entry(handle).or_default().reads.push_back(read);
     }
 
+    pub fn record_failed_read(&mut self, handle: Handle) {
+        self.outputs.handles.entry(handle).or_default().reads.pop_front();
+    }
+
     pub fn record_feed_height(&mut self, executor: ProcessIndex, height: Height) {
         self.outputs.feed_heights.insert(executor, height);
     }

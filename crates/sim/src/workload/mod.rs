@@ -252,6 +252,10 @@ impl Workload {
             let request = self.requests.remove(&id).expect("a request has one result");
             self.handle_reply(context, id, request, reply);
         }
+        while let Some((id, _)) = self.core.poll_failed_read() {
+            context.checker.record_failed_read((self.process, id));
+            context.increment_counter("client.read_failed");
+        }
         while self.core.poll_revoke_result().is_some() {
             context.increment_counter("client.revoke_completed");
         }
