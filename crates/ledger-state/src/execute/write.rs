@@ -24,6 +24,10 @@ use crate::payments::LineageKey;
 use crate::records::{PackedVersion, RecordView, get_version_height};
 use crate::tables::names::NameEntry;
 
+/// Abandonments take one round, and the payments that they cause another. Each round doubles the
+/// work, because it first runs on a trial block.
+const MAX_SETTLEMENT_ROUNDS: u32 = 4;
+
 /// The records of a `Delegate` after its operations.
 struct InitialRecords {
     evaluation: Evaluation,
@@ -100,6 +104,15 @@ impl PendingBlock {
         owner: PrincipalId,
         request: &Delegate,
     ) -> Result<Effect, Error> {
+        self.delegate_within(owner, request, MAX_SETTLEMENT_ROUNDS)
+    }
+
+    fn delegate_within(
+        &mut self,
+        owner: PrincipalId,
+        request: &Delegate,
+        max_rounds: u32,
+    ) -> Result<Effect, Error> {
         let Delegate { name, keys, prefixes, temporary, .. } = request;
         let principal = self.state.get_principal(owner);
         let targets = temporary.remainders.iter().map(|remainder| remainder.target.as_str());
@@ -123,7 +136,13 @@ impl PendingBlock {
             change.collect_prerequisites(&self.state, &views, &mut claim.prerequisites)?;
         }
         if !claim.prerequisites.is_empty() {
-            return self.settle_and_delegate(owner, (request, &change), &claim, uncharged_count);
+            return self.settle_and_delegate(
+                owner,
+                (request, &change),
+                &claim,
+                uncharged_count,
+                max_rounds,
+            );
         }
         let table = claim.table;
         self.state.check_temporary_absent(temporary, &table)?;
@@ -195,30 +214,32 @@ impl PendingBlock {
     }
 
     /// An abandonment or a queued payment can create records under a prefix, so the request starts
-    /// again after them.
+    /// again after them. The last of `max_rounds` keeps its progress, and asks for a retry.
     fn settle_and_delegate(
         &mut self,
         owner: PrincipalId,
         (request, change): (&Delegate, &Change<'_>),
         claim: &PrefixClaim,
         uncharged_count: usize,
+        max_rounds: u32,
     ) -> Result<Effect, Error> {
         let settle = |block: &mut Self| {
             block.meet_prerequisites(&claim.prerequisites, &change.list_taken_keys())?;
             block.prefix_key_count += uncharged_count;
             let reason = "the locks of ended delegations under the prefixes are being removed";
-            claim.is_complete.then_some(()).ok_or_else(|| create_overload_error(reason.to_owned()))
+            let can_continue = claim.is_complete && max_rounds > 1;
+            can_continue.then_some(()).ok_or_else(|| create_overload_error(reason.to_owned()))
         };
         // As in `take_records`, what only the prerequisites break does not prevent them.
         let views = self.state.read_views(change.keys.iter());
         let mut trial = self.create_trial();
-        match settle(&mut trial).map(|()| trial.apply_delegate(owner, request)) {
+        match settle(&mut trial).map(|()| trial.delegate_within(owner, request, max_rounds - 1)) {
             Err(_) | Ok(Err(Error::OperationFailed { .. }))
                 if change.run_operations(&self.state, &views).is_ok() => {}
             result => drop(result??),
         }
         settle(self)?;
-        self.apply_delegate(owner, request)
+        self.delegate_within(owner, request, max_rounds - 1)
     }
 }
 
@@ -239,4 +260,51 @@ fn count_transferred_bytes(
         }
     }
     byte_counts
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_protocol::{ChainId, Genesis, Permission, Principal, PublicKey};
+
+    use super::*;
+    use crate::payments::HeldCredit;
+
+    #[test]
+    fn last_settlement_round_keeps_its_progress_and_asks_for_a_retry() {
+        let key = PublicKey([7; 32]);
+        let permissions = vec![Permission::Administer, Permission::Write(String::new())];
+        let genesis = Genesis {
+            chain_id: ChainId([1; 8]),
+            parameters: Default::default(),
+            principals: vec![Principal { name: "owner".to_owned(), keys: vec![key], permissions }],
+            import_hash: None,
+        };
+        let mut block = State::from_genesis(&genesis, None).unwrap().begin_block();
+        let owner = block.state.find_principal(&key).unwrap();
+        block.state.store_held_credit("zone/a", &HeldCredit { payer: owner, amount: 1 }, None);
+        let request = Delegate {
+            name: "zone".to_owned(),
+            keys: KeyList::default(),
+            unlocked_keys: KeyList::default(),
+            operations: Default::default(),
+            refunds: Default::default(),
+            placement: Default::default(),
+            duration_blocks: 100,
+            checkpoint_interval_ms: 1000,
+            weight: 1,
+            has_standby: false,
+            reassigns: false,
+            prefixes: KeyList::new(["zone/"]).unwrap(),
+            temporary: Default::default(),
+            private_prefixes: KeyList::default(),
+            program: None,
+            affinity: None,
+        };
+        let result = block.delegate_within(owner, &request, 1);
+        assert!(
+            matches!(&result, Err(Error::Overloaded { reason, .. }) if reason.contains("prefixes")),
+            "{result:?}"
+        );
+        assert!(!block.state.has_held_credits());
+    }
 }
