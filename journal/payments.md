@@ -43,6 +43,8 @@ or a lease's expiry could do the same with 128 refunds for each of thousands of 
 
 A write that does this and then fails stays in the block, for the reason of the previous section. One transaction runs at most 512 refunds that way, or refused
 requests could repeat the block's whole quota each. A waiting list longer than 1,024 continues at a lower priority, so that it delays no other match.
+These payments first shared the quota of the outcomes, so one batch `close` made the later writes of its block `overloaded`. They now have a second quota of the same size.
+Without any, 800 writes of 512 refunds would take an estimated 2 s.
 
 With 1.5 million held credits, the finish's block now takes 33 ms, and all are applied after 184 blocks of at most 56 ms (one run in one process, test profile, load average 50).
 

@@ -71,6 +71,8 @@ pub struct PendingBlock {
     created_work: usize,
     /// The payments that this block may still make without a charge: see [`settlement`].
     payment_quota: usize,
+    /// The same for the payments that transactions need before their own operations.
+    prerequisite_quota: usize,
     /// The keys under prefixes that this block has taken without a charge: see [`prefixes`].
     prefix_key_count: usize,
     /// False while executing a block that a leader has built.
@@ -118,6 +120,7 @@ impl PendingBlock {
                 transactions: Vec::new(),
             },
             payment_quota: state.get_payment_quota(),
+            prerequisite_quota: state.get_payment_quota(),
             prefix_key_count: 0,
             bundler: Bundler::new(state.get_parameters().budget),
             state,
@@ -134,8 +137,14 @@ impl PendingBlock {
 
     /// Returns a copy on which a transaction has the same result, and whose changes are discarded.
     fn create_trial(&self) -> Self {
-        let Self { remaining_writes, payment_quota, prefix_key_count, .. } = *self;
-        Self { payment_quota, prefix_key_count, ..Self::new(self.state.clone(), remaining_writes) }
+        let Self { remaining_writes, payment_quota, prerequisite_quota, prefix_key_count, .. } =
+            *self;
+        Self {
+            payment_quota,
+            prerequisite_quota,
+            prefix_key_count,
+            ..Self::new(self.state.clone(), remaining_writes)
+        }
     }
 
     pub fn get_height(&self) -> Height {
@@ -261,7 +270,8 @@ impl PendingBlock {
 
     /// Changes with everything that a later transaction or a result can depend on.
     fn compute_fingerprint(&self) -> impl PartialEq + use<> {
-        let work_counts = [self.created_work, self.payment_quota, self.prefix_key_count];
+        let work_counts =
+            [self.created_work, self.payment_quota, self.prerequisite_quota, self.prefix_key_count];
         let owner_counts = [self.announced_owners.len(), self.reported_owners.len()];
         (self.state.get_hash(), self.log.count_entries(), owner_counts, work_counts)
     }

@@ -3,7 +3,7 @@
 //! The transaction that ends a delegation is not charged for them, so a block makes at most
 //! `BLOCK_PAYMENTS`, and queues the rest. Meanwhile every amount stays in its source or is held, so
 //! reads keep their total. A transaction that writes or locks a record first makes the queued
-//! payments that would change it.
+//! payments that would change it. Those have a quota of their own, so no burst of outcomes delays it.
 
 use std::collections::BTreeSet;
 
@@ -145,8 +145,8 @@ impl PendingBlock {
             self.abandon_conflicts(prerequisites.conflicts.clone());
             return Ok(());
         }
-        let reserved_quota = self.payment_quota.saturating_sub(TRANSACTION_PAYMENTS);
-        self.payment_quota -= reserved_quota;
+        let allowance = self.prerequisite_quota.min(TRANSACTION_PAYMENTS);
+        let outcome_quota = std::mem::replace(&mut self.payment_quota, allowance);
         self.abandon_conflicts(prerequisites.conflicts.clone());
         let keys =
             prerequisites.unsettled_keys.iter().map(String::as_str).chain(keys.iter().copied());
@@ -154,7 +154,8 @@ impl PendingBlock {
         let holders = views.iter().filter_map(|view| view.holder.map(Delegation::get_number));
         let numbers: BTreeSet<_> = holders.chain(prerequisites.conflicts.keys().copied()).collect();
         let result = numbers.into_iter().try_for_each(|number| self.require_refunds(number));
-        self.payment_quota += reserved_quota;
+        self.prerequisite_quota -= allowance - self.payment_quota;
+        self.payment_quota = outcome_quota;
         result?;
         keys.for_each(|key| self.settle_record(key));
         Ok(())

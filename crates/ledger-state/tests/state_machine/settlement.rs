@@ -116,7 +116,7 @@ fn refunds_of_a_batch_run_over_several_blocks_and_before_their_source_changes() 
         (OWNER, create_write(&["pool/250", "bank"], &[create_transfer(0, 1, 1)])),
         (OWNER, create_write(&["bank"], &[create_credit(0, "pool/249", 5)])),
     ]);
-    assert_matches!(&results[..], [Ok(_), Err(Error::Overloaded { .. }), Ok(_)]);
+    assert_matches!(&results[..], [Ok(_), Err(Error::OperationFailed { .. }), Ok(_)]);
     assert_eq!(audit_block(&ledger), 5);
     assert_eq!(read_balance(&ledger, "pool/249"), (128, 5));
 
@@ -133,6 +133,17 @@ fn refunds_of_a_batch_run_over_several_blocks_and_before_their_source_changes() 
             .map(|key| read_balance(&ledger, &key).0);
         assert_eq!(balances, [if index == 249 { 5 } else { 0 }, 1], "match {index}");
     }
+}
+
+#[test]
+fn writes_have_their_own_quota_of_payments_after_a_burst_of_outcomes() {
+    let mut ledger = create_funded_ledger();
+    let mut requests = vec![(OWNER, Body::Close(revert_matches(&mut ledger, 250)))];
+    requests.extend((101..=165).map(|index| (OWNER, create_deposit(&format!("pool/{index}"), 1))));
+    let mut results = ledger.submit_all(requests);
+    assert_matches!(results.pop(), Some(Err(Error::Overloaded { .. })));
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!(["pool/164", "wallet/164/127"].map(|key| read_balance(&ledger, key)), [(1, 0); 2]);
 }
 
 #[test]
