@@ -4,14 +4,17 @@ use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
 use leasehold_protocol::{
     Answer, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::records::{RecordReader, collect_records};
+use crate::records::{RecordReader, RecordView, collect_records};
 use crate::{State, Viewer};
 
 /// The delegations or outcomes of one page.
 const MAX_PAGE_ENTRIES: usize = 1024;
 /// A listing ends with the record that brings its values to this size.
 const MAX_LISTING_BYTES: usize = 4 * 1024 * 1024;
+/// A page passes between this many withheld records and twice as many.
+const MIN_WITHHELD_RECORDS: u64 = 1 << 16;
 /// At most 64 MiB, as the largest read of records is. A full batch of 64-key delegations fits.
 const MAX_ANSWER_KEYS: usize = 64 * MAX_BATCH_DELEGATIONS;
 
@@ -122,21 +125,29 @@ impl State {
                 _ => entries.next().map(|(key, it)| (key, reader.read_entry(key.as_bytes(), it))),
             }
         };
-        let mut present = std::iter::from_fn(read_next)
+        let present = std::iter::from_fn(read_next)
             .skip_while(|&(key, _)| Some(key) == after)
             .take_while(|(key, _)| key.starts_with(prefix))
-            .filter(|(_, view)| view.value.is_some() || view.get_held_amount() > 0)
-            .filter(|(key, view)| !self.hides_record(key, view, viewer));
+            .filter(|(_, view)| view.value.is_some() || view.get_held_amount() > 0);
         let (mut keys, mut views, mut value_bytes) = (Vec::new(), Vec::new(), 0);
-        while keys.len() < limit
-            && value_bytes < MAX_LISTING_BYTES
-            && let Some((key, view)) = present.next()
-        {
+        let (mut withheld, mut has_more) = (WithheldRecords::default(), false);
+        for (key, view) in present {
+            let is_withheld = self.hides_record(key, &view, viewer);
+            if is_withheld && withheld.try_pass(key) {
+                continue;
+            }
+            // The next page starts after the last key, and a withheld one must not serve as that.
+            if is_withheld && keys.is_empty() {
+                return Err(create_withheld_error(key, &view));
+            }
+            if is_withheld || keys.len() == limit || value_bytes >= MAX_LISTING_BYTES {
+                has_more = true;
+                break;
+            }
             keys.push(key);
             value_bytes += view.value.map_or(0, <[u8]>::len);
             views.push(view);
         }
-        let has_more = present.next().is_some();
         Ok(Answer::Listing {
             keys: KeyList::new(keys)?,
             records: collect_records(self, &views),
@@ -175,6 +186,33 @@ impl State {
         let row = self.find_principal(key).and_then(|id| self.principals.get_row(id.0.into()));
         Answer::Principals(row.map(|shared| shared.row.clone()).into_iter().collect())
     }
+}
+
+/// Limits the withheld records that one page passes. The limit depends on their keys, because a
+/// binary search over `after` for the point at which a fixed limit is reached would reveal a key.
+#[derive(Default)]
+struct WithheldRecords {
+    count: u64,
+    key_hash: u64,
+}
+
+impl WithheldRecords {
+    fn try_pass(&mut self, key: &str) -> bool {
+        self.count += 1;
+        if self.count <= MIN_WITHHELD_RECORDS {
+            self.key_hash = xxh3_64_with_seed(key.as_bytes(), self.key_hash);
+        }
+        self.count <= MIN_WITHHELD_RECORDS + self.key_hash % MIN_WITHHELD_RECORDS
+    }
+}
+
+fn create_withheld_error(key: &str, view: &RecordView<'_>) -> Error {
+    let mut prefixes = view.holder.iter().flat_map(|row| row.lineage.private_prefixes.iter());
+    let prefix = prefixes.find(|prefix| key.starts_with(prefix)).unwrap_or_default();
+    Error::Invalid(format!(
+        "the page starts with more than {MIN_WITHHELD_RECORDS} private records: pass a longer \
+         `prefix`, or an `after` beyond the private prefix {prefix:?}"
+    ))
 }
 
 fn clamp_limit(limit: u32, max: usize) -> Result<usize, Error> {

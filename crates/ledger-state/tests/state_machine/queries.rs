@@ -9,6 +9,38 @@ fn watch_keys(ledger: &Ledger, filter: &WatchFilter) -> (Vec<String>, Vec<Delega
 }
 
 #[test]
+fn record_listing_passes_a_bounded_number_of_withheld_records() {
+    let mut ledger = Ledger::new();
+    ledger.register_lease("first");
+    ledger.submit_all(["a", "z"].map(|key| (OWNER, create_put(key, key))).to_vec());
+    let puts: Vec<_> = (0..1024).map(|record| Operation::Put { record, value: b"" }).collect();
+    let create_request = |index: u32| {
+        let keys: Vec<_> = (0..1024).map(|key| format!("h/{index}/{key}")).collect();
+        let request = Delegate {
+            operations: encode_operations(&puts),
+            private_prefixes: KeyList::new(["h/"]).unwrap(),
+            ..create_delegate(&index.to_string(), &keys)
+        };
+        (OWNER, Body::Delegate(request))
+    };
+    for first in (0..128).step_by(16) {
+        let results = ledger.submit_all((first..first + 16).map(create_request).collect());
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+        ledger.advance_blocks(1);
+    }
+    let list_keys = |after: &str| {
+        let query =
+            Query::ListRecords { prefix: String::new(), after: Some(after.into()), limit: 9 };
+        let answer = ledger.state.answer_viewer(&query, Viewer::Anonymous)?;
+        let Answer::Listing { keys, has_more, .. } = answer else { panic!("{answer:?}") };
+        Ok((keys.iter().collect::<String>(), has_more))
+    };
+    assert_eq!(list_keys(""), Ok(("a".to_owned(), true)));
+    assert_matches!(list_keys("a"), Err(Error::Invalid(text)) if text.ends_with("\"h/\""));
+    assert_eq!(list_keys("h/5"), Ok(("z".to_owned(), false)));
+}
+
+#[test]
 fn record_listing_pages_through_present_records_of_a_prefix() {
     let mut ledger = Ledger::new();
     ledger.register_lease("first");
