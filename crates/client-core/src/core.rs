@@ -301,7 +301,7 @@ impl Core {
         self.handles.get(id)?.get_started()
     }
 
-    /// Returns the keys at the handle's last `Opened`, and its delegation's private prefixes.
+    /// Returns the keys at the handle's last snapshot, and its delegation's private prefixes.
     pub fn get_key_table(&self, id: HandleId) -> Option<(&KeyTable, &KeyList)> {
         self.handles.get(id)?.get_key_table()
     }

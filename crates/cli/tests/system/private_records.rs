@@ -266,6 +266,23 @@ fn secret_stays_private_through_a_failover_a_revert_and_a_restore() {
 }
 
 #[test]
+fn check_of_readable_covers_keys_that_are_added_before_and_after_a_token() {
+    run_system_for(Duration::from_secs(60), add_rival, async |system| {
+        let game = start_match(&system.client, false).await?;
+        game.issue_token(1, &create_player_options())?;
+        game.add_keys(["m/private/eve/hand"]).await?;
+        let error = game.add_keys(["m/late"]).await.unwrap_err();
+        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
+
+        game.issue_token(1, &TokenOptions { is_filter_only: true, ..create_player_options() })?;
+        game.add_keys(["m/late"]).await?;
+        let error = game.issue_token(2, &create_player_options()).unwrap_err();
+        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
+        Ok(())
+    });
+}
+
+#[test]
 fn model_of_private_records_is_private() {
     let configure = |options: &mut _| {
         add_rival(options);

@@ -112,7 +112,7 @@ enum Startup {
     /// `is_creator` says whether this handle's `Delegate` transaction created the delegation or
     /// repeated an earlier one. It is `None` without such a transaction.
     Pending { deadline: Time, is_creator: Option<bool> },
-    /// A channel has opened, with these keys.
+    /// A channel has opened. These are the keys of the last snapshot.
     Complete(Arc<KeyTable>),
 }
 
@@ -552,6 +552,7 @@ impl Handle {
         }
         self.outcomes.observe_sequence(snapshot.sequence);
         let state = Arc::new(self.create_state(snapshot));
+        self.startup = Startup::Complete(Arc::new(state.key_table.clone()));
         self.outcomes.emit_event(&mut context.environment, Event::Snapshot(state));
     }
 

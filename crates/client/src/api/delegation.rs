@@ -2,14 +2,14 @@
 
 use std::future::Future;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_SLOTS;
 use leasehold_protocol::{
-    self as protocol, Access, Body, DelegationNumber, KeyList, Placement, RecordIndex, Sequence,
-    SlotIndex, TokenOptions, check_limit,
+    self as protocol, Access, Body, DelegationNumber, KeyList, KeySet, Placement, RecordIndex,
+    Sequence, SlotIndex, TokenOptions, check_limit,
 };
 use tokio::sync::oneshot;
 
@@ -40,6 +40,8 @@ pub struct Delegation {
 struct Registration {
     client: Client,
     id: HandleId,
+    /// For each slot, the [`TokenOptions::get_checked_readable`] of its latest token.
+    readable_sets: Mutex<Vec<(SlotIndex, KeySet)>>,
 }
 
 impl Drop for Registration {
@@ -77,7 +79,7 @@ impl Delegation {
     ) -> Result<Self> {
         let (id, opened) = client.driver.open_handle(target, credential, options, stream);
         let driver = client.driver.clone();
-        let registration = Arc::new(Registration { client, id });
+        let registration = Arc::new(Registration { client, id, readable_sets: Mutex::default() });
         Ok(Self { driver, id, snapshot: receive_result(opened).await?, registration })
     }
 
@@ -252,6 +254,9 @@ impl Delegation {
             let keys = core.get_key_table(self.get_id());
             keys.map_or(Ok(()), |(table, private)| options.check_hidden_keys(table, private))
         })?;
+        let mut readable_sets = self.lock_readable_sets();
+        readable_sets.retain(|&(other, _)| other != slot);
+        readable_sets.extend(options.get_checked_readable().map(|set| (slot, set.clone())));
         let origin = self.get_placement().assignment.origin;
         self.get_client().sign_token(Access::Writer { origin, slot, scope }, options.validity)
     }
@@ -328,6 +333,21 @@ impl Delegation {
             }
             delay = DOWNLOAD_CHECK_INTERVAL;
         }
+    }
+
+    /// Refuses added `keys` that an issued token only seems to keep from its holder.
+    pub(super) fn check_hidden_keys(&self, keys: &KeyList) -> Result<()> {
+        let readable_sets = self.lock_readable_sets();
+        Ok(self.get_driver().update_core(|core, _| {
+            let Some((_, private)) = core.get_key_table(self.get_id()) else { return Ok(()) };
+            readable_sets.iter().try_for_each(|(_, set)| {
+                keys.iter().try_for_each(|key| set.check_hidden_key(key, private))
+            })
+        })?)
+    }
+
+    fn lock_readable_sets(&self) -> MutexGuard<'_, Vec<(SlotIndex, KeySet)>> {
+        self.registration.readable_sets.lock().expect("no holder panics")
     }
 
     pub(super) fn get_client(&self) -> &Client {

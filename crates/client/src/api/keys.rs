@@ -142,6 +142,7 @@ impl AdditionBuilder {
         let Self { delegation: handle, keys, terms, request_id } = self;
         let EncodedLock { keys, unlocked_keys, operations, refunds } =
             terms.encode(&keys?, &KeyList::default())?;
+        handle.check_hidden_keys(&keys)?;
         let (delegation, added_keys) = (handle.get_number(), keys.clone());
         let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds, request_id };
         let submitted = handle.get_client().submit(Body::AddKeys(request)).await?;

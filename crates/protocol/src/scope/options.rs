@@ -101,7 +101,7 @@ impl TokenOptions {
         table: &KeyTable,
         private_prefixes: &KeyList,
     ) -> Result<(), Error> {
-        let Some(readable) = self.readable.as_ref().filter(|_| !self.is_filter_only) else {
+        let Some(readable) = self.get_checked_readable() else {
             return Ok(());
         };
         let is_divided = |prefix: &str| {
@@ -110,12 +110,12 @@ impl TokenOptions {
         };
         let whole_prefixes = table.iterate_prefixes().filter(|prefix| !is_divided(prefix));
         let mut keys = table.get_keys().iter().chain(whole_prefixes);
-        keys.find(|key| !readable.contains(key) && !private_prefixes.has_prefix_of(key)).map_or(Ok(()), |key| {
-            Err(Error::Invalid(format!(
-                "`readable` hides {key:?}, which anyone can read on the ledger: add it to `readable`, \
-                 delegate it under a private prefix, or make the token filter-only"
-            )))
-        })
+        keys.try_for_each(|key| readable.check_hidden_key(key, private_prefixes))
+    }
+
+    /// Returns `readable`, unless it may hide public records.
+    pub fn get_checked_readable(&self) -> Option<&KeySet> {
+        self.readable.as_ref().filter(|_| !self.is_filter_only)
     }
 
     fn expand_operations(&self) -> Result<Vec<Rule>, Error> {
