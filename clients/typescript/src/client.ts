@@ -3,7 +3,7 @@
 import { sleep } from "./async.js";
 import { CLIENT_TARGET, Driver } from "./core/driver.js";
 import { Delegation } from "./delegation.js";
-import { RefusedError } from "./errors.js";
+import { createInvalidError, RefusedError } from "./errors.js";
 import { Handle } from "./handle.js";
 import type { ClientOptions, DelegateOptions, HandleOptions } from "./options.js";
 import { Records, type RecordsFields } from "./records.js";
@@ -24,6 +24,13 @@ export interface WatchBlock {
   delegations: readonly DelegationInfo[];
 }
 
+function getDefaultSocketFactory(): (url: string) => WebSocket {
+  if ("WebSocket" in globalThis) return (url) => new WebSocket(url);
+  throw createInvalidError(
+    'this runtime has no WebSocket: pass createSocket, or use connect from "@leasehold/client/node"',
+  );
+}
+
 export class Client {
   readonly #driver: Driver;
   readonly #timeoutMs: number;
@@ -38,7 +45,7 @@ export class Client {
     key,
     token,
     timeoutMs = 30_000,
-    createSocket = (url) => new WebSocket(url),
+    createSocket = getDefaultSocketFactory(),
   }: ClientOptions) {
     this.#driver = new Driver(
       { ledgerUrls, createSocket },

@@ -34,9 +34,19 @@ describe("a client", { concurrency: true, timeout: 120_000 }, () => {
     await assert.rejects(delegate({ slot: 1.5 }), /slot is 1.5/);
     await assert.rejects(delegate({ durationMs: NaN }), /durationMs is NaN/);
     await assert.rejects(delegate({ keys: "range" }), /keys must be a list/);
-    const options = { chainId: "00".repeat(8), ledgerUrls: ["http://127.0.0.1:1"] };
+    const createSocket = (url) => new WebSocket(url);
+    const options = { chainId: "00".repeat(8), ledgerUrls: ["http://127.0.0.1:1"], createSocket };
     assert.throws(() => new Client({ ...options, key: "secret" }), /key must be 64 hexadecimal/);
     assert.throws(() => new Client({ ...options, ledgerUrls: [] }), /ledgerUrls is empty/);
+  });
+
+  test("names a missing WebSocket at once", async () => {
+    const script = `
+      import { Client } from ${JSON.stringify(new URL("../dist/index.js", import.meta.url))};
+      delete globalThis.WebSocket;
+      new Client({ chainId: "00".repeat(8), ledgerUrls: ["${cluster.getNode("ledger-1").http}"] });`;
+    const run = promisify(execFile)(process.execPath, ["--input-type=module", "--eval", script]);
+    await assert.rejects(run, /no WebSocket: pass createSocket/);
   });
 
   test("refuses a key file that other users can read", async (context) => {
