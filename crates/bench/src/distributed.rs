@@ -73,15 +73,16 @@ pub struct PartialReport {
 /// What all processes of one run have in common.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct RunIdentity {
-    /// The scenario without its expectations, which the merge may change.
-    scenario: String,
+    /// Covers the scenario and its traces, but not its expectations, which the merge may change.
+    scenario_hash: String,
     start_unix_ms: u64,
     process_count: u32,
     shard_count: u32,
 }
 
-fn describe_scenario(scenario: &Scenario) -> String {
-    format!("{:?}", Scenario { expect: Default::default(), ..scenario.clone() })
+fn hash_scenario(scenario: &Scenario) -> String {
+    let text = format!("{:?}", Scenario { expect: Default::default(), ..scenario.clone() });
+    blake3::hash(text.as_bytes()).to_string()
 }
 
 pub fn run_on_existing_cluster(
@@ -146,7 +147,7 @@ pub fn run_on_existing_cluster(
     run.execute_shards(options)?;
     let partial = run.take_partial();
     let identity = RunIdentity {
-        scenario: describe_scenario(&run.plan.scenario),
+        scenario_hash: hash_scenario(&run.plan.scenario),
         start_unix_ms: (clock.start_unix_s * 1e3).round() as u64,
         process_count: count,
         shard_count: run.plan.shard_count,
@@ -221,7 +222,7 @@ pub fn merge_reports(
     let first = reports.next().context("there is no partial report")??;
     let PartialReport { identity, mut partial, process_index, .. } = first;
     ensure!(
-        identity.scenario == describe_scenario(scenario),
+        identity.scenario_hash == hash_scenario(scenario),
         "the partial reports are of another scenario"
     );
     let mut missing: std::collections::BTreeSet<_> = (0..identity.process_count).collect();
@@ -247,4 +248,26 @@ pub fn merge_reports(
             .invalidate(format!("{} faults were named, fewer than the scenario has", faults.len()));
     }
     Ok(Report::new(scenario, partial, &faults))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use leasehold_checker::RecordedMatch;
+
+    use super::*;
+
+    #[test]
+    fn identity_distinguishes_traces_without_holding_them() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/peak-hot.toml");
+        let hashes = [1, 1, 2].map(|byte| {
+            let mut scenario = Scenario::load(&path).unwrap();
+            let recorded = RecordedMatch::new(&[[("key".into(), Some(vec![byte; 1000]))].into()]);
+            scenario.match_groups[0].trace = Some(vec![Arc::new(recorded)].try_into().unwrap());
+            hash_scenario(&scenario)
+        });
+        assert_eq!((&hashes[0], hashes[0].len()), (&hashes[1], 64));
+        assert_ne!(hashes[0], hashes[2]);
+    }
 }
