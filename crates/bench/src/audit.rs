@@ -13,8 +13,8 @@ use leasehold_client::Client;
 use leasehold_net::Connector;
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
-    BUNDLE_KIND_NAME, Body, Commit, Expiry, LeaseId, SignedTransaction, UnreachableReport,
-    UnreachableRevoke, decode_bundle,
+    BUNDLE_KIND_NAME, Body, Commit, Expiry, LeaseId, Operation, SignedTransaction,
+    UnreachableReport, UnreachableRevoke, decode_bundle, decode_operations,
 };
 use leasehold_rpc::limit_duration;
 use serde::Deserialize;
@@ -367,34 +367,79 @@ fn decode_transaction(
     Ok((bodies, audited))
 }
 
-/// Counts the distinct keys and delegation numbers, independently of the ledger's own count.
+/// Counts the other items and the delegation numbers, independently of the ledger's own count.
 fn count_named_items(body: &Body) -> (u64, u64) {
     fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> u64 {
         items.collect::<BTreeSet<_>>().len() as u64
     }
+    fn count_credits(operations: &[u8]) -> u64 {
+        let is_credit = |operation: &_| matches!(operation, Ok(Operation::Credit { .. }));
+        decode_operations(operations).filter(is_credit).count() as u64
+    }
     match body {
-        Body::Write { keys, .. } => (count_distinct(keys.iter()), 0),
-        Body::Delegate(delegate) => {
-            (count_distinct(delegate.keys.iter()) + count_distinct(delegate.prefixes.iter()), 0)
+        Body::Write { keys, operations } => {
+            (count_distinct(keys.iter()) + count_credits(operations), 0)
         }
-        Body::AddKeys(addition) => (count_distinct(addition.keys.iter()), 1),
+        Body::Delegate(delegate) => {
+            let (keys, temporary) = (delegate.keys.iter(), &delegate.temporary);
+            let key_count = count_distinct(keys.chain(delegate.unlocked_keys.iter()));
+            let prefix_count = count_distinct(delegate.prefixes.iter())
+                + count_distinct(temporary.prefixes.iter());
+            let credit_count =
+                count_credits(&delegate.operations) + count_credits(&delegate.refunds);
+            (key_count + prefix_count + credit_count + temporary.remainders.len() as u64, 0)
+        }
+        Body::AddKeys(addition) => {
+            let key_count =
+                count_distinct(addition.keys.iter().chain(addition.unlocked_keys.iter()));
+            (key_count + count_credits(&addition.operations) + count_credits(&addition.refunds), 1)
+        }
+        Body::Reconfigure { changes, .. } => (changes.len() as u64, 0),
         Body::Extend(extensions) => {
             (0, count_distinct(extensions.iter().map(|(number, _)| number)))
         }
-        Body::Revoke(delegations) | Body::Close(delegations) | Body::Resume { delegations, .. } => {
-            (0, count_distinct(delegations.iter()))
-        }
+        Body::Expire(Expiry::Reassign(delegations))
+        | Body::Revoke(delegations)
+        | Body::Close(delegations)
+        | Body::Resume { delegations, .. } => (0, count_distinct(delegations.iter())),
         Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
         | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {
             (0, count_distinct(numbers.iter()))
         }
         Body::ReportUnreachable(_) | Body::RevokeUnreachable(_) => (0, 1),
         Body::Commit(commit) => {
-            (0, count_distinct(commit.checkpoints.iter().map(|c| c.delegation)))
+            let credit_count =
+                commit.checkpoints.iter().map(|c| count_credits(c.get_credits())).sum();
+            (credit_count, count_distinct(commit.checkpoints.iter().map(|c| c.delegation)))
         }
         Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(Expiry::Revoked { .. }) => {
             (0, 1)
         }
         _ => (0, 0),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_protocol::{AddKeys, DelegationNumber, KeyList};
+
+    use super::*;
+
+    #[test]
+    fn counts_unlocked_keys_and_credits_as_items() {
+        let mut credit = Vec::new();
+        Operation::Credit { record: 0, target: "wallet", amount: 1 }.encode(&mut credit);
+        let keys = KeyList::new(["pool"]).unwrap();
+        let write = Body::Write { keys: keys.clone(), operations: credit.clone().into() };
+        assert_eq!(count_named_items(&write), (2, 0));
+        let addition = Body::AddKeys(AddKeys {
+            delegation: DelegationNumber(1),
+            keys,
+            unlocked_keys: KeyList::new(["buyer", "seller"]).unwrap(),
+            operations: credit.clone().into(),
+            refunds: credit.into(),
+            request_id: String::new(),
+        });
+        assert_eq!(count_named_items(&addition), (5, 1));
     }
 }
