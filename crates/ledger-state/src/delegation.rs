@@ -8,8 +8,8 @@ use std::sync::Arc;
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionNotice, Affinity, Assignment, CommittedState, Continuation, DelegationInfo,
-    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, Outcome, Placement,
-    ProgramStatus, Sequence, SlotState, Terms, count_grant_bytes,
+    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, LeaseId, Outcome,
+    Placement, ProgramStatus, Sequence, SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,7 @@ const SLOT_BYTES: u64 = 64;
 const RECORD_BYTES: u64 = 24;
 /// A key's lock, and its position in the key list. Both also hold its text.
 const KEY_BYTES: u64 = 40;
+const MAX_FAILED_LEASES: usize = 16;
 
 /// A row of [`crate::State`], and shared as that is. `snapshot::sharing` encodes the skipped fields.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,6 +62,8 @@ pub struct Locality {
     /// `None` until it names a region, or runs on an executor that has one.
     pub region: Option<Arc<str>>,
     pub allows_remote_standby: bool,
+    /// The leases of the consecutive predecessors that ended with a program error, oldest first.
+    pub failed_leases: Vec<LeaseId>,
 }
 
 impl Locality {
@@ -69,6 +72,7 @@ impl Locality {
         Self {
             region: placement.region.as_deref().map(Arc::from).or_else(|| self.region.clone()),
             allows_remote_standby: self.allows_remote_standby || placement.allows_remote_standby,
+            failed_leases: self.failed_leases.clone(),
         }
     }
 }
@@ -84,6 +88,16 @@ pub struct Membership {
 impl Delegation {
     pub fn get_number(&self) -> DelegationNumber {
         self.assignment.number
+    }
+
+    /// Returns the leases that a successor avoids, since their hosts may be why its program fails.
+    pub(crate) fn list_failed_leases(&self) -> Vec<LeaseId> {
+        if self.get_program_error().is_none() {
+            return Vec::new();
+        }
+        let earlier = &self.locality.failed_leases;
+        let start = (earlier.len() + 1).saturating_sub(MAX_FAILED_LEASES);
+        [&earlier[start..], &[self.assignment.lease]].concat()
     }
 
     /// Includes the added records.

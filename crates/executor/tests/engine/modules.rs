@@ -95,6 +95,25 @@ fn moves_a_match_whose_host_cannot_run_its_program() {
 }
 
 #[test]
+fn moves_a_match_past_two_hosts_that_cannot_run_its_program() {
+    for healthy_index in [1, 2] {
+        let mut cluster = Cluster::new(3);
+        for (index, executor) in cluster.executors.iter_mut().enumerate() {
+            executor.fails_compilations = index != healthy_index;
+        }
+        let mut assignment = start_counter(&mut cluster, "m", Some(PERIOD));
+        cluster.run_blocks(20);
+        while let Some(End { continuation: Continuation::Successor(successor), .. }) =
+            cluster.executors[0].get_info(assignment).end
+        {
+            assignment = successor;
+        }
+        assert_eq!(Some(assignment.lease), cluster.executors[healthy_index].get_lease());
+        assert!(cluster.executors[0].get_info(assignment).committed_sequence > Sequence(0));
+    }
+}
+
+#[test]
 fn leaves_a_match_resumable_if_no_host_can_run_its_program() {
     let mut cluster = Cluster::new(1);
     cluster.executors[0].fails_compilations = true;

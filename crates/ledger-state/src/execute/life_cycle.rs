@@ -11,7 +11,7 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use super::cleanup::DELEGATION_WORK;
-use crate::delegation::Delegation;
+use crate::delegation::{Delegation, Locality};
 use crate::effects::{ChangedRecords, DelegationChange};
 use crate::store::{Row, SharedRow};
 use crate::tables::tasks::Task;
@@ -97,7 +97,10 @@ impl PendingBlock {
             reserved_until: None,
             reassignment_count: 0,
             has_deleted_temporary: false,
-            locality: predecessor.locality.with_placement(placement),
+            locality: Locality {
+                failed_leases: predecessor.list_failed_leases(),
+                ..predecessor.locality.with_placement(placement)
+            },
         });
         self.state.maps.archive.record_successor(assignment);
         assignment

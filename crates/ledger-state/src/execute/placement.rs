@@ -37,6 +37,7 @@ struct Search<'a> {
     predecessor: Option<LeaseId>,
     /// If false, the predecessor's lease is chosen if no other has capacity.
     excludes_predecessor: bool,
+    failed_leases: &'a [LeaseId],
 }
 
 /// Why a pool has no lease for a delegation.
@@ -55,6 +56,7 @@ impl<'a> Search<'a> {
             affinity: row.affinity,
             size: Size { value_bytes: row.get_value_bytes(), grant_bytes: row.count_grant_bytes() },
             predecessor: Some(row.assignment.lease),
+            failed_leases: row.get_program_error().map_or(&[], |_| &row.locality.failed_leases),
             excludes_predecessor: false,
         }
     }
@@ -65,7 +67,11 @@ impl<'a> Search<'a> {
     }
 
     fn is_preferred(&self, candidate: &Candidate) -> bool {
-        Some(candidate.id) != self.predecessor && !self.request.avoided.contains(&candidate.id)
+        Some(candidate.id) != self.predecessor && !self.is_avoided(&candidate.id)
+    }
+
+    fn is_avoided(&self, id: &LeaseId) -> bool {
+        self.request.avoided.contains(id) || self.failed_leases.contains(id)
     }
 
     fn is_admitted(&self, candidate: &Candidate) -> bool {
@@ -145,6 +151,7 @@ impl PendingBlock {
             affinity,
             size,
             predecessor: None,
+            failed_leases: &[],
             excludes_predecessor: false,
         })
     }
@@ -184,7 +191,7 @@ impl PendingBlock {
         let named: Vec<_> = named.collect();
         let local = search.region.and_then(|name| ranking.regions.get_mut(name));
         let mut choose_anywhere = || search.choose_in_pool(state, &mut ranking.all, &named);
-        let is_avoided = |id: &LeaseId| search.request.avoided.contains(id);
+        let is_avoided = |id: &LeaseId| search.is_avoided(id);
         let result = match local.map(|pool| search.choose_in_pool(state, pool, &named)) {
             None | Some(Err(Shortage::Capacity)) => choose_anywhere(),
             Some(Ok(id)) if is_avoided(&id) => {
