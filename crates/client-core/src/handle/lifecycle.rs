@@ -1,16 +1,12 @@
-//! A handle's phases: its timers, and what the ledger tells it.
-//!
-//! A healthy handle sends nothing to the ledger. Any other polls its delegation once per block,
-//! and the committed slot counts decide every transaction that its executor did not.
+//! A handle's phases: what is due in each, and how it starts and closes.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_protocol::wire::{ExecutorRequest, Open, Watermark};
+use leasehold_protocol::wire::{ExecutorRequest, Open};
 use leasehold_protocol::{
-    self as protocol, AbandonCause, Answer, Assignment, Continuation, DelegationInfo,
-    DelegationNumber, Effect, GroupEpoch, GroupId, Height, KeyTable, LeaseId, Outcome, Query,
-    ReadFilter, SigningKey, Time, Token, UNREACHABLE_REPORT_INTERVAL,
+    self as protocol, AbandonCause, Assignment, Continuation, DelegationInfo, DelegationNumber,
+    GroupEpoch, GroupId, LeaseId, Outcome, Query, UNREACHABLE_REPORT_INTERVAL,
 };
 use rand::Rng;
 
@@ -22,45 +18,25 @@ use super::reads::Reads;
 use super::requests::{Request, Requests};
 use super::slot::SlotHolder;
 use super::{Admission, Credential, Handle, Intent, Phase, Startup, Target, create_release_error};
-use crate::batches::{Member, Response};
+use crate::batches::Member;
 use crate::core::Context;
 use crate::executors::{Condition, Reachability};
-use crate::ledger::describe_cause;
-use crate::{
-    Conflict, ConnectionState, Error, Event, HandleId, HandleOptions, Records, Result, Started,
-    State,
-};
+use crate::{ConnectionState, Error, Event, HandleId, HandleOptions};
 
-fn get_continuation(info: &DelegationInfo) -> Option<&Continuation> {
+pub(super) fn get_continuation(info: &DelegationInfo) -> Option<&Continuation> {
     info.end.as_ref().map(|end| &end.continuation)
 }
 
 /// Returns the keys whose change on the ledger abandoned the delegation.
-fn get_changed_keys(info: &DelegationInfo) -> Option<&Vec<String>> {
+pub(super) fn get_changed_keys(info: &DelegationInfo) -> Option<&Vec<String>> {
     match get_continuation(info)? {
         Continuation::Terminal(Outcome::Abandoned(AbandonCause::KeysChanged(keys))) => Some(keys),
         _ => None,
     }
 }
 
-impl Credential {
-    fn get_owner_key(&self) -> Option<&Arc<SigningKey>> {
-        if let Self::Owner(key) = self { Some(key) } else { None }
-    }
+impl Credential {}
 
-    /// Returns the filter that the executor applies for this credential. The handle applies it to
-    /// what it reads from the ledger, so that its application sees the same records on every path.
-    fn create_read_filter(&self, keys: &KeyTable) -> Option<ReadFilter> {
-        let Self::Token(encoding) = self else { return None };
-        let token = Token::decode_unverified(encoding).ok()?;
-        Some(ReadFilter::new(
-            token.access.get_scope()?.readable.as_ref()?,
-            keys.get_original_keys(),
-        ))
-    }
-}
-
-/// The timers.
 impl Handle {
     pub fn new(
         context: &mut Context,
@@ -215,18 +191,6 @@ impl Handle {
         true
     }
 
-    /// Returns whether the owner wants the delegation revoked.
-    fn continue_revoke(&mut self, context: &mut Context) -> bool {
-        let is_revoking = matches!(self.intent, Intent::Revoke | Intent::Revoked);
-        if let Some(key) = self.credential.get_owner_key()
-            && is_revoking
-            && self.requests.revoke.try_start(context.environment.now)
-        {
-            context.batches.queue_revoke(self.get_member(), key);
-        }
-        is_revoking
-    }
-
     /// Reconnects to `lease` if it is the primary of a later term. The delegation's number, its
     /// sequence and the slot's count continue there.
     pub fn follow_primary(
@@ -331,85 +295,23 @@ impl Handle {
         }
     }
 
-    /// Returns the ended delegation if this owner's handle waits for a call to resume it.
-    pub(super) fn get_idle_end(&self) -> Option<&Arc<DelegationInfo>> {
-        let Phase::Ended(info) = &self.phase else { return None };
-        let is_idle = get_continuation(info) == Some(&Continuation::Resumable)
-            && !info.is_reserved
-            && self.credential.get_owner_key().is_some()
-            && self.outcomes.recovery == Recovery::None
-            && !self.requests.is_resuming()
-            && !self.will_resume();
-        is_idle.then_some(info)
-    }
-
-    fn will_resume(&self) -> bool {
-        match self.intent {
-            // The successor would fail in the same way.
-            Intent::Default if matches!(&self.phase, Phase::Ended(info) if info.has_program_failed()) => {
-                false
-            }
-            Intent::Default => self.options.resumes_automatically || self.awaits_first_start(),
-            Intent::Resume => true,
-            Intent::Revoke | Intent::Revoked => false,
-        }
-    }
-
-    /// Whether this handle's `Delegate` has yet to get its match started. Its caller has no handle
-    /// to resume with, and a resume loses nothing.
-    fn awaits_first_start(&self) -> bool {
-        match (&self.startup, &self.phase) {
-            (Startup::Pending { is_creator: Some(is_creator), .. }, Phase::Ended(info)) => {
-                *is_creator || info.is_unstarted()
-            }
-            _ => false,
-        }
-    }
-
-    fn can_replay(&self) -> bool {
-        self.options.replays
-            && matches!(self.admission, Admission::Accepting)
-            && matches!(self.intent, Intent::Default | Intent::Resume)
-    }
-
-    fn get_member(&self) -> Member {
+    pub(super) fn get_member(&self) -> Member {
         (self.outcomes.handle, self.outcomes.delegation)
     }
 
-    fn start_poll(&mut self, context: &mut Context) {
+    pub(super) fn start_poll(&mut self, context: &mut Context) {
         self.requests.start_poll(context, self.get_member());
     }
 
-    fn start_fetch(&mut self, context: &mut Context, query: Query) {
+    pub(super) fn start_fetch(&mut self, context: &mut Context, query: Query) {
         self.requests.start_fetch(context, self.get_member(), (query, &self.credential));
     }
 
-    fn start_resume(&mut self, context: &mut Context) {
-        let (now, placement) = (context.environment.now, &self.options.resume_placement);
-        if let Some(key) = self.credential.get_owner_key()
-            && context.batches.is_resume_due(now, placement)
-            && self.requests.resume.try_start(now)
-        {
-            context.batches.queue_resume(self.get_member(), key, placement);
-        }
-    }
-
-    pub(super) fn complete_revoke(&mut self, context: &mut Context) {
-        if self.intent == Intent::Revoke {
-            self.intent = Intent::Revoked;
-            let result = match self.get_close_reason() {
-                None | Some(Error::Ended(_) | Error::Conflict(_)) => Ok(()),
-                Some(reason) => Err(reason.clone()),
-            };
-            context.environment.revoke_results.push((self.outcomes.handle, result));
-        }
-    }
-
-    fn start_locating(&mut self, number: DelegationNumber, is_exact: bool) {
+    pub(super) fn start_locating(&mut self, number: DelegationNumber, is_exact: bool) {
         (self.phase, self.outcomes.delegation) = (Phase::Locating { is_exact }, number);
     }
 
-    fn start_delegation(&mut self, context: &mut Context, assignment: Assignment) {
+    pub(super) fn start_delegation(&mut self, context: &mut Context, assignment: Assignment) {
         let now = context.environment.now;
         self.phase = Phase::Active { channel: Channel::Closed { reopen_at: now }, assignment };
         self.outcomes.delegation = assignment.number;
@@ -421,63 +323,7 @@ impl Handle {
         context.environment.ready.push(self.outcomes.handle);
     }
 
-    fn report_start(&mut self, context: &mut Context, assignment: Assignment, executor: String) {
-        if self.started.as_ref().is_none_or(|started| started.assignment != assignment) {
-            let started = Arc::new(Started { assignment, executor });
-            self.started = Some(started.clone());
-            self.outcomes.emit_event(&mut context.environment, Event::Started(started));
-        }
-    }
-
-    fn report_connection_state(&mut self, context: &mut Context) {
-        let is_leaving = self.admission.get_close_reason().is_some();
-        let state = match &self.phase {
-            _ if matches!(self.startup, Startup::Pending { .. }) => return,
-            Phase::Closed(_) => return,
-            _ if is_leaving => ConnectionState::Disconnected,
-            Phase::Active { channel: channel @ Channel::Open(_), .. } => {
-                match channel.get_condition(&context.executors) {
-                    Some(Condition::Healthy) => ConnectionState::Connected,
-                    Some(Condition::Suspended) => ConnectionState::Suspended,
-                    Some(Condition::Stalled) | None => ConnectionState::Reconnecting,
-                }
-            }
-            // The ledger's answer will say whether the delegation continues.
-            Phase::Active { channel: Channel::Finished, .. } => return,
-            Phase::Active { .. } => ConnectionState::Reconnecting,
-            Phase::Ended(info) if get_continuation(info) == Some(&Continuation::Resumable) => {
-                let is_waiting = self.credential.get_owner_key().is_some()
-                    && !self.will_resume()
-                    && !info.is_reserved;
-                if is_waiting {
-                    ConnectionState::Disconnected
-                } else {
-                    ConnectionState::Reconnecting
-                }
-            }
-            _ => return,
-        };
-        if std::mem::replace(&mut self.connection_state, state) != state {
-            self.outcomes.emit_event(&mut context.environment, Event::Connection(state));
-        }
-    }
-
-    fn describe_open_timeout(&self, context: &Context) -> Error {
-        let failure = match &self.phase {
-            Phase::Active { assignment, .. } => {
-                context.executors.get_last_failure(assignment.lease)
-            }
-            _ => None,
-        };
-        let cause = describe_cause(failure.or(context.ledger.nodes.get_last_failure()));
-        let (number, timeout_ms) =
-            (self.outcomes.delegation, self.options.request.timeout.as_millis());
-        Error::Timeout(format!(
-            "delegation {number} did not open on its executor within {timeout_ms} ms{cause}"
-        ))
-    }
-
-    fn close(&mut self, context: &mut Context, mut reason: Error) {
+    pub(super) fn close(&mut self, context: &mut Context, mut reason: Error) {
         if let Startup::Pending { is_creator: Some(true), .. } = self.startup {
             reason = reason.into_incomplete(self.outcomes.delegation);
         }
@@ -490,221 +336,9 @@ impl Handle {
     }
 
     /// `Rejected` would claim that the remaining transactions had no effect.
-    fn close_without_outcomes(&mut self, context: &mut Context, reason: Error) {
+    pub(super) fn close_without_outcomes(&mut self, context: &mut Context, reason: Error) {
         self.outcomes.pipeline.roll_back(true);
         self.outcomes.recovery = Recovery::None;
         self.close(context, reason);
-    }
-}
-
-/// The ledger's responses.
-impl Handle {
-    /// `number` is the delegation that the handle followed when it made the request.
-    pub fn handle_ledger_response(
-        &mut self,
-        context: &mut Context,
-        number: DelegationNumber,
-        response: Response,
-    ) {
-        let (now, requests) = (context.environment.now, &mut self.requests);
-        match &response {
-            Response::Polled(answer) => requests.poll.complete(now, answer.is_none()),
-            Response::Fetched(answer) => requests.fetch.complete(now, answer.is_none()),
-            Response::Resumed(result) => requests.resume.complete(now, result.is_err()),
-            _ => {}
-        }
-        if number != self.outcomes.delegation || matches!(self.phase, Phase::Closed(_)) {
-            return;
-        }
-        match response {
-            Response::Delegated(result) => self.handle_delegated(context, result),
-            Response::Polled(Some((height, info))) => self.handle_poll(context, height, info),
-            Response::Fetched(Some((height, answer))) => self.handle_fetch(context, height, answer),
-            Response::Polled(None) | Response::Fetched(None) => {}
-            Response::Resumed(result) => self.handle_resumed(result),
-            Response::RevokeFailed(error) => self.handle_revoke_failure(context, error),
-            Response::ReportTooLarge => requests.report_at = Time::ZERO,
-        }
-    }
-
-    fn handle_delegated(&mut self, context: &mut Context, result: Result<Effect>) {
-        let (assignment, is_creator) = match result {
-            Ok(Effect::Delegated { assignment, is_new }) => (assignment, is_new),
-            Ok(_) => return self.close(context, Error::unexpected_response()),
-            Err(error) => return self.close(context, error),
-        };
-        let deadline = context.environment.now + self.options.request.timeout;
-        self.startup = Startup::Pending { deadline, is_creator: Some(is_creator) };
-        match is_creator {
-            true => self.start_delegation(context, assignment),
-            false => self.start_locating(assignment.number, false),
-        }
-    }
-
-    fn handle_poll(&mut self, context: &mut Context, height: Height, info: Option<DelegationInfo>) {
-        let number = self.outcomes.delegation;
-        self.requests.raise_poll_height(height + 1);
-        match (&self.phase, info) {
-            (Phase::Locating { is_exact: false }, None) => {
-                self.start_fetch(context, Query::DelegationByOrigin(number));
-            }
-            (Phase::Locating { .. }, None) => {
-                self.close(context, Error::not_found(format!("delegation {number}")));
-            }
-            (_, None) => {
-                let message =
-                    format!("the ledger no longer retains the outcome of delegation {number}");
-                self.close_without_outcomes(context, Error::Timeout(message));
-            }
-            (Phase::Locating { .. }, Some(info))
-                if self.options.replays && info.terms.program.is_some() =>
-            {
-                self.close(context, leasehold_protocol::Error::program_replay().into());
-            }
-            (&Phase::Locating { is_exact }, Some(info)) => {
-                self.requests.poll_height = Some(height);
-                self.private_prefixes = info.private_prefixes.clone();
-                match get_continuation(&info) {
-                    None => self.start_delegation(context, info.assignment),
-                    Some(Continuation::Successor(successor)) if !is_exact => {
-                        self.start_locating(successor.number, false);
-                    }
-                    Some(Continuation::Resumable) => self.phase = Phase::Ended(Arc::new(info)),
-                    Some(_) => self.close(context, Error::Ended(Arc::new(info))),
-                }
-            }
-            (Phase::Active { .. }, Some(info)) => self.handle_progress(context, info),
-            (Phase::Ended(known), Some(info)) => {
-                if get_continuation(known) == Some(&Continuation::Resumable) && info.end.is_some() {
-                    self.phase = Phase::Ended(Arc::new(info));
-                }
-            }
-            (Phase::Delegating | Phase::Closed(_), _) => {}
-        }
-    }
-
-    /// Classifies transactions by the ledger's state of a delegation that was thought active.
-    fn handle_progress(&mut self, context: &mut Context, info: DelegationInfo) {
-        if let Some(group) = info.group {
-            self.follow_primary(context, (group.id, group.term), group.primary);
-        }
-        // The answer may precede a promotion that a standby has announced.
-        let is_current =
-            matches!(self.phase, Phase::Active { assignment, .. } if assignment == info.assignment);
-        if is_current || info.end.is_some() {
-            self.report_start(context, info.assignment, info.executor.clone());
-        }
-        if info.end.is_some() {
-            self.set_standby(context, None);
-            self.membership.leave_group();
-            self.leave_channel(context, Channel::Finished);
-        }
-        let (sequence, height) = (info.committed_sequence, info.committed_height);
-        let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
-        let committed = self.slot.get_committed_count(&info);
-        let is_open = self.phase.has_open_channel();
-        if let Startup::Complete(_) = self.startup {
-            let mut count = committed.slot_count;
-            // An open channel still delivers its acknowledgements, which have exact sequences.
-            if !is_open {
-                outcomes.infer_applied(environment, count, sequence);
-                // After a release, later holders continue the epoch.
-                count = count.min(outcomes.pipeline.get_slot_count());
-            }
-            if count <= outcomes.pipeline.get_slot_count() {
-                outcomes.report_committed(environment, Watermark { sequence, height, count });
-            }
-        }
-        let is_count_final = committed.is_final
-            || matches!(self.admission, Admission::Closing { last_sequence: Some(last), .. } if sequence >= last);
-        if info.end.is_some() || (is_count_final && !is_open) {
-            outcomes.pipeline.rewind();
-        }
-        let Some(end) = &info.end else { return };
-        let replay_deadline =
-            self.can_replay().then(|| environment.now + self.options.replay_timeout);
-        self.outcomes.end_delegation(sequence, end.is_reverted, replay_deadline);
-        self.slot.leave_delegation();
-        let info = Arc::new(info);
-        self.phase = Phase::Ended(info.clone());
-        self.outcomes.emit_event(environment, Event::Ended(info));
-    }
-
-    /// Handles the latest delegation of an origin, the kept state of a rollback, or the ledger's
-    /// records after a conflict.
-    fn handle_fetch(&mut self, context: &mut Context, height: Height, answer: Answer) {
-        let delegation = self.outcomes.delegation;
-        let is_rolling_back = self.outcomes.recovery == Recovery::RollbackToCheckpoint;
-        match (answer, &self.phase) {
-            (Answer::Delegations(mut found), Phase::Locating { .. }) => match found.pop().flatten()
-            {
-                Some(latest) => self.start_locating(latest.assignment.number, false),
-                None => self.close(context, Error::not_found(format!("delegation {delegation}"))),
-            },
-            (Answer::Checkpoint(_), _) if !is_rolling_back => {}
-            // A closing handle may have asked while the delegation was still committing or adding keys.
-            (Answer::Checkpoint(_), Phase::Ended(info))
-                if info.end.as_ref().is_some_and(|end| height < end.height) => {}
-            (Answer::Checkpoint(Some(mut state)), _) => {
-                if let Some(filter) = self.credential.create_read_filter(&state.keys) {
-                    state = filter.filter_checkpoint(&state);
-                }
-                let state = State::from_checkpoint(delegation, state);
-                self.outcomes.report_rollback(&mut context.environment, state, true);
-            }
-            (Answer::Checkpoint(None), Phase::Ended(info)) => {
-                let error =
-                    Error::CheckpointExpired { delegation, sequence: info.committed_sequence };
-                self.outcomes.reject_uncommitted(&mut context.environment, &error);
-                self.close(context, error);
-            }
-            // A closing handle may ask before its poll has found the end, and so the outcomes.
-            (Answer::Checkpoint(None), _) => {
-                self.requests.fetch.complete(context.environment.now, true);
-                self.start_poll(context);
-            }
-            (Answer::Records(mut records), Phase::Ended(info)) => {
-                if let (Some(changed_keys), Startup::Complete(keys)) =
-                    (get_changed_keys(info), &self.startup)
-                {
-                    let mut changed_keys = changed_keys.clone();
-                    if let Some(filter) = self.credential.create_read_filter(keys) {
-                        records = filter.filter_records(keys.get_keys(), &records);
-                        changed_keys.retain(|key| filter.is_readable(key));
-                    }
-                    let records = Records { height, keys: keys.get_keys().clone(), records };
-                    let conflict = Conflict { delegation, changed_keys, records };
-                    self.close(context, Error::Conflict(Arc::new(conflict)));
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// After a failure, the next poll finds the reason if the delegation is no longer resumable.
-    fn handle_resumed(&mut self, result: Result<Assignment>) {
-        let Phase::Ended(info) = &mut self.phase else { return };
-        match result {
-            Ok(successor) => {
-                let end = Arc::make_mut(info).end.as_mut().expect("the delegation has ended");
-                end.continuation = Continuation::Successor(successor);
-            }
-            Err(error @ Error::Refused(protocol::Error::Unauthorized(_))) => {
-                self.admission.start_closing(error);
-            }
-            Err(Error::OutcomeUnknown { valid_until_height, .. }) => {
-                self.requests.resume_validity = Some(valid_until_height);
-            }
-            Err(_) => {}
-        }
-    }
-
-    fn handle_revoke_failure(&mut self, context: &mut Context, error: Error) {
-        self.requests.revoke.complete(context.environment.now, true);
-        if matches!(error, Error::Refused(protocol::Error::Unauthorized(_)))
-            && std::mem::replace(&mut self.intent, Intent::Default) == Intent::Revoke
-        {
-            context.environment.revoke_results.push((self.outcomes.handle, Err(error)));
-        }
     }
 }

@@ -5,17 +5,20 @@
 //! ```
 //!
 //! This file handles the application's calls and the executor's messages. `lifecycle` handles the
-//! timers and the ledger's responses, and makes every change of [`Phase`]. Each other file is one
-//! mechanism with its own type.
+//! timers, and with `ledger_responses` makes every change of [`Phase`]. Each other file is one
+//! mechanism.
 
 mod channel;
 mod group;
+mod ledger_responses;
 mod lifecycle;
 mod outcomes;
+mod ownership;
 mod pipeline;
 mod reads;
 mod requests;
 mod slot;
+mod status;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,76 @@
+//! Tells the application where a handle runs, and whether it is connected.
+
+use std::sync::Arc;
+
+use leasehold_protocol::{Assignment, Continuation};
+
+use super::channel::Channel;
+use super::lifecycle::get_continuation;
+use super::{Handle, Phase, Startup};
+use crate::core::Context;
+use crate::executors::Condition;
+use crate::ledger::describe_cause;
+use crate::{ConnectionState, Error, Event, Started};
+
+impl Handle {
+    pub(super) fn report_start(
+        &mut self,
+        context: &mut Context,
+        assignment: Assignment,
+        executor: String,
+    ) {
+        if self.started.as_ref().is_none_or(|started| started.assignment != assignment) {
+            let started = Arc::new(Started { assignment, executor });
+            self.started = Some(started.clone());
+            self.outcomes.emit_event(&mut context.environment, Event::Started(started));
+        }
+    }
+
+    pub(super) fn report_connection_state(&mut self, context: &mut Context) {
+        let is_leaving = self.admission.get_close_reason().is_some();
+        let state = match &self.phase {
+            _ if matches!(self.startup, Startup::Pending { .. }) => return,
+            Phase::Closed(_) => return,
+            _ if is_leaving => ConnectionState::Disconnected,
+            Phase::Active { channel: channel @ Channel::Open(_), .. } => {
+                match channel.get_condition(&context.executors) {
+                    Some(Condition::Healthy) => ConnectionState::Connected,
+                    Some(Condition::Suspended) => ConnectionState::Suspended,
+                    Some(Condition::Stalled) | None => ConnectionState::Reconnecting,
+                }
+            }
+            // The ledger's answer will say whether the delegation continues.
+            Phase::Active { channel: Channel::Finished, .. } => return,
+            Phase::Active { .. } => ConnectionState::Reconnecting,
+            Phase::Ended(info) if get_continuation(info) == Some(&Continuation::Resumable) => {
+                let is_waiting = self.credential.get_owner_key().is_some()
+                    && !self.will_resume()
+                    && !info.is_reserved;
+                if is_waiting {
+                    ConnectionState::Disconnected
+                } else {
+                    ConnectionState::Reconnecting
+                }
+            }
+            _ => return,
+        };
+        if std::mem::replace(&mut self.connection_state, state) != state {
+            self.outcomes.emit_event(&mut context.environment, Event::Connection(state));
+        }
+    }
+
+    pub(super) fn describe_open_timeout(&self, context: &Context) -> Error {
+        let failure = match &self.phase {
+            Phase::Active { assignment, .. } => {
+                context.executors.get_last_failure(assignment.lease)
+            }
+            _ => None,
+        };
+        let cause = describe_cause(failure.or(context.ledger.nodes.get_last_failure()));
+        let (number, timeout_ms) =
+            (self.outcomes.delegation, self.options.request.timeout.as_millis());
+        Error::Timeout(format!(
+            "delegation {number} did not open on its executor within {timeout_ms} ms{cause}"
+        ))
+    }
+}
