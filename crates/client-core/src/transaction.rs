@@ -193,10 +193,13 @@ impl Transaction {
         &self,
         locked_keys: &KeyList,
     ) -> Result<(KeyList, TransactionBuffer)> {
-        let mut unlocked = self.indexes.clone();
-        locked_keys.iter().for_each(|key| _ = unlocked.remove(key));
-        let all_keys = KeyList::new(locked_keys.iter().chain(unlocked.keys().map(String::as_str)))?;
-        Ok((KeyList::new(unlocked.keys())?, self.resolve_keys(&all_keys)?))
+        let mut unlocked = Vec::new();
+        self.assign_ids(locked_keys, |key| {
+            unlocked.push(key);
+            Ok(0)
+        })?;
+        let all_keys = KeyList::new(locked_keys.iter().chain(unlocked.iter().copied()))?;
+        Ok((KeyList::new(unlocked)?, self.resolve_keys(&all_keys)?))
     }
 
     pub fn is_empty(&self) -> bool {

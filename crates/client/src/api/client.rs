@@ -98,7 +98,7 @@ impl Client {
     /// Signs and submits any ledger transaction. It takes effect at most once, however often it is
     /// retried, and dropping the future does not cancel it.
     pub async fn submit(&self, body: Body) -> Result<Submitted> {
-        self.driver.submit(self.get_key()?, body, self.request).await
+        crate::driver::erase_future(self.driver.submit(self.get_key()?, body, self.request)).await
     }
 
     /// Waits until the transaction of an [`Error::OutcomeUnknown`] has an outcome. `None` proves

@@ -7,6 +7,7 @@ use leasehold_protocol::{
     LeaseInfo, NodeIndex, NodeStatus, Parameters, PrincipalInfo, PublicKey, Query,
 };
 
+use crate::driver::erase_future;
 use crate::{Client, Error, ReadOptions, Records, Result, State};
 
 const PAGE_LENGTH: u32 = 1024;
@@ -44,7 +45,7 @@ impl Client {
 
     /// Sends any query. Returns the answer and the height that it reflects.
     pub async fn query(&self, query: Query, options: ReadOptions) -> Result<(Height, Answer)> {
-        self.driver.query(query, self.reader.clone(), options, self.request).await
+        erase_future(self.driver.query(query, self.reader.clone(), options, self.request)).await
     }
 
     /// Returns at most `limit` present records whose keys start with `prefix` and follow `after`.

@@ -66,6 +66,14 @@ pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) ->
     receiver.await.unwrap_or_else(|_| Err(Error::Timeout("the client was dropped".to_owned())))
 }
 
+/// Keeps the state machine of `future` out of those of its callers, each of which would otherwise add
+/// a copy to the browser bundle.
+pub(crate) fn erase_future<'a, T>(
+    future: impl Future<Output = T> + Send + Sync + 'a,
+) -> std::pin::Pin<Box<dyn Future<Output = T> + Send + Sync + 'a>> {
+    Box::pin(future)
+}
+
 impl Driver {
     fn new(config: CoreConfig, platform: Platform, now: Time) -> Self {
         let shared = Mutex::new(Shared {
