@@ -38,6 +38,8 @@ The prototype with `Core` alone was 355 kB. With the async API and the views it 
 | Read filters, and the handling of panics | not recorded | 202 kB |
 | Boxed values in the remaining ordered maps, and a heapsort in place of the library's sorts | not recorded | 196 kB |
 | Private and temporary records; the data section as plain text, and two more streams of operands | 620 kB | 200 kB |
+| Batches of new delegations | not recorded | 202 kB |
+| Natural alignments omitted (1.4 kB); call targets (0.9 kB) and 64-bit constants (0.5 kB) back among the opcodes; offsets of loads and stores apart (0.7 kB) | not recorded | 199 kB |
 
 For the 579 kB module, which brotli alone reduces to 178 kB, base64 gave 236 kB and the frequency mapping 183 kB. Raw UTF-8 gave 180 kB, but
 bundlers escape it. Separating the operands is worth 14 kB with brotli and 33 kB with gzip, and the indexes of locals are half of that. SIMD copies would

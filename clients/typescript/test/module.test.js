@@ -31,3 +31,11 @@ test("the module's text encoding restores every byte value", () => {
   const bytes = Uint8Array.from({ length: 1000 }, (_, index) => index * 7);
   assert.deepEqual(decodeModule(encodeModule(bytes)), bytes);
 });
+
+test("the module's text encoding restores natural, other and truncated alignments", () => {
+  const code = Uint8Array.of(0x28, 2, 8, 0x37, 0, 8, 0x29, 3);
+  for (let length = 0; length <= code.length; length++) {
+    const bytes = code.slice(0, length);
+    assert.deepEqual(decodeModule(encodeModule(bytes)), bytes);
+  }
+});

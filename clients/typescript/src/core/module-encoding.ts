@@ -2,7 +2,8 @@
  * The WebAssembly module as text that gzip and brotli compress well. Any bytes round-trip.
  *
  * The operands of frequent instructions move to streams of their own, which makes the remaining
- * instruction sequences repeat more often. The 90 most frequent bytes then take one ASCII character
+ * instruction sequences repeat more often. A memory access's alignment is omitted if it is the
+ * natural one. The 90 most frequent bytes then take one ASCII character
  * and the others two, since base64 would hide most repetitions. The data section is mostly
  * messages, so it stays text.
  */
@@ -13,41 +14,50 @@ const CODE_COUNT = 92;
 const SINGLE_COUNT = 90;
 const HEADER_BYTES = 8;
 const DATA_SECTION_ID = 11;
+const FIRST_LOAD_OPCODE = 0x28;
+const FIRST_STORE_OPCODE = 0x36;
+/** For each load and store, from `FIRST_LOAD_OPCODE` on. */
+const NATURAL_ALIGNMENTS = [2, 3, 2, 3, 0, 0, 1, 1, 0, 0, 1, 1, 2, 2, 2, 3, 2, 3, 0, 1, 0, 1, 2];
+/** Precedes any other alignment. */
+const ALIGNMENT_ESCAPE = "!";
 
-/** What the next byte is taken to be. Each but the last has its own stream. */
+/** What the next byte is taken to be. From `Alignment` on, it is in the stream of the opcodes. */
 const enum Position {
   Opcode,
   Label,
-  Function,
   Local,
   AssignedLocal,
-  Offset,
+  LoadOffset,
+  StoreOffset,
   Constant,
-  WideConstant,
   Alignment,
+  InlineOperand,
 }
 
 export interface EncodedModule {
   bytesByFrequency: number[];
   streams: string[];
+  /** The bytes that `streams` encode. */
+  dataOffset: number;
   /** One character for each byte from the data section on. */
   data: string;
 }
 
 function getStreamIndex(position: Position): number {
-  return position === Position.Alignment ? Position.Opcode : position;
+  return position >= Position.Alignment ? Position.Opcode : position;
 }
 
-function getNextPosition(position: Position, byte: number): Position {
-  if (position === Position.Alignment) return Position.Offset;
+function getNextPosition(position: Position, opcode: number, byte: number): Position {
+  if (position === Position.Alignment) {
+    return opcode < FIRST_STORE_OPCODE ? Position.LoadOffset : Position.StoreOffset;
+  }
   // An operand is a LEB128 integer, which continues while the high bit is set.
   if (position !== Position.Opcode) return byte < 0x80 ? Position.Opcode : position;
   if (byte === 0x0c || byte === 0x0d) return Position.Label;
-  if (byte === 0x10) return Position.Function;
+  if (byte === 0x10 || byte === 0x42) return Position.InlineOperand;
   if (byte === 0x20) return Position.Local;
   if (byte === 0x21 || byte === 0x22) return Position.AssignedLocal;
-  if (byte >= 0x28 && byte <= 0x3e) return Position.Alignment;
-  if (byte === 0x42) return Position.WideConstant;
+  if (byte - FIRST_LOAD_OPCODE in NATURAL_ALIGNMENTS) return Position.Alignment;
   return byte === 0x41 ? Position.Constant : Position.Opcode;
 }
 
@@ -84,34 +94,50 @@ export function encodeModule(module: Uint8Array): EncodedModule {
   });
   const streams = Array.from({ length: Position.Alignment }, (): unknown[] => []);
   let position = Position.Opcode;
+  let opcode = 0;
   for (const byte of bytes) {
-    streams[getStreamIndex(position)]?.push(symbols[byte]);
-    position = getNextPosition(position, byte);
+    const stream = streams[getStreamIndex(position)];
+    if (position === Position.Opcode) opcode = byte;
+    if (position !== Position.Alignment) {
+      stream?.push(symbols[byte]);
+    } else if (byte !== NATURAL_ALIGNMENTS[opcode - FIRST_LOAD_OPCODE]) {
+      stream?.push(ALIGNMENT_ESCAPE, symbols[byte]);
+    }
+    position = getNextPosition(position, opcode, byte);
   }
-  return { bytesByFrequency, streams: streams.map((stream) => stream.join("")), data };
+  const dataOffset = bytes.length;
+  return { bytesByFrequency, streams: streams.map((stream) => stream.join("")), dataOffset, data };
 }
 
 export function decodeModule({
   bytesByFrequency,
   streams,
+  dataOffset,
   data,
 }: EncodedModule): Uint8Array<ArrayBuffer> {
-  const bytes = new Uint8Array(streams.reduce((sum, stream) => sum + stream.length, data.length));
+  const bytes = new Uint8Array(dataOffset + data.length);
   const offsets = streams.map(() => 0);
-  for (let length = 0, position = Position.Opcode; ;) {
+  let length = 0;
+  for (let position = Position.Opcode, opcode = 0; length < dataOffset;) {
     const index = getStreamIndex(position);
     const stream = streams[index] as string;
     let offset = offsets[index] as number;
-    if (offset === stream.length) {
-      for (const character of data) bytes[length++] = character.charCodeAt(0);
-      return bytes.subarray(0, length);
-    }
-    let rank = stream.charCodeAt(offset++) - FIRST_CODE;
-    if (rank >= SINGLE_COUNT) {
-      const low = stream.charCodeAt(offset++) - FIRST_CODE;
-      rank = SINGLE_COUNT + (rank - SINGLE_COUNT) * CODE_COUNT + low;
+    let byte: number;
+    if (position === Position.Alignment && stream[offset] !== ALIGNMENT_ESCAPE) {
+      byte = NATURAL_ALIGNMENTS[opcode - FIRST_LOAD_OPCODE] as number;
+    } else {
+      if (position === Position.Alignment) offset++;
+      let rank = stream.charCodeAt(offset++) - FIRST_CODE;
+      if (rank >= SINGLE_COUNT) {
+        const low = stream.charCodeAt(offset++) - FIRST_CODE;
+        rank = SINGLE_COUNT + (rank - SINGLE_COUNT) * CODE_COUNT + low;
+      }
+      byte = bytesByFrequency[rank] as number;
     }
     offsets[index] = offset;
-    position = getNextPosition(position, (bytes[length++] = bytesByFrequency[rank] as number));
+    if (position === Position.Opcode) opcode = byte;
+    position = getNextPosition(position, opcode, (bytes[length++] = byte));
   }
+  for (const character of data) bytes[length++] = character.charCodeAt(0);
+  return bytes;
 }
