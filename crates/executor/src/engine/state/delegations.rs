@@ -187,7 +187,6 @@ impl Delegations {
         self.indexes.insert(delegation.assignment.number, index);
         self.end_heights.insert((delegation.terms.end_height, index));
         self.capacity.update_usage(delegation.owner, Usage::default(), delegation.get_usage());
-        // Until its first checkpoint, a delegation is expected to rewrite every byte.
         let milliwrites = count_milliwrites(&self.budget, delegation.granted_bytes, 1);
         self.schedule.insert(index, &delegation.terms, milliwrites);
         index

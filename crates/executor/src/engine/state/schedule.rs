@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE};
 use leasehold_protocol::{Demand, DemandBucket, PerSize, SizeClass, Terms, Time};
 
 use super::ids::DelegationIndex;
@@ -14,6 +14,7 @@ use super::ids::DelegationIndex;
 /// A delegation gets one explicit checkpoint per period, after a burst.
 const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);
 const EXPLICIT_BURST: u32 = 4;
+const ITEM_MILLIWRITES: u32 = 1000_u32.div_ceil(ITEMS_PER_WRITE);
 const DEMAND_BUCKET_COUNT: usize = 64;
 const MIN_BUCKET_WIDTH_MS: u64 = 10;
 /// The time from a block to the next snapshots. Demand includes what falls due meanwhile.
@@ -31,6 +32,15 @@ pub(in crate::engine) enum Urgency {
     Revoked,
 }
 
+/// Where the estimate of a delegation's next checkpoint comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CostSource {
+    OtherDelegations,
+    /// No delegation has had a checkpoint, so this one's is early, as a sample for the others.
+    PendingSample,
+    LastCheckpoint,
+}
+
 #[derive(Clone, Copy)]
 struct Entry {
     /// The time of the first transaction after the last snapshot, or `Time::MAX`.
@@ -45,6 +55,9 @@ struct Entry {
     delay_ms: u32,
     /// The cost of the last checkpoint, as an estimate of the next.
     milliwrites: u32,
+    /// The cost of rewriting all initial bytes, or 0 if that is large or the records outgrew it.
+    rewrite_milliwrites: u16,
+    cost_source: CostSource,
     weight: u8,
     /// Never `Explicit`, and never decreases.
     urgency: Urgency,
@@ -60,6 +73,8 @@ impl Entry {
         explicit_refill_at: Time::ZERO,
         delay_ms: 0,
         milliwrites: 0,
+        rewrite_milliwrites: 0,
+        cost_source: CostSource::OtherDelegations,
         weight: 1,
         urgency: Urgency::Periodic,
         is_explicit: false,
@@ -86,7 +101,8 @@ impl Entry {
     #[inline]
     fn get_weighted_age_ms(&self, now: Time) -> u32 {
         let age_ms = now.as_nanos().saturating_sub(self.changed_at.as_nanos()) / 1_000_000;
-        u32::try_from(age_ms * u64::from(self.weight)).unwrap_or(u32::MAX)
+        let factor = if self.cost_source == CostSource::PendingSample { 2 } else { 1 };
+        u32::try_from(age_ms * factor * u64::from(self.weight)).unwrap_or(u32::MAX)
     }
 }
 
@@ -121,9 +137,12 @@ pub(in crate::engine) struct Schedule {
 }
 
 impl Schedule {
+    /// `milliwrites` is the cost of a checkpoint that rewrites every byte.
     pub fn insert(&mut self, index: DelegationIndex, terms: &Terms, milliwrites: u32) {
         self.entries.resize(self.entries.len().max(index + 1), Entry::UNUSED);
-        self.entries[index] = Entry { milliwrites, ..Entry::UNUSED };
+        let is_small = SizeClass::classify(milliwrites) == SizeClass::Small;
+        let rewrite_milliwrites = if is_small { milliwrites as u16 } else { 0 };
+        self.entries[index] = Entry { milliwrites, rewrite_milliwrites, ..Entry::UNUSED };
         self.set_terms(index, terms);
     }
 
@@ -150,6 +169,9 @@ impl Schedule {
     pub fn mark_changed(&mut self, index: DelegationIndex, min_milliwrites: u32, now: Time) {
         let entry = &mut self.entries[index];
         entry.milliwrites = entry.milliwrites.max(min_milliwrites);
+        if min_milliwrites > entry.rewrite_milliwrites.into() {
+            entry.rewrite_milliwrites = 0;
+        }
         entry.changed_at = entry.changed_at.min(now);
     }
 
@@ -186,7 +208,32 @@ impl Schedule {
     }
 
     pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
-        self.entries[index].milliwrites = milliwrites;
+        let entry = &mut self.entries[index];
+        (entry.milliwrites, entry.cost_source) = (milliwrites, CostSource::LastCheckpoint);
+    }
+
+    /// Expects a first checkpoint to cost the same fraction of a rewrite as the others' last ones.
+    /// Delegations that start or resume together fall due together, and credit for rewriting all
+    /// of them would leave whole blocks unused. See `journal/start-rate.md`.
+    fn estimate_first_checkpoints(&mut self) {
+        let (mut measured_total, mut rewrite_total) = (0, 0);
+        for entry in self.entries.iter().filter(|it| it.cost_source == CostSource::LastCheckpoint) {
+            measured_total += u64::from(entry.milliwrites.min(entry.rewrite_milliwrites.into()));
+            rewrite_total += u64::from(entry.rewrite_milliwrites);
+        }
+        let unmeasured = self.entries.iter_mut().filter(|entry| {
+            entry.cost_source != CostSource::LastCheckpoint && entry.rewrite_milliwrites > 0
+        });
+        if rewrite_total > 0 {
+            for entry in unmeasured {
+                let product = u64::from(entry.rewrite_milliwrites) * measured_total;
+                entry.milliwrites = (product.div_ceil(rewrite_total) as u32).max(ITEM_MILLIWRITES);
+            }
+        } else if let Some(oldest) = unmeasured.min_by_key(|entry| entry.changed_at)
+            && oldest.changed_at != Time::MAX
+        {
+            oldest.cost_source = CostSource::PendingSample;
+        }
     }
 
     pub fn get_due_urgency(&self, index: DelegationIndex, now: Time) -> Option<Urgency> {
@@ -255,6 +302,7 @@ impl Schedule {
     /// `count_writes` converts the cost of one checkpoint to that of a commit with only it.
     pub fn compute_demand(&mut self, now: Time, count_writes: impl Fn(u32) -> u32) -> Demand {
         self.is_demand_stale = false;
+        self.estimate_first_checkpoints();
         // Weights make ages grow at different rates, so the order is that at the snapshots. In
         // the order at `now`, the credit for a large checkpoint would go to those that overtake it.
         let snapshot_time = now + DEMAND_HORIZON;
@@ -327,6 +375,22 @@ mod tests {
         let costs: Vec<_> =
             demand.backlogs.small.periodic.iter().map(|bucket| bucket.milliwrites).collect();
         assert_eq!(costs, [200, 3900]);
+    }
+
+    #[test]
+    fn samples_one_first_checkpoint_early_and_estimates_the_others_from_it() {
+        let (changed_at, now) = (Time::ZERO, Time::ZERO + Duration::from_millis(3650));
+        let entry =
+            Entry { changed_at, milliwrites: 800, rewrite_milliwrites: 800, ..Entry::UNUSED };
+        let mut schedule = Schedule { entries: vec![entry; 100], ..Schedule::default() };
+        let list_buckets = |schedule: &mut Schedule| -> Vec<_> {
+            let buckets = schedule.compute_demand(now, |_| 1).backlogs.small.periodic;
+            buckets.iter().map(|bucket| (bucket.weighted_age_ms, bucket.milliwrites)).collect()
+        };
+        assert_eq!(list_buckets(&mut schedule), [(8000, 800), (4000, 99 * 800)]);
+        schedule.set_cost(0, 150);
+        schedule.start_checkpoint(0, Urgency::Periodic, now);
+        assert_eq!(list_buckets(&mut schedule), [(4000, 99 * 150)]);
     }
 
     #[test]
