@@ -11,14 +11,15 @@ use super::{Allowance, Builder, OPEN_DURATION, OpenBlock};
 use crate::Class;
 
 impl Builder {
-    /// Renewals count toward the periodic share. A quarter of it remains in any case, or
-    /// checkpoints could starve.
+    /// Renewals count toward the periodic share, and so do the periodic checkpoints that fill up
+    /// urgent credits. A quarter of it remains in any case, or checkpoints could starve.
     pub(super) fn add_guaranteed_shares(&mut self, renewal_writes: u32) {
         let max_writes = self.parameters.budget.get_max_transaction_writes();
         for class in Class::ALL {
             let mut share = self.get_guaranteed_writes(class);
             if class == Class::Periodic {
-                share -= renewal_writes.min(share * 3 / 4);
+                share -=
+                    (renewal_writes + self.credits.count_urgent_remainders()).min(share * 3 / 4);
             }
             self.deficits[class] = self.deficits[class].min(max_writes) + share;
         }

@@ -240,6 +240,18 @@ impl WriteCredits {
         }
     }
 
+    /// Returns the writes that periodic checkpoints get because urgent credits are rounded up.
+    pub fn count_urgent_remainders(&self) -> u32 {
+        let remainders = self.accounts.values().map(|account| {
+            let Line { backlog, covered_milliwrites, .. } = &account.lines.small;
+            let urgent = backlog.urgent_milliwrites.saturating_sub(*covered_milliwrites);
+            let periodic = backlog.periodic.iter().map(|bucket| bucket.milliwrites);
+            let remainder = (MILLIWRITES - urgent % MILLIWRITES) % MILLIWRITES;
+            remainder.min(periodic.fold(0, u64::saturating_add))
+        });
+        (remainders.sum::<u64>() / MILLIWRITES) as u32
+    }
+
     pub fn has_demand(&self, now: Time, purpose: Purpose) -> bool {
         self.accounts.values().any(|account| {
             SizeClass::ALL.iter().any(|&class| account.get_priority(class, purpose, now).is_some())
@@ -374,6 +386,18 @@ mod tests {
             plan_block(&mut credits, 100, true).iter().map(|(_, credit)| credit).sum::<u32>()
         };
         assert_eq!([count_credits(1000, 1), count_credits(8, 100)], [182, 100]);
+    }
+
+    #[test]
+    fn counts_the_remainders_of_urgent_credits_that_periodic_work_fills() {
+        let mut credits = WriteCredits::default();
+        for lease in 0..30 {
+            report(&mut credits, lease, 1, if lease < 20 { &[(400, 5)] } else { &[] });
+            let backlog =
+                &mut credits.accounts.get_mut(&LeaseId(lease)).unwrap().lines.small.backlog;
+            backlog.urgent_milliwrites = if lease < 10 { 0 } else { 1200 };
+        }
+        assert_eq!(credits.count_urgent_remainders(), 8);
     }
 
     #[test]
