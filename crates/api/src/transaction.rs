@@ -34,6 +34,10 @@ pub enum Effect {
         /// False if the name existed. Then nothing changed, and this is its latest delegation.
         is_new: bool,
     },
+    DelegatedBatch {
+        /// One per request, or null if that one failed.
+        assignments: Vec<Option<Assignment>>,
+    },
     Resumed {
         /// One per delegation of the request.
         results: Vec<Resumption>,
@@ -107,6 +111,11 @@ impl From<&protocol::Effect> for Effect {
             protocol::Effect::Delegated { assignment, is_new } => {
                 Self::Delegated { assignment: assignment.into(), is_new: *is_new }
             }
+            protocol::Effect::DelegatedBatch(results) => Self::DelegatedBatch {
+                assignments: (results.iter())
+                    .map(|result| result.as_ref().map(|(assignment, _)| assignment.into()))
+                    .collect(),
+            },
             protocol::Effect::Resumed(results) => Self::Resumed {
                 results: (results.iter().map(split_result))
                     .map(|(successor, error)| Resumption { successor, error })

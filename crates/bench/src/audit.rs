@@ -380,6 +380,11 @@ fn count_named_items(body: &Body) -> (u64, u64) {
         Body::Write { keys, operations } => {
             (count_distinct(keys.iter()) + count_credits(operations), 0)
         }
+        // The ledger refuses a batch whose requests share a key.
+        Body::DelegateBatch(delegates) => {
+            let bodies = delegates.iter().cloned().map(Body::Delegate);
+            (bodies.map(|body| count_named_items(&body).0).sum(), 0)
+        }
         Body::Delegate(delegate) => {
             let (keys, temporary) = (delegate.keys.iter(), &delegate.temporary);
             let key_count = count_distinct(keys.chain(delegate.unlocked_keys.iter()));

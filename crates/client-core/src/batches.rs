@@ -6,13 +6,14 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    self as protocol, Answer, Assignment, Body, Budget, Consistency, Delegate, DelegationInfo,
+    self as protocol, Answer, Assignment, Body, Budget, Consistency, DelegationInfo,
     DelegationNumber, Effect, Height, LeaseId, Placement, PublicKey, Query, SigningKey, Time,
     UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
 };
 use rustc_hash::FxHashMap;
 
 use crate::backoff::{Backoff, Schedule};
+use crate::delegate_queue::{DelegateQueue, DelegateRequest};
 use crate::environment::Environment;
 use crate::executors::Executors;
 use crate::ledger::Ledger;
@@ -31,7 +32,8 @@ type SignedGroups<T> = FxHashMap<(PublicKey, T), (Arc<SigningKey>, Vec<Member>)>
 
 /// Why the core sent a ledger request of its own.
 pub(crate) enum Purpose {
-    Delegate(Member),
+    /// With the time of the submission.
+    Delegate(Time, Vec<DelegateRequest>),
     Fetch(Member, Credential),
     Poll(Vec<Member>),
     Leases(Vec<LeaseId>),
@@ -58,7 +60,7 @@ pub(crate) enum Response {
 
 pub(crate) struct Batches {
     purposes: FxHashMap<RequestId, Purpose>,
-    delegates: Vec<(Member, Arc<SigningKey>, Delegate, RequestOptions)>,
+    pub delegates: DelegateQueue,
     queries: Vec<(Query, Purpose)>,
     /// By the least height of the answer, or `None` for a linearizable one.
     polls: FxHashMap<Option<Height>, Vec<Member>>,
@@ -78,7 +80,7 @@ impl Batches {
     pub fn new() -> Self {
         Self {
             purposes: FxHashMap::default(),
-            delegates: Vec::new(),
+            delegates: DelegateQueue::default(),
             queries: Vec::new(),
             polls: FxHashMap::default(),
             resumes: FxHashMap::default(),
@@ -89,16 +91,6 @@ impl Batches {
             transactions: Vec::new(),
             transaction_length: ITEMS_PER_WRITE as usize,
         }
-    }
-
-    pub fn queue_delegate(
-        &mut self,
-        member: Member,
-        key: Arc<SigningKey>,
-        delegate: Delegate,
-        options: RequestOptions,
-    ) {
-        self.delegates.push((member, key, delegate, options));
     }
 
     pub fn queue_fetch(&mut self, member: Member, query: Query, credential: Credential) {
@@ -130,7 +122,7 @@ impl Batches {
         self.purposes.remove(&id)
     }
 
-    /// Sends everything that is queued.
+    /// Sends everything that is due.
     pub fn flush_requests(
         &mut self,
         environment: &mut Environment,
@@ -139,11 +131,7 @@ impl Batches {
     ) {
         let now = environment.now;
         self.group_transactions(now, executors);
-        for (member, key, mut delegate, options) in self.delegates.drain(..) {
-            delegate.placement.avoid.extend(executors.list_avoided_leases(now));
-            let id = ledger.start_submission(environment, key, Body::Delegate(delegate), options);
-            self.purposes.insert(id, Purpose::Delegate(member));
-        }
+        self.flush_delegates(environment, ledger, executors);
         for (key, body, purpose) in self.transactions.drain(..) {
             let mut options = RequestOptions::default();
             match purpose {
@@ -181,6 +169,32 @@ impl Batches {
         }
     }
 
+    /// Sends the requests for new delegations that do not wait for a fuller batch.
+    pub fn flush_delegates(
+        &mut self,
+        environment: &mut Environment,
+        ledger: &mut Ledger,
+        executors: &Executors,
+    ) {
+        let now = environment.now;
+        while let Some(requests) = self.delegates.pop_transaction(now) {
+            let mut delegates = Vec::new();
+            for request in &requests {
+                let mut delegate = (*request.delegate).clone();
+                delegate.placement.avoid.extend(executors.list_avoided_leases(now));
+                delegates.push(delegate);
+            }
+            let body = match delegates.pop_if(|_| requests.len() == 1) {
+                Some(delegate) => Body::Delegate(delegate),
+                None => Body::DelegateBatch(delegates),
+            };
+            let (key, options) =
+                (requests[0].key.clone(), requests[0].compute_remaining_options(now));
+            let id = ledger.start_submission(environment, key, body, options);
+            self.purposes.insert(id, Purpose::Delegate(now, requests));
+        }
+    }
+
     /// Splits the reply to a request with `purpose` among its handles.
     pub fn handle_reply(
         &mut self,
@@ -197,7 +211,9 @@ impl Batches {
             self.transaction_length = self.transaction_length.min(members.len().div_ceil(2));
         }
         match purpose {
-            Purpose::Delegate(member) => vec![(member, Response::Delegated(to_effect(reply)))],
+            Purpose::Delegate(sent_at, requests) => {
+                self.delegates.handle_reply(environment.now, sent_at, requests, to_effect(reply))
+            }
             Purpose::Fetch(member, _) => vec![(member, Response::Fetched(to_answer(reply)))],
             Purpose::Poll(members) => split_polls(members, to_answer(reply)),
             Purpose::Resume(placement, members) => {

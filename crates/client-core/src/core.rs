@@ -112,8 +112,9 @@ impl Core {
                     core.handles[id].extend_timeouts(elapsed);
                 }
             }
-            let Context { environment, ledger, executors, .. } = &mut core.context;
+            let Context { environment, ledger, executors, batches } = &mut core.context;
             ledger.handle_tick(environment, elapsed);
+            batches.flush_delegates(environment, ledger, executors);
             environment.ready.extend(&core.unsettled);
             let closing = executors.handle_tick(environment, lateness >= PAUSE_THRESHOLD);
             closing.into_iter().for_each(|id| core.close_link(id));

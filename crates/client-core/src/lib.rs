@@ -7,6 +7,7 @@
 mod backoff;
 mod batches;
 mod core;
+mod delegate_queue;
 mod environment;
 mod error;
 mod event;

@@ -17,7 +17,7 @@ impl Default for ClientOptions {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestOptions {
     /// Limits a ledger request with all its retries, and the first opening of a handle.
     pub timeout: Duration,

@@ -1,8 +1,8 @@
 //! The checks of a transaction that need no record or delegation.
 
 use leasehold_protocol::limits::{
-    BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS, MAX_MODULE_BYTES,
-    MAX_NAME_BYTES, MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
+    BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATES, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS,
+    MAX_MODULE_BYTES, MAX_NAME_BYTES, MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
     BlockVersion, Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission,
@@ -77,11 +77,10 @@ impl State {
     fn check_body(&self, body: &Body) -> Result<(), Error> {
         match body {
             Body::Write { keys, .. } => check_keys(keys),
-            Body::Delegate(request) => {
-                self.check_placement(&request.placement)?;
-                self.check_duration(request.duration_blocks)?;
-                self.check_fuel(request.program.map(|program| program.fuel_limit))?;
-                check_delegate(request)
+            Body::Delegate(request) => self.check_delegate(request),
+            Body::DelegateBatch(requests) => {
+                check_delegate_batch(requests)?;
+                requests.iter().try_for_each(|request| self.check_delegate(request))
             }
             Body::AddKeys(request) => {
                 let id_bytes = request.request_id.len();
@@ -131,6 +130,13 @@ impl State {
             Body::RemoveProgram(_) => Ok(()),
             Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
         }
+    }
+
+    fn check_delegate(&self, request: &Delegate) -> Result<(), Error> {
+        self.check_placement(&request.placement)?;
+        self.check_duration(request.duration_blocks)?;
+        self.check_fuel(request.program.map(|program| program.fuel_limit))?;
+        check_delegate_limits(request)
     }
 
     fn check_duration(&self, block_count: u64) -> Result<(), Error> {
@@ -184,6 +190,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         }
         Body::Write { .. }
         | Body::Delegate(_)
+        | Body::DelegateBatch(_)
         | Body::AddKeys(_)
         | Body::Extend(_)
         | Body::Resume { .. }
@@ -209,7 +216,20 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
     )))
 }
 
-fn check_delegate(request: &Delegate) -> Result<(), Error> {
+/// The charge counts distinct keys, and all requests give their records the same version.
+fn check_delegate_batch(requests: &[Delegate]) -> Result<(), Error> {
+    check_positive("the number of requests in the batch", requests.len() as u64)?;
+    check_limit("the number of requests in the batch", requests.len(), MAX_BATCH_DELEGATES)?;
+    let lists = requests.iter().flat_map(|it| [&it.keys, &it.prefixes, &it.unlocked_keys]);
+    let mut keys: Vec<_> = lists.flat_map(KeyList::iter).collect();
+    keys.sort_unstable();
+    match keys.array_windows().find(|[key, next]| key == next) {
+        Some([key, _]) => Err(Error::Invalid(format!("the batch names {key:?} twice"))),
+        None => Ok(()),
+    }
+}
+
+fn check_delegate_limits(request: &Delegate) -> Result<(), Error> {
     check_name("delegation name", &request.name)?;
     check_positive(
         "the number of keys and prefixes",

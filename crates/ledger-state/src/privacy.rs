@@ -236,10 +236,14 @@ impl State {
         match body {
             _ if matches!(viewer, Viewer::Unrestricted) => false,
             // Also one that failed, since its owner will repeat it.
-            Body::Delegate(request) if !request.private_prefixes.is_empty() => true,
+            _ if body.get_delegates().iter().any(|it| !it.private_prefixes.is_empty()) => true,
             _ if !self.has_private_records() => false,
             Body::Write { keys, .. } => hides_any_key(keys),
             Body::Delegate(request) => hides_any_key(&request.unlocked_keys),
+            // A request that failed may have operations on the keys of a private delegation.
+            Body::DelegateBatch(requests) => {
+                requests.iter().flat_map(|it| [&it.keys, &it.unlocked_keys]).any(hides_any_key)
+            }
             Body::AddKeys(request) => {
                 hides_delegation(request.delegation) || hides_any_key(&request.unlocked_keys)
             }

@@ -7,6 +7,8 @@ pub const BLOCK_TIME: Duration = Duration::from_millis(400);
 pub const VOTER_COUNT: usize = 5;
 /// The keys and delegation numbers that one write pays for.
 pub const ITEMS_PER_WRITE: u32 = 64;
+/// Bounds the delegations that one write can start, and thereby the work of a block.
+pub const MAX_BATCH_DELEGATES: usize = 8;
 
 pub const MAX_KEY_BYTES: usize = 256;
 /// Applies to the names of delegations, principals and executors, and to executor addresses.

@@ -20,6 +20,7 @@ use super::slot::SlotHolder;
 use super::{Admission, Credential, Handle, Intent, Phase, Startup, Target, create_release_error};
 use crate::batches::Member;
 use crate::core::Context;
+use crate::delegate_queue::DelegateRequest;
 use crate::executors::{Condition, Reachability};
 use crate::{ConnectionState, Error, Event, HandleId, HandleOptions};
 
@@ -72,7 +73,9 @@ impl Handle {
             (Target::New(delegate), Credential::Owner(key)) => {
                 let (member, options) = (handle.get_member(), handle.options.request);
                 handle.private_prefixes = delegate.private_prefixes.clone();
-                context.batches.queue_delegate(member, key.clone(), *delegate, options);
+                let (key, queued_at) = (key.clone(), context.environment.now);
+                let request = DelegateRequest { member, key, delegate, options, queued_at };
+                context.batches.delegates.push_request(request);
             }
             (Target::New(_), Credential::Token(_)) => {
                 handle.close(context, Error::invalid("a token cannot create a delegation"));

@@ -119,7 +119,12 @@ impl Submissions {
         mut body: Body,
         options: RequestOptions,
     ) {
-        if let Body::Delegate(delegate) = &mut body {
+        let delegates = match &mut body {
+            Body::Delegate(delegate) => std::slice::from_mut(delegate),
+            Body::DelegateBatch(delegates) => &mut delegates[..],
+            _ => &mut [],
+        };
+        for delegate in delegates {
             let affinity =
                 self.affinity.get_or_insert_with(|| Affinity(environment.random.random()));
             delegate.affinity.get_or_insert(*affinity);

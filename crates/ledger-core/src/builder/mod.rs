@@ -193,8 +193,7 @@ impl Builder {
         transaction: SignedTransaction,
     ) -> Vec<Outcome> {
         let (body, footprint) = (&transaction.transaction.body, transaction.get_footprint());
-        if let Body::Delegate(delegate) = body
-            && !state.has_name(principal, &delegate.name)
+        if body.get_delegates().iter().any(|delegate| !state.has_name(principal, &delegate.name))
             && let Err(error) = self.check_admission()
         {
             return vec![(transaction.id, Err(error))];

@@ -311,6 +311,7 @@ impl PendingBlock {
         match &transaction.body {
             Body::Write { keys, operations } => self.apply_write(signer, keys, operations),
             Body::Delegate(request) => self.apply_delegate(signer, request),
+            Body::DelegateBatch(requests) => self.apply_delegate_batch(signer, requests),
             Body::AddKeys(request) => self.apply_add_keys(signer, request),
             Body::Extend(extensions) => Ok(self.apply_extend(signer, extensions)),
             Body::Revoke(numbers) => Ok(self.apply_revoke(signer, numbers)),

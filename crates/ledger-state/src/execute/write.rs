@@ -99,6 +99,25 @@ impl PendingBlock {
         Ok(Effect::Done)
     }
 
+    pub(super) fn apply_delegate_batch(
+        &mut self,
+        owner: PrincipalId,
+        requests: &[Delegate],
+    ) -> Result<Effect, Error> {
+        let mut results: Vec<_> =
+            requests.iter().map(|request| self.apply_delegate(owner, request)).collect();
+        if results.iter().all(Result::is_err) {
+            // `Overloaded` asks for a retry of the whole batch, so any other error precedes it.
+            results.sort_by_key(|result| matches!(result, Err(Error::Overloaded { .. })));
+            return results.swap_remove(0);
+        }
+        let find_fields = |result| match result {
+            Ok(Effect::Delegated { assignment, is_new }) => Some((assignment, is_new)),
+            _ => None,
+        };
+        Ok(Effect::DelegatedBatch(results.into_iter().map(find_fields).collect()))
+    }
+
     pub(super) fn apply_delegate(
         &mut self,
         owner: PrincipalId,

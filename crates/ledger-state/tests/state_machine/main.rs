@@ -3,6 +3,7 @@
 mod administrator;
 mod blocks;
 mod credits;
+mod delegate_batches;
 mod determinism;
 mod fixture;
 mod groups;

@@ -96,7 +96,8 @@ impl RequestGenerator {
                 let keys = self.choose_keys();
                 Body::Write { keys, operations: self.create_operations() }
             }
-            8..26 => Body::Delegate(self.create_delegation(hash)),
+            8..22 => Body::Delegate(self.create_delegation(hash)),
+            22..26 => Body::DelegateBatch([hash; 2].map(|it| self.create_delegation(it)).into()),
             26..31 => Body::AddKeys(AddKeys {
                 keys: self.choose_keys(),
                 operations: self.create_operations(),

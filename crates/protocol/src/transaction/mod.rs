@@ -108,6 +108,8 @@ pub enum Body {
     DeployProgram(Bytes),
     /// Is refused while a delegation that names the program is active or resumable.
     RemoveProgram(ProgramHash),
+    /// Requests that name distinct keys and prefixes, and share writes. Each succeeds or fails alone.
+    DelegateBatch(Vec<Delegate>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +138,17 @@ pub struct Delegate {
     /// Successors inherit it. An SDK replaces `None` with its own.
     pub affinity: Option<Affinity>,
     pub program: Option<crate::ProgramTerms>,
+}
+
+impl Delegate {
+    pub fn count_items(&self) -> usize {
+        self.keys.len()
+            + self.prefixes.len()
+            + self.temporary.count_items()
+            + self.unlocked_keys.len()
+            + crate::iterate_credits(&self.operations).count()
+            + crate::iterate_credits(&self.refunds).count()
+    }
 }
 
 /// Locks more keys for the latest delegation with this one's name. The other fields are as in
@@ -195,10 +208,19 @@ impl Body {
         }
     }
 
+    /// Returns the requests for new delegations.
+    pub fn get_delegates(&self) -> &[Delegate] {
+        match self {
+            Self::Delegate(request) => std::slice::from_ref(request),
+            Self::DelegateBatch(requests) => requests,
+            _ => &[],
+        }
+    }
+
     pub fn get_kind(&self) -> TransactionKind {
         match self {
             Self::Write { .. } => TransactionKind::Write,
-            Self::Delegate(_) => TransactionKind::Delegate,
+            Self::Delegate(_) | Self::DelegateBatch(_) => TransactionKind::Delegate,
             Self::AddKeys(_) => TransactionKind::AddKeys,
             Self::Extend(_) => TransactionKind::Extend,
             Self::Revoke(_) | Self::RevokeLease(_) | Self::RevokeUnreachable(_) => {
@@ -228,24 +250,8 @@ impl Body {
         let count_credits = |operations| crate::iterate_credits(operations).count();
         let delegation_count = match self {
             Self::Write { keys, operations } => return (keys.len() + count_credits(operations), 0),
-            Self::Delegate(Delegate {
-                keys,
-                prefixes,
-                temporary,
-                unlocked_keys,
-                operations,
-                refunds,
-                ..
-            }) => {
-                let credit_count = count_credits(operations) + count_credits(refunds);
-                return (
-                    keys.len()
-                        + prefixes.len()
-                        + temporary.count_items()
-                        + unlocked_keys.len()
-                        + credit_count,
-                    0,
-                );
+            Self::Delegate(_) | Self::DelegateBatch(_) => {
+                return (self.get_delegates().iter().map(Delegate::count_items).sum(), 0);
             }
             Self::AddKeys(AddKeys { keys, unlocked_keys, operations, refunds, .. }) => {
                 let credit_count = count_credits(operations) + count_credits(refunds);
@@ -390,4 +396,7 @@ pub enum Effect {
         delegation: DelegationNumber,
         addition_count: u32,
     },
+    /// The fields of `Delegated` for each request, or `None` if it failed. Errors are omitted to
+    /// bound the receipt's size: a request that is repeated alone gets its own.
+    DelegatedBatch(Vec<Option<(Assignment, bool)>>),
 }

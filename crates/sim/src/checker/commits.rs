@@ -20,7 +20,7 @@ impl Checker {
             }
             Some((body, effect))
         });
-        decoded.collect()
+        decoded.flat_map(split_delegate_batch).collect()
     }
 
     /// Removes the refused checkpoints.
@@ -47,4 +47,16 @@ impl Checker {
             .filter_map(|height| find_delegation(self.get_state_at(Height(height)), number))
             .any(|info| info.assignment.lease != commit.lease)
     }
+}
+
+/// Returns each successful request of a batch as a transaction of its own.
+fn split_delegate_batch(transaction: (Body, Effect)) -> Vec<(Body, Effect)> {
+    let (Body::DelegateBatch(requests), Effect::DelegatedBatch(results)) = transaction else {
+        return vec![transaction];
+    };
+    let transactions = requests.into_iter().zip(results).filter_map(|(request, result)| {
+        let (assignment, is_new) = result?;
+        Some((Body::Delegate(request), Effect::Delegated { assignment, is_new }))
+    });
+    transactions.collect()
 }
