@@ -26,6 +26,8 @@ function compileModule() {
   runCargo("fetch");
   const flags = [
     "-Clink-arg=--compress-relocations",
+    // Code with small stack frames repeats the same offsets and locals, and so compresses better.
+    "-Cllvm-args=-inline-max-stacksize=96",
     '--cfg=sha2_backend_soft="compact"',
     ...listPathFlags(),
   ];
