@@ -61,3 +61,15 @@ acknowledgement times mean nothing, and the generator marked it invalid for that
 
 An earlier run, whose initial delegations were still queued, had a join p99 of 11.6 s: both share one class. Rebuilding the key table took 2.8 µs of each
 tick that spawns a unit, with 50 original keys. Copying those in one piece takes 0.35 µs.
+
+## A join that waited for its own caller
+
+The economy test at 5,000 matches once timed out after its faults, with seed 149 on 8 cores. Eleven more runs all passed, five of them with that seed,
+but eight took 179 to 225 s and three 95 to 107 s. Two slow runs were inspected: one had empty blocks, and the other no delegation on any executor.
+
+`add_keys` reads the applied state until it has the new keys. If the delegation reverted during that read, and the handle did not resume automatically, the read waited for a
+successor that only its own caller would start. It ended with the client's timeout of 120 s, and the join counted as incomplete. The test waits 120 s too,
+so a revert at the very end of the faults would fail it. Pending transactions and new reads already got `Ended` in that state, and now pending reads do.
+The test now fails if any join reaches the timeout, and a failure prints what each task waits for.
+
+With the fix, the seeds 149 to 165 passed in 87 to 129 s each, with 60 s of faults.

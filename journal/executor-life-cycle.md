@@ -61,7 +61,8 @@ A call's fuel could have travelled with each acknowledgement. That costs every c
 
 The fault counters are per program hash, and are kept for an hour, because the failure of a program's last match unloads its module before the next scrape.
 
-## Left open
+## Hosts that cannot run a program
 
-A match that its host cannot run moves to the next executor of its affinity order. Two such hosts can pass it back and forth, every 2 s or so,
-although a third could run it.
+A match that its host cannot run moved to the next executor of its affinity order. Two such hosts could pass it back and forth, every 2 s or so,
+although a third could run it. A successor now avoids the last 16 leases on which its program failed in a row. Taking the leases in a fixed cycle needs no state,
+but either leaves the region at once or never.

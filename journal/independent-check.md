@@ -218,6 +218,7 @@ A few TypeScript holders of the contested slot get `invalid`: 1, 3 and 2 in thes
 takes the slot at that moment, the executor closes the channel without applying the transaction, and the SDK rejects it with the handle's
 first reason for closing, which is `close()` and not `displaced`. Two clients that competed for a slot without faults reproduced it in 9 of
 300 opens, never while waiting, and the counter equalled the 283 commits. The refusal is true, but its code does not name the displacement.
+That was the first TypeScript SDK. The shared core reports `displaced`, which a test now checks.
 
 ## Standbys, payments, changing keys and programs
 

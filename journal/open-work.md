@@ -4,25 +4,18 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 
 ## Defects and limits
 
-- The economy test at 5,000 matches passed with the seeds 147, 148 and 150 on `ca413c6`, on 8 cores. With 149, it timed out after the faults. The cause is unknown.
-- `apply_delegate` recurses without a bound until its prerequisites are met. Only injected bugs have made it overflow the stack.
 - P6 does not hold if one executor's messages are delayed at random: its ping can be answered and its later renewals late. With only two executors, a symmetric cut between them is a race.
 - If all voters restart between a block and its successor, and three compute another result for it, nothing notices ([agreement](agreement.md)).
-- Two hosts that cannot run a program can pass its match back and forth, although a third could run it.
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
-- A write can get `overloaded` while more than 8,192 payments are queued.
-- A listing scans withheld records without a bound. The check of a token's `readable` misses keys that are added later.
+- A listing fails at a long run of withheld records instead of skipping it, and passes the locks of absent keys without a bound.
+- The check of a token's `readable` misses keys that another handle adds, or that a transaction later creates under a partly private prefix ([private records](private-records.md#keys-that-join-later)).
 - Without `standby` or `reassign`, admission refuses only once an executor falls behind, so a burst overfills it and its matches miss ticks ([placement](placement.md)). The full-size test `admitted_matches_keep_their_ticks_at_twice_the_capacity` has failed for that, at 95% of the ticks.
 - `rebalance` has not passed: a drain switches each group to its standby, which can saturate that executor until the next round.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes, and does not even out the standbys.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
-- A handle that is displaced after `close()` reports `invalid`, not `displaced`.
 - A congested stream keeps its standby, but the p99 ack then rose to 40 s, and one match paused for 23 s. The cause is unknown.
 - At the full rate, a ledger node's 40 retained states take an estimated 6 GB.
-- On Node 20, `new Client` without `createSocket` reports the missing `WebSocket` only after 30 s.
-- The partial report of a scenario with a trace holds the whole trace.
-- The browser bundle has about 300 bytes left of its 200 kB.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
 
 ## Targets that are missed
@@ -44,14 +37,13 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 |---|---|
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
 | Admission without standbys | The two model tests of `load.rs` expect refusal only once an executor falls behind. Restore their earlier form with an admission that passes it. |
-| The budget audit | Count unlocked keys and credit targets as items. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
 
 ## Not tested
 
 - A link that slows just before a short pause of its executor has only a scripted test, because no known seed draws that run any more.
-- The limits of the validation queue, an exception on the C# event thread, and a hidden tab in a real browser.
+- An exception on the C# event thread, and a hidden tab in a real browser.
 - Private records: the renewal of an expired reader token, an executor as the reader, and the audit without an administrator's key.
 - On real processes: growth beside another owner's idle matches.
 - The tests of payments, of agreement on real processes and of the limits on programs were not seen to fail on `a5ade5c`.
@@ -61,5 +53,6 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 ## Not measured
 
 - Public reads beside private records.
+- The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.
 - `faults/outage.toml` on free cores with its present limit, `faults/failover-one-way.toml` at 40,000 matches, and a complete run of `faults/random.toml` since `c84b94f`.

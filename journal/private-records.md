@@ -19,3 +19,20 @@ Everything is decided at read time in `ledger-state/src/privacy.rs`, for a `View
 
 **Test.** `crates/cli/tests/system/private_records.rs` plants a secret in values and in keys, and searches every read interface as an anonymous reader, a player and another principal.
 It also requires that the owner or an administrator finds the secret on each of them, so the search cannot pass by being blind.
+
+## Listings over withheld records
+
+One page scanned any number of withheld records.
+
+| Option | Verdict |
+|---|---|
+| End the page, with the last scanned key as its cursor | That key is private. |
+| An encrypted cursor | The nodes share no secret, and existing clients pass the last listed key. |
+| Skip the whole private prefix | It also has public records: those of ended matches. |
+| Fail after a fixed number | A binary search over `after` for the point at which the error stops would reveal a key. |
+| Fail after 65,536 to 131,071, by a hash of the withheld keys | Chosen. A page that has a record just ends. The first 65,536 keys of the run still have a small influence on the result. |
+
+## Keys that join later
+
+The check of `readable` used the keys at the handle's last open. It now uses the last snapshot, and `add_keys` checks the latest token of each slot.
+Requiring that each owned prefix be wholly private or wholly readable would also cover keys that transactions create, but would refuse the arena's layout, where one prefix has both kinds.

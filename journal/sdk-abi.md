@@ -40,11 +40,15 @@ The prototype with `Core` alone was 355 kB. With the async API and the views it 
 | Private and temporary records; the data section as plain text, and two more streams of operands | 620 kB | 200 kB |
 | Batches of new delegations | not recorded | 202 kB |
 | Natural alignments omitted (1.4 kB); call targets (0.9 kB) and 64-bit constants (0.5 kB) back among the opcodes; offsets of loads and stores apart (0.7 kB) | not recorded | 199 kB |
+| One boxed future for all queries and one for all submissions, and no clone of a B-tree (1.2 kB, included above); no inlining of stack frames above 96 bytes (5.4 kB) | not recorded | 194 kB |
 
 For the 579 kB module, which brotli alone reduces to 178 kB, base64 gave 236 kB and the frequency mapping 183 kB. Raw UTF-8 gave 180 kB, but
 bundlers escape it. Separating the operands is worth 14 kB with brotli and 33 kB with gzip, and the indexes of locals are half of that. SIMD copies would
 save 4 kB, but need Safari 16.4. What did not pay: `wasm-opt -Oz` (2 kB with brotli, for a 104 MB build dependency), a lower inlining threshold (2 to 19 kB
-worse), and xz with a decoder in the bundle (171 kB before base64 and the decoder).
+worse), and xz with a decoder in the bundle (171 kB before base64 and the decoder). Nor did LLVM's hoisting and sinking, or turning off its jump threading and two loop passes.
+
+LLVM inlines every function that has one caller, even at `opt-level = "z"`, which made functions of 25 kB. Their large frames give equal code different offsets and locals.
+Limits of 32, 96 and 256 bytes on an inlined frame saved 3.7, 5.6 and 4.2 kB of the compressed module, while the uncompressed bundle grew by 8 kB at 96.
 
 ## Progress on a slow link
 
