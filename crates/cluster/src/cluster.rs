@@ -19,7 +19,7 @@ use crate::process::NodeProcess;
 use crate::proxy::ProxyNetwork;
 use crate::runtime::BackgroundRuntime;
 use crate::{
-    ClusterOptions, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT, NodeId, NodeInfo, Proxies, ResourceUsage,
+    ClusterOptions, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT, NodeId, NodeInfo, ResourceUsage,
 };
 
 /// Every method blocks, and several threads may call them at once. Dropping kills all nodes.
@@ -65,9 +65,8 @@ impl Cluster {
         options.directory = std::path::absolute(&options.directory)?;
         let directory_lock = lock_directory(&options.directory)?;
         let ports = PortRange::reserve(options.base_port, layout::count_ports(&options) as u16)?;
-        let worker_count = if options.proxies == Proxies::default() { 1 } else { 4 };
-        let runtime = BackgroundRuntime::start(worker_count)?;
-        let network = ProxyNetwork::new(runtime.get_handle().clone());
+        let runtime = BackgroundRuntime::start()?;
+        let network = ProxyNetwork::start()?;
         let layout = Layout::open(&options, &ports, &network)?;
         let nodes = layout.write_nodes()?;
         layout.write_profiles()?;

@@ -7,6 +7,7 @@ mod options;
 mod ports;
 mod process;
 mod proxy;
+mod proxy_threads;
 mod readiness;
 mod runtime;
 

@@ -13,10 +13,10 @@ use anyhow::{Context, Result, ensure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::proxy_threads::ProxyThreads;
 use crate::{MAX_EXECUTOR_COUNT, NodeId};
 
 const FIRST_EXECUTOR_HOST: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
@@ -129,23 +129,26 @@ impl LinkFaults {
 }
 
 pub struct ProxyNetwork {
-    runtime: Handle,
+    threads: ProxyThreads,
     proxied_directions: Mutex<HashMap<Direction, Arc<LinkFaults>>>,
     block_counts: watch::Sender<BlockCounts>,
 }
 
 impl ProxyNetwork {
-    pub fn new(runtime: Handle) -> Self {
-        Self { runtime, proxied_directions: Mutex::default(), block_counts: Default::default() }
+    pub fn start() -> io::Result<Self> {
+        let threads = ProxyThreads::start()?;
+        Ok(Self { threads, proxied_directions: Mutex::default(), block_counts: Default::default() })
     }
 
     /// Returns the address through which `link.0` reaches `target_address` of `link.1`.
     pub fn add_proxy(&self, link: Direction, target_address: SocketAddr) -> io::Result<SocketAddr> {
-        let _context = self.runtime.enter();
+        let mut proxied = self.proxied_directions.lock().expect("never poisoned");
+        let mut get_next_thread = self.threads.cycle_handles(proxied.len() / 2);
+        let listener_thread = get_next_thread();
+        let _context = listener_thread.enter();
         let socket = leasehold_net::bind_socket((Ipv4Addr::LOCALHOST, 0).into(), false)?;
         let listener = TcpListener::from_std(socket)?;
         let address = listener.local_addr()?;
-        let mut proxied = self.proxied_directions.lock().expect("never poisoned");
         let faults = proxied.entry(link).or_default().clone();
         proxied.entry((link.1, link.0)).or_insert_with(|| faults.clone());
         let block_counts = self.block_counts.subscribe();
@@ -159,7 +162,11 @@ impl ProxyNetwork {
                             connection_number: gate.faults.add_connection(),
                             ..gate.clone()
                         };
-                        tokio::spawn(forward_connection(source, target_address, gate));
+                        let source = source.into_std();
+                        get_next_thread().spawn(async move {
+                            forward_connection(TcpStream::from_std(source?)?, target_address, gate)
+                                .await
+                        });
                     }
                     Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
                 }
@@ -288,7 +295,7 @@ mod tests {
     #[tokio::test]
     async fn withholds_one_direction_until_every_partition_has_healed() {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let network = ProxyNetwork::new(Handle::current());
+        let network = ProxyNetwork::start().unwrap();
         let address = network.add_proxy(LINK, listener.local_addr().unwrap()).unwrap();
         let mut client = TcpStream::connect(address).await.unwrap();
         let (mut server, _) = listener.accept().await.unwrap();
@@ -308,7 +315,7 @@ mod tests {
     #[tokio::test]
     async fn tells_another_executor_from_a_client() {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let network = ProxyNetwork::new(Handle::current());
+        let network = ProxyNetwork::start().unwrap();
         let address = network.add_proxy(LINK, listener.local_addr().unwrap()).unwrap();
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind((get_executor_host(1), 0).into()).unwrap();

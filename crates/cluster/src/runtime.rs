@@ -7,23 +7,20 @@ use std::io;
 use std::pin::Pin;
 use std::thread;
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Builder;
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
 type Job = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 pub struct BackgroundRuntime {
-    handle: Handle,
     /// Holds at most one job per blocked caller.
     jobs: mpsc::UnboundedSender<Job>,
 }
 
 impl BackgroundRuntime {
-    pub fn start(worker_count: usize) -> io::Result<Self> {
-        let runtime =
-            Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
-        let handle = runtime.handle().clone();
+    pub fn start() -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (jobs, mut receiver) = mpsc::unbounded_channel::<Job>();
         thread::Builder::new().name("cluster".to_owned()).spawn(move || {
             LocalSet::new().block_on(&runtime, async {
@@ -32,11 +29,7 @@ impl BackgroundRuntime {
                 }
             });
         })?;
-        Ok(Self { handle, jobs })
-    }
-
-    pub fn get_handle(&self) -> &Handle {
-        &self.handle
+        Ok(Self { jobs })
     }
 
     /// Runs `future` on the runtime's own thread, and blocks until it completes.
