@@ -48,7 +48,9 @@ pub enum Error {
     #[error("delegation {} cannot be resumed, because these keys changed: {:?}", .0.delegation, .0.changed_keys)]
     Conflict(Arc<Conflict>),
     /// The handle accepts transactions again once earlier ones leave its buffer.
-    #[error("the handle's buffer holds {buffered_bytes} bytes, and buffer_bytes is {limit}")]
+    #[error(
+        "the handle's buffer of {buffered_bytes} bytes is 2 s behind, or at buffer_bytes ({limit})"
+    )]
     BufferFull { buffered_bytes: usize, limit: usize },
     #[error("{0}")]
     Configuration(String),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use leasehold_protocol::Time;
 use leasehold_protocol::wire::{ExecutorRequest, UPDATE_WINDOW};
 
+use super::backlog::BacklogMeter;
 use super::pipeline::Pipeline;
 use crate::core::Context;
 use crate::executors::{ChannelAddress, Condition, Executors};
@@ -43,6 +44,7 @@ enum Flow {
 pub(super) struct OpenChannel {
     pub address: ChannelAddress,
     flow: Flow,
+    pub backlog: BacklogMeter,
     /// The rejections still to come for transactions that followed a rejected one.
     stale_rejection_count: u32,
     /// The cost of the updates that the executor has not been told of.
@@ -82,7 +84,13 @@ impl Flow {
 impl OpenChannel {
     pub fn new(now: Time, address: ChannelAddress, pipeline: &Pipeline) -> Self {
         let flow = Flow::start_pacing(now, INITIAL_WINDOW_BYTES, pipeline);
-        Self { address, flow, stale_rejection_count: 0, update_cost: 0 }
+        Self {
+            address,
+            flow,
+            backlog: BacklogMeter::default(),
+            stale_rejection_count: 0,
+            update_cost: 0,
+        }
     }
 
     pub fn send_request(&self, context: &mut Context, request: &ExecutorRequest<'_>) {
@@ -121,6 +129,9 @@ impl OpenChannel {
     pub fn advance_flow(&mut self, context: &mut Context, pipeline: &mut Pipeline) -> bool {
         let now = context.environment.now;
         let condition = context.executors.links[self.address.connection].get_condition();
+        if condition == Condition::Suspended {
+            self.backlog = BacklogMeter::default();
+        }
         self.flow = match self.flow {
             // Transactions wait in the handle, where they can be paced, not in a socket's buffer.
             Flow::Unlimited | Flow::Paced { .. } if condition == Condition::Stalled => {

@@ -8,6 +8,7 @@
 //! timers, and with `ledger_responses` makes every change of [`Phase`]. Each other file is one
 //! mechanism.
 
+mod backlog;
 mod channel;
 mod group;
 mod ledger_responses;
@@ -187,6 +188,7 @@ impl Handle {
     ) -> Result<TransactionNumber> {
         let byte_count = transaction.as_bytes().len();
         let is_ordinary = self.phase.has_open_channel()
+            && !self.is_backlog_full()
             && matches!(self.admission, Admission::Accepting)
             && self.outcomes.rollback.is_none()
             && self.slot.is_writer()
@@ -319,7 +321,14 @@ impl Handle {
         }
         check_limit("the operations' size in bytes", byte_count, MAX_OPERATION_BYTES)?;
         check_limit("the result's size in bytes", result.map_or(0, <[u8]>::len), MAX_RESULT_BYTES)?;
-        self.outcomes.pipeline.reserve_room(byte_count)
+        let is_backlog_full = self.is_backlog_full() && result.is_none();
+        self.outcomes.pipeline.reserve_room(byte_count, is_backlog_full)
+    }
+
+    #[inline]
+    fn is_backlog_full(&mut self) -> bool {
+        let count = self.outcomes.pipeline.get_unapplied_count();
+        self.phase.get_open_channel().is_some_and(|channel| channel.backlog.is_full(count))
     }
 
     #[inline]
@@ -345,7 +354,17 @@ impl Handle {
     pub fn handle_response(&mut self, context: &mut Context, response: ExecutorResponse<'_>) {
         match response {
             ExecutorResponse::Applied { number, sequence, .. } => {
+                let backlog_count = self.outcomes.pipeline.get_unapplied_count();
                 self.outcomes.report_applied(&mut context.environment, number, sequence, true);
+                if let Some(channel) = self.phase.get_open_channel() {
+                    let applied_count =
+                        backlog_count - self.outcomes.pipeline.get_unapplied_count();
+                    channel.backlog.record_applied(
+                        context.environment.now,
+                        applied_count,
+                        backlog_count,
+                    );
+                }
                 if self.outcomes.pipeline.has_unsent() {
                     self.send_transactions(context);
                 }

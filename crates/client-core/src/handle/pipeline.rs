@@ -124,11 +124,11 @@ impl Pipeline {
         !self.has_finish && self.get_buffered_bytes() + cost <= self.limit_bytes / 2
     }
 
-    pub fn reserve_room(&mut self, byte_count: usize) -> Result<()> {
+    pub fn reserve_room(&mut self, byte_count: usize, is_backlog_full: bool) -> Result<()> {
         let (buffered_bytes, limit) = (self.get_buffered_bytes(), self.limit_bytes);
         let byte_count = byte_count + self.overhead_bytes;
         // An empty buffer takes any transaction, so that a small limit cannot block a handle forever.
-        if buffered_bytes > 0 && buffered_bytes + byte_count > limit {
+        if is_backlog_full || (buffered_bytes > 0 && buffered_bytes + byte_count > limit) {
             return Err(Error::BufferFull { buffered_bytes, limit });
         }
         // Only a checkpoint frees the applied transactions.
@@ -165,6 +165,10 @@ impl Pipeline {
 
     pub fn get_uncommitted_count(&self) -> u64 {
         self.applied_count
+    }
+
+    pub fn get_unapplied_count(&self) -> usize {
+        self.unapplied_count
     }
 
     pub fn get_last_committed(&self) -> TransactionNumber {

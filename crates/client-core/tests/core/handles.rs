@@ -389,3 +389,26 @@ fn does_not_call_a_granted_delegation_refused_when_its_executor_refuses_the_open
     fixture.send_from_executor(ExecutorResponse::Closed { channel, reason });
     assert_eq!(take_outcomes(&mut fixture), ["closed: outcome_unknown"]);
 }
+
+#[test]
+fn refuses_transactions_while_the_executor_applies_less_than_is_submitted() {
+    let (mut fixture, handles) = open_handles(1, 0, false);
+    let submit = |fixture: &mut Fixture| {
+        let result = fixture.core.submit_transaction(handles[0], &TransactionBuffer::new(), None);
+        fixture.exchange_messages();
+        result.map_err(|error| error.get_code())
+    };
+    let mut last_number = 0;
+    for applied_number in 1..=200 {
+        for _ in 0..3 {
+            last_number = submit(&mut fixture).unwrap_or(last_number);
+        }
+        fixture.advance_time(Duration::from_millis(300));
+        acknowledge_run(&mut fixture, 0, applied_number, 1);
+    }
+    assert!((201..=210).contains(&last_number), "{last_number}");
+    last_number = submit(&mut fixture).unwrap();
+    assert_eq!(submit(&mut fixture), Err("overloaded"));
+    acknowledge_run(&mut fixture, 0, last_number, last_number as u32 - 200);
+    assert_eq!(submit(&mut fixture), Ok(last_number + 1));
+}
