@@ -3,11 +3,13 @@
 
 mod bare;
 mod exhausting_programs;
+mod failover;
 mod isolation;
 mod load;
 mod operations;
 mod probe;
 mod program_isolation;
+mod valkey_cluster;
 mod workload;
 
 use std::net::SocketAddr;
@@ -65,6 +67,12 @@ enum Command {
     Isolation,
     /// Time a quiet match beside programs that exhaust each limit, instead.
     ProgramIsolation,
+    /// Time the failovers of Leasehold and of Valkey Cluster instead.
+    Failover {
+        /// The kills, and the pauses, of each system.
+        #[arg(long, default_value = "11")]
+        faults: NonZeroUsize,
+    },
     /// Run the bare server.
     BareServer { address: SocketAddr, match_count: usize },
 }
@@ -134,6 +142,9 @@ fn main() -> Result<()> {
     match arguments.command {
         Some(Command::BareServer { address, match_count }) => {
             Ok(bare::run_bare_server(address, match_count)?)
+        }
+        Some(Command::Failover { faults }) => {
+            failover::compare_failovers(&arguments.probe, faults.get())
         }
         Some(Command::Operations) => {
             operations::time_operations(&arguments.probe.leasehold.canonicalize()?)

@@ -28,7 +28,7 @@ pub struct ProbeOptions {
     pub leasehold: PathBuf,
     /// The `valkey-server` program.
     #[arg(long, default_value = "valkey-server")]
-    valkey: PathBuf,
+    pub valkey: PathBuf,
     /// The core to which each server is pinned.
     #[arg(long, default_value_t = 1)]
     pub core: usize,
@@ -40,7 +40,21 @@ pub struct ProbeOptions {
     seconds: u64,
 }
 
-struct ServerProcess(Child);
+pub struct ServerProcess(pub Child);
+
+impl ServerProcess {
+    /// Returns once the server accepts connections at `address`.
+    pub fn start(mut command: Command, address: SocketAddr) -> Result<Self> {
+        let mut process = Self(command.spawn().with_context(|| format!("cannot run {command:?}"))?);
+        let deadline = Instant::now() + START_TIMEOUT;
+        while TcpStream::connect(address).is_err() {
+            let is_starting = process.0.try_wait()?.is_none() && Instant::now() < deadline;
+            ensure!(is_starting, "the server did not start: {command:?}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(process)
+    }
+}
 
 impl Drop for ServerProcess {
     fn drop(&mut self) {
@@ -79,20 +93,26 @@ impl ProbeOptions {
             command.arg(&self.valkey).args(["--port", &address.port().to_string(), "--save", ""]);
             command.args(VALKEY_SETTINGS.split_whitespace());
         }
-        let mut process = ServerProcess(command.spawn().context("cannot run taskset")?);
-        let deadline = Instant::now() + START_TIMEOUT;
-        while TcpStream::connect(address).is_err() {
-            let is_starting = process.0.try_wait()?.is_none() && Instant::now() < deadline;
-            ensure!(is_starting, "the server did not start: {command:?}");
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        Ok(process)
+        ServerProcess::start(command, address)
+    }
+
+    /// Runs the scenario `text`, and returns its report.
+    pub fn run_bench(&self, text: &str, arguments: &[&str]) -> Result<serde_json::Value> {
+        let directory = tempfile::tempdir()?;
+        let [scenario, report] = ["scenario.toml", "report.json"].map(|n| directory.path().join(n));
+        std::fs::write(&scenario, text)?;
+        let output = Command::new(&self.leasehold)
+            .args(["bench", "--quiet", "--report"])
+            .args([&report, &scenario])
+            .args(arguments)
+            .output()
+            .with_context(|| format!("cannot run {}", self.leasehold.display()))?;
+        serde_json::from_slice(&std::fs::read(&report)?)
+            .with_context(|| format!("bench failed: {}", String::from_utf8_lossy(&output.stderr)))
     }
 
     /// A whole cluster runs, the load goes through the SDK, and every answer is checked.
     fn run_scenario(&self, shape: Shape, match_count: usize) -> Result<f64> {
-        let directory = tempfile::tempdir()?;
-        let [scenario, report] = ["scenario.toml", "report.json"].map(|n| directory.path().join(n));
         let (warmup_s, duration_s) = (3 + match_count / DELEGATION_RATE, self.seconds);
         let (client, transfer_count) =
             (shape.get_scenario_name(), u8::from(shape == Shape::Guarded));
@@ -104,16 +124,7 @@ impl ProbeOptions {
              update_fraction = 1.0\nupdate_bytes = {PATCH_BYTES}\nupdate_offset = 'fixed'\n\
              client = '{client}'\ntransfers_per_tick = {transfer_count}\n"
         );
-        std::fs::write(&scenario, text)?;
-        let output = Command::new(&self.leasehold)
-            .args(["bench", "--quiet", "--executor-cores", &self.core.to_string(), "--report"])
-            .args([&report, &scenario])
-            .output()
-            .with_context(|| format!("cannot run {}", self.leasehold.display()))?;
-        let report: serde_json::Value = serde_json::from_slice(&std::fs::read(&report)?)
-            .with_context(|| {
-                format!("bench failed: {}", String::from_utf8_lossy(&output.stderr))
-            })?;
+        let report = self.run_bench(&text, &["--executor-cores", &self.core.to_string()])?;
         let get_figure = |name: &str| report["measured"][name].as_f64().unwrap_or(f64::INFINITY);
         let is_served =
             get_figure("tick_fraction") >= 0.999 && get_figure("healthy_reverts") == 0.0;
