@@ -60,6 +60,11 @@ impl Cluster {
             "{executor_count} executors and {replica_count} replicas exceed the limits of \
              {MAX_EXECUTOR_COUNT} and {MAX_REPLICA_COUNT}"
         );
+        ensure!(
+            options.executor_host_count <= 1 || !options.proxies.client_to_executor,
+            "executor_host_count is {}, but links to executors can be cut only with 1",
+            options.executor_host_count
+        );
         leasehold_os::raise_open_file_limit();
         options.binary = std::path::absolute(&options.binary)?;
         options.directory = std::path::absolute(&options.directory)?;

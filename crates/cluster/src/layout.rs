@@ -188,10 +188,12 @@ impl<'a> Layout<'a> {
             NodeId::Ledger(index) => service as usize * ledger_count + index,
             NodeId::Executor(index) => 3 * ledger_count + 2 * index + service as usize,
         });
-        if let (NodeId::Executor(index), Service::Client) = (node, service)
-            && self.options.proxies.client_to_executor
-        {
-            address.set_ip(get_executor_host(index).into());
+        if let (NodeId::Executor(index), Service::Client) = (node, service) {
+            if self.options.proxies.client_to_executor {
+                address.set_ip(get_executor_host(index).into());
+            } else if self.options.executor_host_count > 1 {
+                address.set_ip(get_executor_host(index % self.options.executor_host_count).into());
+            }
         }
         address
     }

@@ -21,6 +21,8 @@ pub struct ClusterOptions {
     /// `principals` and `import`.
     pub directory: PathBuf,
     pub executor_count: usize,
+    /// The loopback addresses over which the executors are spread. Each is a failure domain.
+    pub executor_host_count: usize,
     /// The executors get these in turn.
     pub regions: Vec<String>,
     pub executor_capacity: u32,
@@ -52,6 +54,7 @@ impl ClusterOptions {
             executor_capacity: DEFAULT_EXECUTOR_CAPACITY,
             executor_capacity_bytes: leasehold_config::DEFAULT_EXECUTOR_CAPACITY_BYTES,
             checkpoint_models: true,
+            executor_host_count: 1,
             executor_cores: Vec::new(),
             replica_count: 0,
             parameters: Parameters::default(),

@@ -332,6 +332,6 @@ mod tests {
 
     #[tokio::test]
     async fn refuses_to_partition_a_link_without_a_proxy() {
-        assert!(ProxyNetwork::new(Handle::current()).block_directions(vec![LINK]).is_err());
+        assert!(ProxyNetwork::start().unwrap().block_directions(vec![LINK]).is_err());
     }
 }

@@ -51,6 +51,8 @@ pub struct Match {
     /// If it asked for a standby: the time up to which its protection has been counted, from its
     /// first grant until its end.
     pub protection_counted_until: Option<Nanos>,
+    /// The counted time since it last had a standby.
+    pub unprotected_s: f64,
     /// Requests of others that name its records. The records are reused only after their outcomes.
     pub foreign_request_count: u32,
 }

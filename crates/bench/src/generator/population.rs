@@ -150,6 +150,7 @@ impl Generator<'_> {
             has_been_acknowledged: false,
             interruption: None,
             protection_counted_until: None,
+            unprotected_s: 0.0,
             foreign_request_count: 0,
         };
         self.population.schedule_task(game.end_at, Task::End(id));

@@ -456,6 +456,11 @@ impl Generator<'_> {
         self.output.statistics.standby_requested_s += elapsed_s;
         if game.session.as_ref().is_some_and(|session| session.standby.is_some()) {
             self.output.statistics.standby_attached_s += elapsed_s;
+            game.unprotected_s = 0.0;
+        } else {
+            game.unprotected_s += elapsed_s;
+            let longest_s = &mut self.output.statistics.longest_unprotected_s;
+            *longest_s = longest_s.max(game.unprotected_s);
         }
     }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_checker::Nanos;
 use leasehold_cluster::{Cluster, NodeId, Partition};
-use leasehold_protocol::LeaseInfo;
 use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{LeaseInfo, parse_address_host};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -141,6 +141,14 @@ impl Injector<'_> {
                     list_voters().filter(|&node| Some(node) != leader).collect();
                 followers.shuffle(random);
                 followers
+            }
+            Target::ExecutorHost => {
+                let mut executors = self.rank_executors(Target::ExecutorBusiest, random);
+                let get_host =
+                    |node: &NodeId| parse_address_host(&self.cluster.get_node(*node).address);
+                let host = executors.first().map(get_host);
+                executors.retain(|node| Some(get_host(node)) == host);
+                executors
             }
             _ => self.rank_executors(target, random),
         };

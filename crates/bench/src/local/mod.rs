@@ -131,6 +131,7 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
     let settings = &plan.scenario.cluster;
     Cluster::start(ClusterOptions {
         executor_count: settings.executor_count,
+        executor_host_count: settings.executor_host_count,
         executor_cores: local.executor_cores.clone(),
         replica_count: settings.replica_count,
         parameters: settings.to_parameters(),

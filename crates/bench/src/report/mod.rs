@@ -25,7 +25,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 28] = [
+pub const MEASURED_NAMES: [&str; 29] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -48,6 +48,7 @@ pub const MEASURED_NAMES: [&str; 28] = [
     "longest_pause_s",
     "planned_pause_s",
     "protected_fraction",
+    "longest_unprotected_s",
     "needless_standby_changes",
     "reverts",
     "reverted_ticks",
@@ -168,6 +169,7 @@ fn compute_measured(
         Some(to_seconds(totals.planned_pause)),
         (partial.standby_requested_s > 0.0)
             .then(|| partial.standby_attached_s / partial.standby_requested_s),
+        (partial.standby_requested_s > 0.0).then_some(partial.longest_unprotected_s),
         ledger.map(|_| totals.needless_standby_changes.len() as f64),
         Some(totals.reverts as f64),
         Some(totals.reverted_ticks as f64),

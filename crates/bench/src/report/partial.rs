@@ -155,6 +155,7 @@ pub struct Partial {
     /// The match seconds in the measured window that asked for a standby, and those with one.
     pub standby_requested_s: f64,
     pub standby_attached_s: f64,
+    pub longest_unprotected_s: f64,
     pub counters: BTreeMap<String, u64>,
     pub violations: Violations,
     /// Each fails the run. The value counts its occurrences.
@@ -220,6 +221,7 @@ impl Partial {
         self.longest_pause = self.longest_pause.max(other.longest_pause);
         self.standby_requested_s += other.standby_requested_s;
         self.standby_attached_s += other.standby_attached_s;
+        self.longest_unprotected_s = self.longest_unprotected_s.max(other.longest_unprotected_s);
         other.counters.iter().for_each(|(name, &count)| self.add_count(name, count));
         self.violations.merge(other.violations);
         for (message, count) in other.failures {

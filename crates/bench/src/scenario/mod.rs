@@ -46,6 +46,7 @@ pub struct Scenario {
 pub struct ClusterSettings {
     pub machine_count: u32,
     pub executor_count: usize,
+    pub executor_host_count: usize,
     pub executor_skew: f64,
     pub replica_count: usize,
     pub ledger_record_count: u64,
@@ -62,6 +63,7 @@ impl Default for ClusterSettings {
         Self {
             machine_count: 1,
             executor_count: 2,
+            executor_host_count: 1,
             executor_skew: 0.0,
             replica_count: 0,
             ledger_record_count: 0,
@@ -287,6 +289,8 @@ pub enum Target {
     ExecutorRandom,
     /// The executor whose lease is the oldest. Repeated, it makes a rolling restart.
     ExecutorOldest,
+    /// Executors on the host of the busiest one.
+    ExecutorHost,
 }
 
 impl Target {

@@ -61,6 +61,11 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
     root.check_value("drain_s", scenario.drain_s, SECONDS)?;
     root.check_value("cluster.machine_count", cluster.machine_count, 1..=MAX_COUNT)?;
     root.check_value("cluster.executor_count", cluster.executor_count, 1..=MAX_EXECUTOR_COUNT)?;
+    root.check_value(
+        "cluster.executor_host_count",
+        cluster.executor_host_count,
+        1..=cluster.executor_count,
+    )?;
     root.check_value("cluster.executor_skew", cluster.executor_skew, SKEW)?;
     root.check_value("cluster.replica_count", cluster.replica_count, 0..=MAX_REPLICA_COUNT)?;
     root.check_value("cluster.ledger_record_count", cluster.ledger_record_count, 0..=1 << 31)?;

@@ -1,5 +1,6 @@
 //! Reservations, and the successors that the ledger starts itself.
 
+use leasehold_ledger_state::State;
 use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 
 use crate::fixture::*;
@@ -39,6 +40,36 @@ fn starts_the_successors_in_the_reverting_block_for_the_cost_of_one_batch() {
     assert_eq!(ledger.get_end(plain).2, Continuation::Resumable);
     let last = ledger.get_effects().get_transactions().last().unwrap();
     assert_eq!((last.kind, last.charge.write_count), (TransactionKind::Reassign, 10));
+}
+
+#[test]
+fn charges_the_same_for_the_matches_of_16_owners_and_of_500() {
+    for owner_count in [16, 500] {
+        let get_key = |index: usize| {
+            let mut key = [9; 32];
+            key[..2].copy_from_slice(&((index % owner_count) as u16).to_le_bytes());
+            PublicKey(key)
+        };
+        let mut genesis = create_genesis(Parameters::default());
+        genesis.principals.extend((0..owner_count).map(|index| Principal {
+            name: format!("owner-{index}"),
+            keys: vec![get_key(index)],
+            permissions: vec![Permission::Write(String::new())],
+        }));
+        let mut ledger = Ledger::from_state(State::from_genesis(&genesis, None).unwrap());
+        let first = ledger.register_lease("first");
+        let delegate =
+            |index| (get_key(index), Body::Delegate(create_request(&format!("{index}"))));
+        ledger.submit_all((0..640).map(delegate).collect());
+        ledger.register_lease("second");
+        ledger.expire_lease(first);
+        assert!(
+            (1..=640).all(|number| find_successor(&ledger, DelegationNumber(number)).is_some())
+        );
+        let transactions = ledger.get_effects().get_transactions().iter();
+        let reassignments = transactions.filter(|it| it.kind == TransactionKind::Reassign);
+        assert_eq!(reassignments.map(|it| it.charge.write_count).collect::<Vec<_>>(), [10]);
+    }
 }
 
 #[test]
