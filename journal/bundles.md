@@ -40,4 +40,4 @@ The changes were not run separately. By the writes above, bundled renewals give 
 `peak-joins` passes: a join takes 0.74 s and a leave 0.43 s at p99, where a join took 4.4 s. Its 8 executors gain next to nothing from bundles.
 
 On 1,000 executors, 99,841 of 100,000 matches (at 1 tick a second) started within 75 s, which narrowly misses the aim. The remaining limit is the periodic
-share: it leaves 1,400 writes a second for new delegations, from which the replacements of ended matches and their final checkpoints also come.
+share: it leaves 1,400 writes a second for new delegations, from which the replacements of ended matches and their final checkpoints also come. [Start rate](start-rate.md) continues this.

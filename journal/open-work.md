@@ -27,7 +27,9 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - `trace-struct` had 1.04 s on `4d2c7c9` and 1.3 s on `95a1006`, on different machines. That may be a regression.
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`.
-- On one machine with 1,000 executors, 99,841 of 100,000 matches start within 75 s. Acks and reads in `fleet` became slower with [bundles](bundles.md), which was not profiled.
+- On one machine with 960 executors, the lag of 100,000 matches is 17% above its floor, with full blocks ([start rate](start-rate.md)).
+- Acks and reads in `fleet` became slower with [bundles](bundles.md). The cause is unknown; half of the leader's processor time is in the kernel.
+- A client that alternates between signing keys gets no batches of new delegations. The simulator's workload has no step that submits one.
 
 ## Checks that are weaker than they should be
 
