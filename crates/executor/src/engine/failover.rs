@@ -13,7 +13,7 @@ use super::{ConnectionId, Engine, StreamAction, StreamId};
 /// waits for each acknowledgement.
 const BATCH_INTERVAL_PER_MEMBER: Duration = Duration::from_nanos(150);
 /// An acknowledgement waits for up to three intervals.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(400);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(133);
 
 impl Engine {
     /// Returns how long after one wakeup an idle driver should let input accumulate. A replicated
