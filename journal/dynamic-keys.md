@@ -72,4 +72,4 @@ successor that only its own caller would start. It ended with the client's timeo
 so a revert at the very end of the faults would fail it. Pending transactions and new reads already got `Ended` in that state, and now pending reads do.
 The test now fails if any join reaches the timeout, and a failure prints what each task waits for.
 
-With the fix, the seeds 149 to 165 passed in 87 to 129 s each, with 60 s of faults.
+With the fix, the seeds 149 to 165 passed in 87 to 129 s each, with 60 s of faults. On `85b4d6f`, 149 and 170 to 172 passed in 86 to 113 s.

@@ -35,4 +35,4 @@ One page scanned any number of withheld records.
 ## Keys that join later
 
 The check of `readable` used the keys at the handle's last open. It now uses the last snapshot, and `add_keys` checks the latest token of each slot.
-Requiring that each owned prefix be wholly private or wholly readable would also cover keys that transactions create, but would refuse the arena's layout, where one prefix has both kinds.
+Requiring that each owned prefix be wholly private or wholly readable would also cover keys that transactions create, but would refuse every match that owns one prefix with a private part inside it.
