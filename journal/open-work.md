@@ -14,15 +14,16 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes, and does not even out the standbys.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
-- A congested stream keeps its standby, but the p99 ack then rose to 40 s, and one match paused for 23 s. The cause is unknown.
+- Under congestion a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
 - At the full rate, a ledger node's 40 retained states take an estimated 6 GB.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
 
 ## Targets that are missed
 
+- `failover` has a p99 ack of 5.8 ms on `37cdef5`, and 2.4 ms without its faults and their proxies ([standby](standby.md#the-p99-ack-of-failover)).
 - The commit lag of `trace-struct` and `trace-json` is above 0.8 s ([block pipeline](block-pipeline.md)).
 - `rebalance` ran 98.0% of its ticks, at a lag of 2.08 s, on a busy machine: a drain switches each group to its standby whatever that one's load.
-- On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s, and `failover` an ack of 7.5 ms.
+- On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s.
 - `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
 - `trace-struct` had 1.04 s on `4d2c7c9` and 1.3 s on `95a1006`, on different machines. That may be a regression.
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
@@ -54,6 +55,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 ## Not measured
 
+- `faults/failover-rewrite`, `-strict` and `-ledger` at 40,000 matches. They pass at 2,000.
 - Public reads beside private records.
 - The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.

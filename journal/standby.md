@@ -65,8 +65,8 @@ One run each, on a busy machine.
 | **Slow the writers; detach after silence, or after 2 s of lag** | 0 | 40 s | 23 s | Nothing |
 
 Detaching sheds the replication traffic, so the matches run unprotected and later by seconds. Slowing keeps what their owner asked for, and a load that never adapts then
-queues in the SDK for as long as the link is too small. A refused transaction crosses that link again, and a match can be refused several times in a row. That probably explains
-the pause; it was not examined. Pausing the connection would avoid the second upload, but would stop the matches of all other groups on it.
+queues in the SDK for as long as the link is too small. [The SDK now limits that backlog](#limiting-the-backlog).
+A refused transaction crosses that link again. Pausing the connection would avoid the second upload, but would stop the matches of all other groups on it.
 
 | Mechanism | Evidence, in the engine's tests |
 |---|---|
@@ -107,8 +107,48 @@ A replicated transaction costs six socket calls, and 64% of an executor's time a
 
 The first rule is for networks whose round trip grows with their packets, and was not measured on one. The only run without it had faults, so it is not
 comparable. **Wrong guess:** that busy time which batching would remove is harmless. The ledger admits by the busy fraction, and in the third row it refused 34,650 of 40,000 matches.
-Spacing only the streams leaves a wakeup per client packet. With 10 matches each, executors used 0.03 cores. The limit is now 400 µs, which leaves more of the 5 ms
-for an ack. That value lies between two measured ones, and was not measured itself.
+Spacing only the streams leaves a wakeup per client packet. With 10 matches each, executors used 0.03 cores. The limit then became 400 µs, and is now 133 µs.
+
+## The p99 ack of `failover`
+
+It was 7.5 ms against 5. **Wrong guess:** that the faults or the copies cause most of it. It is as high before the first fault. A scenario that isolates an executor
+sends all its traffic through a fault proxy, which an ack with a standby crosses four times. The proxies' four workers were 75% busy.
+Each row is one run at 40,000 matches on 32 cores.
+
+| Proxies | Batch interval | Window | Ack p50, p99 | Cores: proxies, executors |
+|---|---|---|---|---|
+| None | 400 µs | 25 s with a kill, of which 10 s still started matches | 1.7, 3.2 ms | 0, 3.6 |
+| One runtime with 4 workers | 400 µs | 18 s with an isolation | 3.1, 8.6 ms | 3.0, 3.4 |
+| 8 threads that each poll their own sockets | 400 µs | The same | 2.5, 6.9 ms | 4.4, 4.3 |
+| The same, on another machine | 400 µs | The whole scenario | p99 6.8 ms | Executors 5.1 |
+| **The same** | **133 µs** | The whole scenario | p99 5.8 ms | Executors 4.9 |
+| None | 133 µs | 8 s without a fault | p99 2.4 ms | 0, 5.4 |
+
+Three changes were switched on and off every 3 s of one run with proxies, and the ledger nodes got a niceness of 10 for its second half.
+Each cell has the p99 of single seconds, in ms.
+
+| Change | First half | Second half |
+|---|---|---|
+| None | 6.2, 5.7 | 4.4, 5.0 |
+| The SDK does not space its writes | 5.3, 5.5 | 4.2, 4.2 |
+| **A batch interval of 133 µs** | 5.0, 4.6 | 4.1, 4.1 |
+| An idle proxy thread sleeps 100 µs | 5.6, 4.9 | 4.7, 4.2 |
+
+Only the interval was kept. It spends idle time: two executors with 20,000 matches each, counting both roles, used 0.67 cores each
+(p99 ack 6.0 ms over 8 s, beside other load). The SDK's spacing is needed between machines. The niceness was not alternated, and was not tried with ledger faults.
+
+## Limiting the backlog
+
+Under congestion, every handle kept accepting transactions. A refused one then waited behind the connection's whole queue, and the queue outlasted the congestion.
+`scripts/check-congestion` gives 1,000 matches 120 Mbit/s for a minute, two thirds of what they offer, and 400 Mbit/s otherwise. The machine was busy.
+
+| SDK | Longest pause | Hand-back p99 | Worst p99 ack of a second, from 5 s afterwards | Ticks applied |
+|---|---|---|---|---|
+| Keeps everything (one run) | 7.3 s | 43 s | 22.7 s | 99.9% |
+| **Accepts what was applied in the last 2 s** (two runs) | 3.8, 4.9 s | 10, 11 s | 40, 45 ms, against 55 ms before the congestion | 70% |
+
+Neither lost an acknowledged tick or a standby. With an unlimited link afterwards, both recover within a second, so that check showed nothing.
+A limit on a transaction's age alone would also refuse ticks during an outage and its recovery, and from an application that limits its own pipeline.
 
 ## Waiting for the standby, or acknowledging at once
 
