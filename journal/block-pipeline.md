@@ -1,6 +1,6 @@
 # Every match in every block
 
-At 40,000 recorded matches the p99 commit lag was 1.38 s, with a fifth of the budget unused. The aim was 0.8 s. It was not reached: the pipeline now keeps up, and the bytes are the limit.
+At 40,000 recorded matches the p99 commit lag was 1.38 s, with a fifth of the budget unused. The aim was 0.8 s. It was not reached: blocks are now full, and the bytes and the ledger's decoding time are the limits.
 
 ## One block, and its limits
 
@@ -66,10 +66,48 @@ With all of them, one run of `peak-hot` with a window of 12 s had a lag of 3.28 
 | 3 | Quiet | 1.35 to 1.04 | 13.6 to 8.6 | 19.7 to 14.6 |
 
 The calculation that 3 bytes less would fit every match was not borne out: with 2.6 B less the lag is no lower than above. These runs also moved matches for rebalancing, with
-pauses of 0.4 to 0.7 s, and the two were not separated. `trace-json` has a quarter of the matches and still 0.94 s, in a valid run, so bytes are not the only limit.
+pauses of 0.4 to 0.7 s, and the two were not separated. `trace-json` had 0.94 s, in a valid run.
 
 On `95a1006` and another idle 32-core machine, with a 20 s window, the lag was 1.36 and 1.29 s, and 1.33 and 1.38 s with half of the records private, alternating. One run of
 `a5ade5c` there had 1.40 s, with reads at 31 ms against 15 ms. All five are invalid. Whether the machine or the later changes to utilization and admission explain the
 distance from 1.04 s was not examined.
 
 With random bytes at random offsets, executors used 3.05 to 3.16 cores on `1b825f5` against 2.72 to 2.79 on `a4b9bbc`, in three alternating runs each. The cause is still unknown.
+
+## Pacing
+
+The guess was that `trace-json` misses blocks through scheduling, since it has a quarter of the matches. But it also has a quarter of the budget: its blocks were full
+with 7,750 of 10,000 checkpoints. In `trace-struct`, the ledger needs 250 to 290 ms to execute a block, and the executors sent it in a burst before the seal.
+Whatever remained was executed by the leader and then by the followers, which shortened the next credits, so their commits were late too.
+
+A match that skips a block has a lag of 800 ms, plus the time from its last snapshot to that block's commit. The matches that skip are those with the latest snapshots.
+So the encoding should start early, for the ledger's sake, and end late. The leader now times its execution and names it in each credit, and an executor spreads its
+snapshots over that time, up to the deadline.
+
+One run each, on 32 cores, with windows of 15 to 25 s. Runs of `trace-json` are valid, and those of `trace-struct` are not.
+
+| Scenario | Code | Machine | Lag p99, s | Ack p99, ms | Read p99, ms | Generator's delay, ms | Checkpoints/s |
+|---|---|---|---|---|---|---|---|
+| `trace-struct` | `ea526a4` | A, other load unknown | 1.36 | 16.1 | 18.9 | 6.2 | 69,000 |
+| | Pacing | A, idle | 0.91 | 4.8 | 7.7 | 2.3 | 79,900 |
+| | Also the first three changes below | B | 1.08 | 8.3 | 13.0 | 4.1 | 79,000 |
+| | The same on 4 execution threads with long time slices (not kept) | B | 1.13 | 8.3 | 13.6 | 4.2 | 78,500 |
+| `trace-json` | `ea526a4` | A, 5 cores busy | 0.96 | 2.1 | 5.5 | 0.7 | 19,400 |
+| | Pacing | A, idle | 0.88 | 2.4 | 5.7 | 0.9 | 20,000 |
+| | As in the fourth row | B | 0.82 | 2.3 | 9.3 | 0.8 | 23,400 |
+
+With the fourth row's code, 25 s of `live-game` with its first fault had a lag of 1.22 s, a leave of 0.97 s and a direct write of 0.80 s.
+
+None of these changes was timed by itself:
+
+| Change | Reason |
+|---|---|
+| The seal waits while more than 40 ms of commits are queued | In a contended run, the seal took 101 ms and the commit 125 ms, which left the credits 74 ms. The price is a p99 block interval of 0.50 to 0.61 s while the ledger is behind, and direct writes pay it too. |
+| Large checkpoints skip first | At 4 ticks, on 8,000 matches, the mean is 79 B, the median 55 B, and 3% exceed 255 B. The budget has 76 B for each. |
+| Training restarts when the mean delta has changed by half, in either direction | The first models learn from checkpoints of 15 to 30 ticks, and a failed training quadruples the pause before the next. |
+| Another thread frees retired states | By a profile, that took about 20 ms per block from the sequencer. |
+
+Six execution threads could not be judged, because the host withheld 3 to 10 cores during those runs: `trace-struct` had 1.43 and 1.72 s, against 1.46 and 1.47 s on three and four.
+In the same conditions `peak-hot` had 3.34 s, and `trace-json` 0.88 and 1.11 s.
+
+At 32,000 checkpoints per block, the five ledger nodes, the executors and the generator use 22 to 25 of the 32 cores. A valid run with all 40,000 needs less CPU time per checkpoint, or more machines.
