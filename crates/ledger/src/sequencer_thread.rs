@@ -88,6 +88,8 @@ pub(crate) struct SequencerThread {
     /// Freeing a block takes milliseconds. This reference outlasts those of the readers, so that
     /// none of them does it.
     retired_view: Option<Arc<View>>,
+    /// Leads to a thread that drops views. It has no queue, so it retains at most one.
+    view_disposal: Sender<Arc<View>>,
     /// When the last block was proposed or executed, until it is published.
     execution_time: Option<Time>,
     /// The wall clock at `Time::ZERO`.
@@ -96,6 +98,11 @@ pub(crate) struct SequencerThread {
 
 impl SequencerThread {
     pub fn new(node: NodeHandle, sequencer: Sequencer, input_sender: Sender<Input>) -> Self {
+        let (view_disposal, retired_views) = crossbeam_channel::bounded(0);
+        thread::spawn(move || {
+            leasehold_os::mark_batch();
+            retired_views.into_iter().for_each(drop);
+        });
         Self {
             node,
             sequencer,
@@ -103,6 +110,7 @@ impl SequencerThread {
             snapshot_thread: None,
             written_snapshot: None,
             retired_view: None,
+            view_disposal,
             execution_time: None,
             wall_clock_offset: Duration::ZERO,
         }
@@ -225,6 +233,8 @@ impl SequencerThread {
                 }
             }
         }
+        // While the other thread is busy, this one drops the view.
+        retired_views.into_iter().for_each(|view| drop(self.view_disposal.try_send(view)));
     }
 
     /// Returns a view that no reader uses any longer.
