@@ -32,6 +32,7 @@ pub struct Fixture {
     /// The writes that the executor is granted for each block.
     pub credit: u32,
     pub large_credit: u32,
+    pub execution_time_us: u32,
     /// The executor's messages are lost in both directions.
     pub is_partitioned: bool,
     /// Only the messages to the executor are lost.
@@ -101,6 +102,7 @@ impl Fixture {
             leader: 2,
             credit: 400,
             large_credit: 0,
+            execution_time_us: 0,
             is_partitioned: false,
             drops_responses: false,
             stalled_voter: None,
@@ -204,7 +206,7 @@ impl Fixture {
             write_count: self.credit,
             large_write_count: self.large_credit,
             deadline_in_us: 140_000,
-            execution_time_us: 0,
+            execution_time_us: self.execution_time_us,
         };
         self.respond(self.leader, LedgerResponse::WriteCredit(credit));
     }

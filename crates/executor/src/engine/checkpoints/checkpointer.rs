@@ -17,7 +17,7 @@ use crate::engine::clients::gate::{Gate, Gates};
 use crate::engine::ledger::lease::Renewal;
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::delegations::Delegations;
-use crate::engine::state::schedule::{Candidate, Schedule};
+use crate::engine::state::schedule::{Candidate, Schedule, rank_candidates};
 use crate::engine::{Counters, EngineConfig};
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
@@ -133,7 +133,7 @@ impl Plan {
             self.has_large_candidates |= candidate.get_size_class() == SizeClass::Large;
             candidate.get_size_class() == class
         };
-        schedule.iterate_candidates(now).filter(is_selected).collect()
+        rank_candidates(schedule.iterate_candidates(now).filter(is_selected).collect())
     }
 
     /// Returns false if the plan has ended.

@@ -106,9 +106,10 @@ pub(in crate::engine) struct Modeler {
     phase: Phase,
     /// Since the last training began.
     traffic: Traffic,
-    /// Since the last check for a change of the data, and the mean that it found.
+    /// Since the last check for a change of the data.
     recent_traffic: Traffic,
-    recent_mean_bytes: u64,
+    /// The mean size of a delta at the last such change.
+    reference_mean_bytes: u64,
     /// The last training, or the last switch to another model.
     last_height: Height,
     /// Consecutive trainings that found no better model.
@@ -182,9 +183,11 @@ impl Modeler {
     ) -> Option<(ModelSlot, Bytes)> {
         if self.recent_traffic.delta_bytes >= training_bytes {
             let mean_bytes = std::mem::take(&mut self.recent_traffic).get_mean_bytes();
-            // The data has changed its shape, so earlier failures say nothing.
-            if mean_bytes > 2 * std::mem::replace(&mut self.recent_mean_bytes, mean_bytes) {
-                self.failure_count = 0;
+            // The data has changed its shape or its age, so earlier failures say nothing.
+            if 2 * mean_bytes.abs_diff(self.reference_mean_bytes)
+                > mean_bytes.min(self.reference_mean_bytes)
+            {
+                (self.failure_count, self.reference_mean_bytes) = (0, mean_bytes);
             }
         }
         let waited_blocks = height.0.saturating_sub(self.last_height.0);
@@ -242,4 +245,15 @@ impl Modeler {
 fn count_free_bytes(budget: &Budget) -> usize {
     let checkpoints_per_write = budget.max_delegations_per_write.clamp(1, ITEMS_PER_WRITE);
     ((budget.max_write_bytes / checkpoints_per_write) as usize).saturating_sub(HEADER_BYTES)
+}
+
+#[test]
+fn resets_the_training_backoff_when_deltas_shrink_gradually() {
+    let mut modeler = Modeler { failure_count: 3, reference_mean_bytes: 200, ..Modeler::default() };
+    let failure_counts = [180, 150, 120].map(|delta_bytes| {
+        modeler.recent_traffic = Traffic { checkpoint_count: 1, delta_bytes };
+        modeler.complete_block(Height(1), 1, &Budget::default());
+        modeler.failure_count
+    });
+    assert_eq!(failure_counts, [3, 3, 0]);
 }

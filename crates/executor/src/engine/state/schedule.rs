@@ -4,6 +4,7 @@
 //! keep consistent, and the apply path touches an entry only once per checkpoint.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE};
@@ -21,6 +22,10 @@ const MIN_BUCKET_WIDTH_MS: u64 = 10;
 const DEMAND_HORIZON: Duration = Duration::from_millis(350);
 /// For this long after its snapshot, a delegation that has not changed is still expected to.
 const EXPECTED_CHANGE_DELAY: Duration = Duration::from_millis(200);
+/// A checkpoint of the mean cost counts as this much younger, and others in proportion.
+const MEAN_COST_PENALTY_MS: u64 = 50;
+/// Less than a block time, so a checkpoint that has skipped a block gains more than it can lose.
+const MAX_COST_PENALTY_MS: u64 = 200;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::engine) enum Urgency {
@@ -123,6 +128,19 @@ impl Candidate {
     pub fn get_index(&self) -> DelegationIndex {
         self.index.0 as DelegationIndex
     }
+}
+
+/// Orders candidates of similar age by cost. A short credit then delays a few large checkpoints
+/// instead of many small ones.
+pub(in crate::engine) fn rank_candidates(mut candidates: Vec<Candidate>) -> BinaryHeap<Candidate> {
+    let total_milliwrites: u64 = candidates.iter().map(|it| u64::from(it.milliwrites)).sum();
+    let mean_milliwrites = (total_milliwrites / candidates.len().max(1) as u64).max(1);
+    for candidate in &mut candidates {
+        let penalty_ms = MEAN_COST_PENALTY_MS * u64::from(candidate.milliwrites) / mean_milliwrites;
+        let bonus_ms = MAX_COST_PENALTY_MS.saturating_sub(penalty_ms) as u32;
+        candidate.weighted_age_ms = candidate.weighted_age_ms.saturating_add(bonus_ms);
+    }
+    candidates.into()
 }
 
 #[derive(Default)]
@@ -363,6 +381,21 @@ impl Schedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ranks_a_large_checkpoint_after_small_ones_until_it_has_skipped_a_block() {
+        let find_rank = |large_age_ms| {
+            let candidates = (0..10).map(|index| Candidate {
+                urgency: Urgency::Periodic,
+                weighted_age_ms: if index == 0 { large_age_ms } else { 300 },
+                index: Reverse(index),
+                milliwrites: if index == 0 { 1000 } else { 15 },
+            });
+            let ranked = rank_candidates(candidates.collect()).into_sorted_vec();
+            ranked.iter().rev().position(|candidate| candidate.get_index() == 0)
+        };
+        assert_eq!([find_rank(350), find_rank(700)], [Some(9), Some(0)]);
+    }
 
     #[test]
     fn reports_demand_in_the_order_that_the_snapshots_will_have() {
