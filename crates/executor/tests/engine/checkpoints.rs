@@ -46,12 +46,16 @@ fn spreads_its_commits_over_the_execution_time_of_the_ledger() {
     let mut matches = open_matches(&mut fixture, &[1; 40]);
     (fixture.credit, fixture.execution_time_us) = (200, 100_000);
     run_tick(&mut fixture, &mut matches, 10_000);
+    // Only reported demand is paced.
+    fixture.credit = 0;
+    run_tick(&mut fixture, &mut matches, 10_000);
+    fixture.credit = 200;
     let first_index = fixture.sent_commits.len();
     run_tick(&mut fixture, &mut matches, 10_000);
     let send_times = &fixture.commit_send_times[first_index..];
     let spread_ms = (send_times[send_times.len() - 1] - send_times[0]).as_millis();
     assert!((40..=100).contains(&spread_ms), "the commits were sent at {send_times:?}");
-    assert!(matches.iter().all(|it| fixture.get_info(it.0).committed_sequence == 2));
+    assert!(matches.iter().all(|it| fixture.get_info(it.0).committed_sequence == 3));
 }
 
 #[test]

@@ -57,6 +57,7 @@ pub struct Fixture {
     pub held_commits: Vec<SignedTransaction>,
     /// Every commit that the executor sent, with the height at that time.
     pub sent_commits: Vec<(Height, SignedTransaction)>,
+    pub commit_send_times: Vec<Time>,
     pub demand: Demand,
     blocks: Vec<Rc<BlockEffects>>,
     queue: Vec<(Option<RequestId>, SignedTransaction)>,
@@ -116,6 +117,7 @@ impl Fixture {
             added_events: Vec::new(),
             held_commits: Vec::new(),
             sent_commits: Vec::new(),
+            commit_send_times: Vec::new(),
             demand: Demand::default(),
             blocks: Vec::new(),
             queue: Vec::new(),
@@ -312,6 +314,7 @@ impl Fixture {
                 let commit = SignedTransaction::decode(transaction).unwrap();
                 commit.verify_signature().unwrap();
                 self.sent_commits.push((height, commit.clone()));
+                self.commit_send_times.push(self.now);
                 return match self.holds_commits {
                     true => self.held_commits.push(commit),
                     false => self.queue.push((None, commit)),

@@ -1,6 +1,8 @@
 //! Shares, fairness and admission control under overload.
 
-use leasehold_ledger_core::Class;
+use std::time::Duration;
+
+use leasehold_ledger_core::{Class, Step};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     AddKeys, Backlog, Body, Demand, DemandBucket, Effect, KeyList, Operation, PerSize,
@@ -100,6 +102,29 @@ fn fills_blocks_while_commits_miss_their_seal_and_then_drains_the_queue() {
     let is_full = |&(used, backlog): &(u32, u32)| used == BLOCK_WRITES && backlog <= BLOCK_WRITES;
     assert!(timely_blocks.iter().all(is_full), "{timely_blocks:?}");
     assert_eq!(timely_blocks[24].1, 0);
+}
+
+#[test]
+fn postpones_the_seal_only_for_commits_that_are_slow_to_execute() {
+    let get_step_at_seal_time = |step_duration: Duration| {
+        let mut node = Node::start_leading();
+        let lease = node.register_lease();
+        let open_block = |node: &mut Node, commit_count: u32| {
+            report_demand(node, 0, 1000);
+            node.open_block();
+            let seal_time = node.sequencer.get_deadline().unwrap();
+            (0..commit_count).for_each(|_| node.send_commit(lease, false));
+            seal_time
+        };
+        open_block(&mut node, 1);
+        assert_eq!(node.sequencer.handle_timeout(node.now, 0), Some(Step::ApplyCommits));
+        node.now += step_duration;
+        node.run_block();
+        let seal_time = open_block(&mut node, 50);
+        node.sequencer.handle_timeout(seal_time, 0)
+    };
+    let steps = [1, 8].map(Duration::from_millis).map(get_step_at_seal_time);
+    assert_eq!(steps, [Some(Step::Seal), Some(Step::ApplyCommits)]);
 }
 
 #[test]
