@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use crate::features::{Features, GLOBAL_COUNT, Position, get_old_index, to_slot};
+use crate::features::{Features, GLOBAL_COUNT, Position, get_old_index, store_field, to_slot};
 use crate::model::{FieldCoder, Model, Template};
 use crate::tree::Tree;
 
@@ -81,16 +81,10 @@ fn select_features(features: &mut [i64], first_feature: usize) -> &mut Features 
 }
 
 impl FieldCoder {
-    /// Completes the field, as `features::store_field` does. `new` is `None` if it is unchanged.
+    /// Completes the field. `new` is `None` if it is unchanged.
     #[inline(always)]
     pub fn store_value(&self, features: &mut Features, new: Option<i64>) {
-        let slots = features[to_slot(self.location.old_index)..].first_chunk_mut();
-        let [old, value, difference] = slots.expect("the features have padding");
-        (*value, *difference) = (new.unwrap_or(*old), 0);
-        if let Some(new) = new
-            && self.is_difference_used
-        {
-            *difference = self.location.field.number.subtract(new, *old);
-        }
+        let number = self.is_difference_used.then_some(&self.location.field.number);
+        store_field(&mut features[to_slot(self.location.old_index)..], number, new);
     }
 }

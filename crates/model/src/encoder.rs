@@ -103,7 +103,7 @@ impl ModelEncoder {
         }
         let [base, current] = &remainder;
         if base.is_empty() {
-            return encoder.finish();
+            return encoder.finish_input();
         }
         let (encoding, is_compressed) =
             remainder_encoder.encode_records(base, current, model.is_remainder_compressible);

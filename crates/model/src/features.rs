@@ -6,7 +6,8 @@
 
 use std::ops::Range;
 
-use crate::layout::{Field, Layout, MAX_FIELDS};
+use crate::layout::{Layout, MAX_FIELDS};
+use crate::number::Number;
 
 pub(crate) const GLOBAL_COUNT: usize = 4;
 pub(crate) const TRANSACTION_COUNT_INDEX: usize = 0;
@@ -94,12 +95,11 @@ pub(crate) fn clear_base(features: &mut [i64], position: Position) {
     features[GLOBAL_COUNT..].iter_mut().step_by(FEATURES_PER_FIELD).for_each(|old| *old = 0);
 }
 
-/// Completes a field. `new` is `None` if its token is unchanged.
+/// Completes the field whose features start `features`. `new` is `None` if its token is unchanged.
+/// Without `number`, the difference is not computed.
 #[inline(always)]
-pub(crate) fn store_field(features: &mut [i64], index: usize, field: Field, new: Option<i64>) {
-    let slot = &mut features[get_old_index(index)..][..FEATURES_PER_FIELD];
-    (slot[1], slot[2]) = match new {
-        None => (slot[0], 0),
-        Some(new) => (new, field.number.to_fixed(new) - field.number.to_fixed(slot[0])),
-    };
+pub(crate) fn store_field(features: &mut [i64], number: Option<&Number>, new: Option<i64>) {
+    let [old, value, difference] = features.first_chunk_mut().expect("a field has three features");
+    *value = new.unwrap_or(*old);
+    *difference = new.zip(number).map_or(0, |(new, number)| number.subtract(new, *old));
 }

@@ -14,13 +14,15 @@ fn count_low_bits(count: u64) -> u32 {
 
 pub(crate) struct RangeEncoder<'a> {
     output: &'a mut Vec<u8>,
+    /// The length of `output` before this encoder's first byte.
+    start: usize,
     low: u64,
     range: u64,
 }
 
 impl<'a> RangeEncoder<'a> {
     pub fn new(output: &'a mut Vec<u8>) -> Self {
-        Self { output, low: 0, range: u64::MAX }
+        Self { start: output.len(), output, low: 0, range: u64::MAX }
     }
 
     /// Encodes the symbol that has the cumulative frequencies `start..end`.
@@ -59,6 +61,19 @@ impl<'a> RangeEncoder<'a> {
         let byte_count = (1..=8).find(fits).expect("the range has at least 32 bits");
         self.add_to_low((low.next_multiple_of(get_unit(&byte_count)) - low) as u64);
         self.output.extend_from_slice(&self.low.to_be_bytes()[..byte_count]);
+    }
+
+    /// Writes the fewest bytes that decode correctly if nothing follows them. The decoder reads
+    /// zeros past its input, so trailing zeros are omitted.
+    pub fn finish_input(mut self) {
+        let (low, end) = (u128::from(self.low), u128::from(self.low) + u128::from(self.range));
+        let mut numbers =
+            (0..=8).map(|byte_count| low.next_multiple_of(1 << (64 - 8 * byte_count)));
+        let number = numbers.find(|&number| number < end).expect("the range is not empty");
+        self.add_to_low((number - low) as u64);
+        self.output.extend_from_slice(&self.low.to_be_bytes());
+        let last_index = self.output[self.start..].iter().rposition(|&byte| byte != 0);
+        self.output.truncate(self.start + last_index.map_or(0, |index| index + 1));
     }
 
     #[inline]
@@ -184,7 +199,7 @@ mod tests {
             let mut output = Vec::new();
             let mut encoder = RangeEncoder::new(&mut output);
             values.clone().for_each(|(value, count)| encoder.encode_uniform(value, count));
-            encoder.finish();
+            if suffix.is_empty() { encoder.finish_input() } else { encoder.finish() }
             output.extend(suffix);
             let mut decoder = RangeDecoder::new(&output);
             for (value, count) in values {

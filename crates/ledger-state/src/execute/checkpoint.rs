@@ -146,6 +146,7 @@ fn prepare_checkpoint(
     let base = row
         .filter(|row| row.is_active() && row.assignment.lease == lease)
         .ok_or(Error::StaleDelegation(checkpoint.delegation))?;
+    let checkpoint = &*checkpoint.unfold_base(base.sequence);
     check_progress(height, base, checkpoint)?;
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
     let decode = |records: &RecordSet| models.decode_checkpoint(lease, checkpoint, records);

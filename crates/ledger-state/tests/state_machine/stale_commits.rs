@@ -125,3 +125,24 @@ fn each_invalid_checkpoint_fails_alone() {
         assert_eq!(ledger.read_record("key/0"), (None, Some(number)));
     }
 }
+
+#[test]
+fn a_folded_base_fences_a_checkpoint_that_would_yield_the_same_records() {
+    let (mut ledger, assignment) = Ledger::with_delegation();
+    let (number, lease) = (assignment.number, assignment.lease);
+    let first_epoch = (vec![0], HolderRank { delegation: number, epoch: 0 });
+    let mut checkpoints = Vec::new();
+    for (count, new_epochs) in [(1, Some(first_epoch)), (2, None)] {
+        let slots = vec![SlotUpdate { slot: 0, count, new_epochs }];
+        let mut checkpoint = Checkpoint { slots, ..ledger.create_update(number, "same", None) };
+        checkpoint.fold_base();
+        checkpoints = vec![checkpoint];
+        ledger.submit(EXECUTOR, ledger.create_commit(lease, checkpoints.clone())).unwrap();
+        assert_eq!(ledger.find_checkpoint(number).unwrap().sequence, Sequence(count));
+    }
+    ledger.submit(EXECUTOR, ledger.create_commit(lease, checkpoints)).unwrap();
+    let events = ledger.get_events(lease);
+    let [LeaseEvent::Committed { failures, .. }] = &events[..] else { panic!("{events:?}") };
+    assert_matches!(&failures[..], [(_, error)] if error.to_string().contains("checksum"));
+    assert_eq!(ledger.find_checkpoint(number).unwrap().sequence, Sequence(2));
+}

@@ -86,7 +86,8 @@ impl<'a> Rows<'a> {
     ) {
         self.before.extend_from_slice(features);
         for (index, (&field, token)) in layout.fields.iter().zip(tokens).enumerate() {
-            store_field(features, index, field, token.map(|token| field.syntax.parse_token(token)));
+            let new = token.map(|token| field.syntax.parse_token(token));
+            store_field(&mut features[get_old_index(index)..], Some(&field.number), new);
             self.tokens.push(token);
         }
         self.after.extend_from_slice(features);

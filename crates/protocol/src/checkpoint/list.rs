@@ -1,11 +1,13 @@
 //! The serialized form of a commit's checkpoints: one byte string, in which each is
 //!
 //! - `GENERAL_FORM` and the serialized [`Checkpoint`], or
-//! - for a sole writer's periodic checkpoint, its transaction count and model in one number, and
-//!   then its delegation, base sequence, checksum and delta.
+//! - after [`Checkpoint::fold_base`], its transaction count and model in one number, and then its
+//!   delegation, checksum and delta.
 //!
 //! A delegation is written as the difference from the previous one, so ascending order is shortest.
-//! The usual header then has 9 bytes instead of 13: see `journal/block-pipeline.md`.
+//! The usual header then has 7 bytes instead of 13: see `journal/checkpoint-bytes.md`.
+
+use std::borrow::Cow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serializer, de};
@@ -17,22 +19,52 @@ use crate::{DelegationNumber, Sequence};
 
 const GENERAL_FORM: u64 = 0;
 const MODELS: [Option<ModelSlot>; 3] = [None, Some(ModelSlot::First), Some(ModelSlot::Second)];
+/// The `base_sequence` of a checkpoint whose base is in its checksum. No delegation reaches it.
+const FOLDED_BASE: Sequence = Sequence(u64::MAX);
 
 impl Checkpoint {
-    fn compute_form(&self) -> u64 {
-        let sole_writer = SlotUpdate { slot: 0, count: self.get_sequence().0, new_epochs: None };
-        match (self, u32::try_from(self.transaction_count)) {
-            (
-                Self {
-                    last_tick: 0, program_status: None, ending: None, key_changes: None, ..
-                },
-                Ok(count),
-            ) if self.slots == [sole_writer] => {
-                1 + u64::from(count) * MODELS.len() as u64
-                    + self.model.map_or(0, |it| 1 + it as u64)
-            }
-            _ => GENERAL_FORM,
+    /// Moves the base sequence of a sole writer's periodic checkpoint into its checksum, by XOR.
+    /// On another base, the checksum then fails even if the delta yields the same records.
+    /// Any other checkpoint stays as it is.
+    pub fn fold_base(&mut self) {
+        if self.is_periodic_of_sole_writer() && !self.is_folded() {
+            self.replace_base(FOLDED_BASE, self.base_sequence);
         }
+    }
+
+    /// Reverses [`Self::fold_base`], assuming that the base was `committed_sequence`.
+    pub fn unfold_base(&self, committed_sequence: Sequence) -> Cow<'_, Self> {
+        let mut checkpoint = Cow::Borrowed(self);
+        if self.is_folded() {
+            checkpoint.to_mut().replace_base(committed_sequence, committed_sequence);
+        }
+        checkpoint
+    }
+
+    fn replace_base(&mut self, base_sequence: Sequence, checksum_mask: Sequence) {
+        self.checksum = (u32::from_le_bytes(self.checksum) ^ checksum_mask.0 as u32).to_le_bytes();
+        self.base_sequence = base_sequence;
+        self.slots[0].count = self.get_sequence().0;
+    }
+
+    fn is_periodic_of_sole_writer(&self) -> bool {
+        let sole_writer = SlotUpdate { slot: 0, count: self.get_sequence().0, new_epochs: None };
+        matches!(
+            self,
+            Self { last_tick: 0, program_status: None, ending: None, key_changes: None, .. }
+        ) && u32::try_from(self.transaction_count).is_ok()
+            && self.slots == [sole_writer]
+    }
+
+    fn is_folded(&self) -> bool {
+        self.base_sequence == FOLDED_BASE && self.is_periodic_of_sole_writer()
+    }
+
+    fn compute_form(&self) -> u64 {
+        if !self.is_folded() {
+            return GENERAL_FORM;
+        }
+        1 + self.transaction_count * MODELS.len() as u64 + self.model.map_or(0, |it| 1 + it as u64)
     }
 
     /// Returns this checkpoint's length in a commit, less the varint that names its delegation.
@@ -44,7 +76,7 @@ impl Checkpoint {
                 1 + length - get_varint_length(self.delegation.0)
             }
             form => {
-                let varints = [form, self.base_sequence.0, self.delta.len() as u64];
+                let varints = [form, self.delta.len() as u64];
                 varints.map(get_varint_length).iter().sum::<usize>()
                     + self.checksum.len()
                     + self.delta.len()
@@ -69,7 +101,6 @@ pub(crate) fn serialize<S: Serializer>(
             append_value(&mut output, &Checkpoint { delegation, ..checkpoint.clone() });
         } else {
             write_varint(&mut output, difference);
-            write_varint(&mut output, checkpoint.base_sequence.0);
             output.extend_from_slice(&checkpoint.checksum);
             write_bytes(&mut output, &checkpoint.delta);
         }
@@ -100,15 +131,13 @@ fn read_checkpoint(reader: &mut Reader<'_>, encoding: &Bytes) -> Result<Checkpoi
     };
     let transaction_count = form / MODELS.len() as u64;
     let delegation = DelegationNumber(reader.read_varint()?);
-    let base_sequence = Sequence(reader.read_varint()?);
-    let count = base_sequence.saturating_add(transaction_count).0;
     Ok(Checkpoint {
         delegation,
-        base_sequence,
+        base_sequence: FOLDED_BASE,
         transaction_count,
         last_tick: 0,
         program_status: None,
-        slots: vec![SlotUpdate { slot: 0, count, new_epochs: None }],
+        slots: vec![SlotUpdate { slot: 0, count: FOLDED_BASE.0, new_epochs: None }],
         checksum: reader.read_slice(4)?.try_into().expect("the slice has that length"),
         ending: None,
         key_changes: None,
@@ -131,7 +160,7 @@ mod tests {
     #[test]
     fn round_trips_each_form_at_its_length() {
         let cases = [
-            (0, 2004, None, [8, 8]),
+            (0, 2004, None, [6, 6]),
             (0, 6, None, [12, 13]),
             (3, 2004, None, [13, 14]),
             (0, 2004, Some(Ending::Moved), [17, 18]),
@@ -150,6 +179,12 @@ mod tests {
                     key_changes: None,
                     model,
                     delta: Bytes::new(),
+                };
+                let create = |number| {
+                    let mut checkpoint = create(number);
+                    checkpoint.fold_base();
+                    assert_eq!(*checkpoint.unfold_base(Sequence(2000)), create(number));
+                    checkpoint
                 };
                 let length = lengths[usize::from(model.is_some())];
                 assert_eq!(create(100_000).count_listed_bytes(), length);

@@ -18,7 +18,7 @@ use crate::{DelegationNumber, Error, HolderRank, RecordIndex, RecordSet, Sequenc
 #[serde(from = "encoding::EncodedCheckpoint", into = "encoding::EncodedCheckpoint")]
 pub struct Checkpoint {
     pub delegation: DelegationNumber,
-    /// Must equal the ledger's committed sequence.
+    /// Must equal the ledger's committed sequence, after [`Self::unfold_base`].
     pub base_sequence: Sequence,
     /// The new sequence less the base, which is shorter. Only a final checkpoint, and one that
     /// covers an addition or reports a program's error, may have 0.
