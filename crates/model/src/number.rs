@@ -104,6 +104,12 @@ impl Number {
         (step_bits < 60 - u64::from(fraction_bits)).then_some(binade)
     }
 
+    /// Whether `ordinal` is a float, such as 0.0, that is too small for fixed point. Millions of
+    /// floats share that fixed-point value, so no difference identifies one of them.
+    pub fn is_underflow(self, ordinal: i64) -> bool {
+        self != Self::Integer && matches!(self.to_fixed(ordinal), -1 | 0)
+    }
+
     /// Is monotonic, and saturates.
     #[inline]
     pub fn to_fixed(self, ordinal: i64) -> i64 {

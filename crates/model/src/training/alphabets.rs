@@ -22,6 +22,10 @@ const MAX_RATE_BITS: f64 = 5.0;
 const MAX_CONSTANT_BYTES: usize = 64;
 /// What a symbol must save on the samples. Below it, the symbol mostly fits noise.
 const SYMBOL_BITS: f64 = 24.0;
+/// The more samples, the more differences repeat by chance. So a bin must save a bit per this many
+/// samples, from `SYMBOL_BITS` up to `MAX_BIN_BITS`.
+const SAMPLES_PER_BIN_BIT: f64 = 64.0;
+const MAX_BIN_BITS: f64 = 96.0;
 /// A bin of several values has at most this fraction of the samples, so that contexts have
 /// something to choose between where the overall density is flat.
 const MAX_BIN_DIVISOR: usize = 24;
@@ -47,7 +51,7 @@ pub(super) fn learn_alphabet(
     let mut buffer = Vec::new();
     let differences: Vec<_> = (observations.iter())
         .map(|&Observation { token, value, anchor }| {
-            is_reproducible(syntax, token, value, &mut buffer)
+            (!number.is_underflow(value) && is_reproducible(syntax, token, value, &mut buffer))
                 .then(|| number.to_fixed(value) - number.to_fixed(anchor.reference))
         })
         .collect();
@@ -225,13 +229,15 @@ fn learn_bins(mut differences: Vec<i64>, spacing: u64, max_bins: usize) -> Vec<B
         bins.push(Bin { start, end: start + 1, count: run.len() });
     }
     let max_count = (differences.len() / MAX_BIN_DIVISOR).max(256);
+    let bin_bits =
+        (differences.len() as f64 / SAMPLES_PER_BIN_BIT).clamp(SYMBOL_BITS, MAX_BIN_BITS);
     // In sixteenths of a bit.
     let compute_loss = |left: Bin, right: Bin| {
         let union = left.merge_with(right);
         let loss =
             union.compute_cost(spacing) - left.compute_cost(spacing) - right.compute_cost(spacing);
         let is_too_large = left.count.min(right.count) > max_count / 4 && union.count > max_count;
-        (16.0 * if is_too_large { loss.max(SYMBOL_BITS + 1.0) } else { loss }) as i64
+        (16.0 * if is_too_large { loss.max(bin_bits + 1.0) } else { loss }) as i64
     };
     let mut neighbors: Vec<_> =
         (0..bins.len()).map(|index| (index.wrapping_sub(1), index + 1)).collect();
@@ -246,7 +252,7 @@ fn learn_bins(mut differences: Vec<i64>, spacing: u64, max_bins: usize) -> Vec<B
     while let Some(entry @ Reverse((loss, left, right, _))) = heap.pop() {
         if is_merged[left] || is_merged[right] || create_entry(&bins, left, right) != Some(entry) {
             continue;
-        } else if loss as f64 > 16.0 * SYMBOL_BITS && bin_count <= max_bins {
+        } else if loss as f64 > 16.0 * bin_bits && bin_count <= max_bins {
             break;
         }
         (bins[left], is_merged[right]) = (bins[left].merge_with(bins[right]), true);

@@ -20,7 +20,7 @@ use crate::model::{StoredCoder, StoredModel, StoredTemplate, status};
 use crate::{Change, MAX_MODEL_BYTES, Model, ModelEncoder};
 
 /// More samples than this gain little, and training takes longer.
-pub const MAX_SAMPLE_BYTES: usize = 6 * 1024 * 1024;
+pub const MAX_SAMPLE_BYTES: usize = 12 * 1024 * 1024;
 /// One sample in this many is not trained on, and judges the result.
 const VALIDATION_PERIOD: usize = 8;
 /// A new model must need at most this fraction of the bytes of the plain encoding, to be worth the

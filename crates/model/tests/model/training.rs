@@ -43,6 +43,21 @@ fn predicts_steady_changes_after_more_transactions_than_it_has_seen() {
 }
 
 #[test]
+fn encodes_a_float_that_returns_to_zero_as_a_constant() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let draw_sample = |_| {
+        let speeds: Vec<_> = (0..40).map(|_| rng.random_range(-300..900).max(1) as f32).collect();
+        let create_records = |step: f32| -> RecordSet {
+            speeds.iter().map(|speed| Some((speed - step).to_le_bytes())).collect()
+        };
+        Sample { base: create_records(0.0), current: create_records(1.0), transaction_count: 1 }
+    };
+    let samples: Vec<_> = (0..60).map(draw_sample).collect();
+    let delta = encode_sample(&train_model(&samples[1..]), &samples[0]);
+    assert!(delta.len() <= 4, "the delta has {} bytes", delta.len());
+}
+
+#[test]
 fn declines_a_model_for_random_bytes() {
     let rng = &mut StdRng::seed_from_u64(1);
     for (length, max_offset) in [(64, 0), (12, 0), (12, 52)] {

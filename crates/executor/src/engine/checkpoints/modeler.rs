@@ -64,6 +64,11 @@ impl Sampler {
         Self { start_height, samples: Vec::new(), byte_count: 0, stride: 1, offered_count: 0 }
     }
 
+    /// Half of the limit, which is also what remains when the stride doubles.
+    fn has_enough_samples(&self) -> bool {
+        self.stride > 1 || self.byte_count > MAX_SAMPLE_BYTES / 2
+    }
+
     fn offer_change(&mut self, Change { base, current, transaction_count }: Change<'_>) {
         self.offered_count += 1;
         if !self.offered_count.is_multiple_of(self.stride) {
@@ -200,7 +205,7 @@ impl Modeler {
             }
             Phase::Sampling(sampler)
                 if height >= sampler.start_height + SAMPLING_BLOCKS
-                    && (has_traffic || sampler.stride > 1) =>
+                    && (has_traffic || sampler.has_enough_samples()) =>
             {
                 let present = self.model.as_ref().map(|(_, model)| model.clone());
                 let (samples, free_bytes) =
