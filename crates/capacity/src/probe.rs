@@ -38,6 +38,13 @@ pub struct ProbeOptions {
     /// The measured seconds of each probe.
     #[arg(long, default_value_t = 5)]
     seconds: u64,
+    /// Turn Leasehold's checkpoint models off.
+    #[arg(long)]
+    no_models: bool,
+    /// Leasehold plays this recorded game instead of random bytes, which get no model.
+    /// Use it with `--servers leasehold --shapes match-server`.
+    #[arg(long)]
+    trace: Option<PathBuf>,
 }
 
 pub struct ServerProcess(pub Child);
@@ -69,6 +76,7 @@ impl ProbeOptions {
         if server == Server::Leasehold {
             return self.run_scenario(shape, match_count);
         }
+        ensure!(self.trace.is_none(), "--trace needs --servers leasehold");
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         let _process = self.start_server(server, address, match_count)?;
         if shape == Shape::Guarded {
@@ -116,13 +124,26 @@ impl ProbeOptions {
         let (warmup_s, duration_s) = (3 + match_count / DELEGATION_RATE, self.seconds);
         let (client, transfer_count) =
             (shape.get_scenario_name(), u8::from(shape == Shape::Guarded));
+        let records = match &self.trace {
+            Some(path) => {
+                let path = path
+                    .canonicalize()
+                    .with_context(|| format!("cannot read {}", path.display()))?;
+                format!("trace = {path:?}")
+            }
+            None => format!(
+                "record_count = [{RECORD_COUNT}, {RECORD_COUNT}]\n\
+                 record_bytes = [{RECORD_BYTES}, {RECORD_BYTES}]\n\
+                 update_fraction = 1.0\nupdate_bytes = {PATCH_BYTES}\nupdate_offset = 'fixed'"
+            ),
+        };
+        let has_models = !self.no_models;
         let text = format!(
             "name = 'capacity'\nseed = 1\nwarmup_s = {warmup_s}\nduration_s = {duration_s}\n\
-             drain_s = 15\n[cluster]\nexecutor_count = 1\n[[match_group]]\ncount = {match_count}\n\
-             lifetime_s = [300, 1800]\nrecord_count = [{RECORD_COUNT}, {RECORD_COUNT}]\n\
-             record_bytes = [{RECORD_BYTES}, {RECORD_BYTES}]\nticks_per_s = {TICKS_PER_S}.0\n\
-             update_fraction = 1.0\nupdate_bytes = {PATCH_BYTES}\nupdate_offset = 'fixed'\n\
-             client = '{client}'\ntransfers_per_tick = {transfer_count}\n"
+             drain_s = 15\n[cluster]\nexecutor_count = 1\ncheckpoint_models = {has_models}\n\
+             [[match_group]]\ncount = {match_count}\nlifetime_s = [300, 1800]\n\
+             ticks_per_s = {TICKS_PER_S}.0\nclient = '{client}'\n\
+             transfers_per_tick = {transfer_count}\n{records}\n"
         );
         let report = self.run_bench(&text, &["--executor-cores", &self.core.to_string()])?;
         let get_figure = |name: &str| report["measured"][name].as_f64().unwrap_or(f64::INFINITY);
