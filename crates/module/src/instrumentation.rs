@@ -2,47 +2,40 @@
 //!
 //! This is the boundary between those matches. After the rewrite:
 //!
-//! - Every write first sets *marks* in a second memory, which the module's own code cannot name:
+//! - Every write sets *marks* in the memory's header, which the module's own code cannot reach:
 //!   one for its block and one for its page. The runtime restores the marked blocks after a call.
 //! - The memory has a fixed size. `memory.size` and `memory.grow` use a global instead.
 //! - The entry point resets all mutable globals to their values after the start function.
 //! - A NaN becomes canonical wherever its bits could be observed, since those differ between CPUs.
-//! - `nop` only costs fuel, and is added wherever an instruction does the work of many.
+//! - Every function counts its fuel, and traps when that is exhausted.
 
 use leasehold_protocol::Error;
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{
-    BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection,
-    GlobalSection, GlobalType, InstructionSink, MemArg, MemorySection, MemoryType, Module,
-    RawSection, SectionId, TypeSection, ValType,
+    BlockType, CodeSection, ConstExpr, DataSection, ExportKind, ExportSection, Function,
+    FunctionSection, GlobalSection, GlobalType, Instruction, InstructionSink, MemorySection,
+    MemoryType, Module, RawSection, SectionId, TypeSection, ValType,
 };
 use wasmparser::{FunctionBody, Operator, Parser, Payload};
 
 use crate::data_flow::Signatures;
+use crate::header::{FAILED_GROWTH_OFFSET, HEADER_BYTES, set_flag};
+use crate::memory_access::{Relocator, create_mark_range_function, mark_store, relocate_address};
+use crate::metering::Meter;
 use crate::validation::validate_within_budget;
 use crate::{CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES};
 
-pub const BLOCK_BYTES: usize = 256;
-/// A store marks only the block in which it starts, and ends at most this far beyond it.
-pub const MAX_OVERHANG_BYTES: usize = 8;
-/// The marks of pages start at 0. Those of blocks end with their memory, so that a write beyond
-/// the guest's memory traps at its first mark.
-pub const BLOCK_MARKS_OFFSET: usize = PAGE_BYTES - MEMORY_PAGES * PAGE_BYTES / BLOCK_BYTES;
-/// The byte among the marks that a failed `memory.grow` sets.
-pub const FAILED_GROWTH_OFFSET: usize = MEMORY_PAGES;
 /// The functions that follow the module's own.
 pub const ADDED_FUNCTION_COUNT: u32 = 4;
-/// The fuel that the runtime must charge for a `nop`.
-pub const NOP_FUEL: u8 = 8;
-pub const MARKS_EXPORT: &str = "marks";
 /// Runs the start function, and saves the globals. It has the type of [`CALL_EXPORT`].
 pub const INITIALIZE_EXPORT: &str = "initialize";
 
-const MARKS_MEMORY: u32 = 1;
+/// The step in which fuel is added where an instruction does the work of many.
+const SURCHARGE_FUEL: usize = 8;
 /// Moving a value takes a quarter of the time of an average instruction.
-const VALUES_PER_NOP: usize = 4 * NOP_FUEL as usize;
+const VALUES_PER_SURCHARGE: usize = 4 * SURCHARGE_FUEL;
 /// A function touches each page of its native frame on entry, and its size bounds that frame.
-const BODY_BYTES_PER_NOP: usize = 4096;
+const BODY_BYTES_PER_SURCHARGE: usize = 4096;
 
 type Result<T> = std::result::Result<T, reencode::Error>;
 
@@ -60,6 +53,7 @@ struct Rewriter<'a> {
     types: TypeSection,
     functions: FunctionSection,
     globals: GlobalSection,
+    data: DataSection,
     unchanged: Vec<RawSection<'a>>,
     bodies: Vec<FunctionBody<'a>>,
     signatures: Signatures,
@@ -110,17 +104,14 @@ impl<'a> Rewriter<'a> {
         }
         let mut exports = ExportSection::new();
         exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
-        exports.export(MARKS_EXPORT, ExportKind::Memory, MARKS_MEMORY);
         exports.export(INITIALIZE_EXPORT, ExportKind::Func, first_function + 2);
         exports.export(CALL_EXPORT, ExportKind::Func, first_function + 3);
         Ok(self.assemble_module(&exports, &code))
     }
 
     fn read_payload(&mut self, module: &'a [u8], payload: Payload<'a>) -> Result<()> {
-        if let Payload::ImportSection(_)
-        | Payload::TableSection(_)
-        | Payload::ElementSection(_)
-        | Payload::DataSection(_) = payload
+        if let Payload::ImportSection(_) | Payload::TableSection(_) | Payload::ElementSection(_) =
+            payload
             && let Some((id, range)) = payload.as_section()
         {
             self.unchanged.push(RawSection { id, data: &module[range] });
@@ -160,6 +151,7 @@ impl<'a> Rewriter<'a> {
                     }
                 }
             }
+            Payload::DataSection(reader) => Relocator.parse_data_section(&mut self.data, reader)?,
             Payload::StartSection { func, .. } => self.start_function = Some(func),
             Payload::CodeSectionEntry(body) => self.bodies.push(body),
             _ => {}
@@ -195,15 +187,14 @@ impl<'a> Rewriter<'a> {
 
     fn assemble_module(&self, exports: &ExportSection, code: &CodeSection) -> Vec<u8> {
         let mut memories = MemorySection::new();
-        for page_count in [MEMORY_PAGES as u64, 1] {
-            memories.memory(MemoryType {
-                minimum: page_count,
-                maximum: Some(page_count),
-                memory64: false,
-                shared: false,
-                page_size_log2: None,
-            });
-        }
+        let page_count = (HEADER_BYTES / PAGE_BYTES + MEMORY_PAGES) as u64;
+        memories.memory(MemoryType {
+            minimum: page_count,
+            maximum: Some(page_count),
+            memory64: false,
+            shared: false,
+            page_size_log2: None,
+        });
         let copy_section = |module: &mut Module, id: SectionId| {
             for section in self.unchanged.iter().filter(|section| section.id == u8::from(id)) {
                 module.section(section);
@@ -214,7 +205,7 @@ impl<'a> Rewriter<'a> {
         copy_section(module.section(&self.functions), SectionId::Table);
         module.section(&memories).section(&self.globals);
         copy_section(module.section(exports), SectionId::Element);
-        copy_section(module.section(code), SectionId::Data);
+        module.section(code).section(&self.data);
         if let Some(names) = &self.names {
             module.section(names);
         }
@@ -222,10 +213,8 @@ impl<'a> Rewriter<'a> {
     }
 }
 
-/// The indexes of the locals that every function gains.
+/// The indexes of the added locals that hold an operand of each type.
 struct Scratch {
-    address: u32,
-    length: u32,
     i32: u32,
     i64: u32,
     f32: u32,
@@ -244,31 +233,42 @@ fn rewrite_function(
         locals.push((count, RoundtripReencoder.val_type(value_type)?));
         first += count;
     }
-    locals.extend([(3, ValType::I32), (1, ValType::I64), (1, ValType::F32), (1, ValType::F64)]);
-    let [address, length, i32, i64, f32, f64] = std::array::from_fn(|index| first + index as u32);
-    let scratch = Scratch { address, length, i32, i64, f32, f64 };
+    locals.extend([(3, ValType::I32), (2, ValType::I64), (1, ValType::F32), (1, ValType::F64)]);
+    let [address, length, i32, i64, fuel, f32, f64] =
+        std::array::from_fn(|index| first + index as u32);
+    let scratch = Scratch { i32, i64, f32, f64 };
     let mut function = Function::new(locals);
-    append_nops(&mut function, body.as_bytes().len() / BODY_BYTES_PER_NOP);
+    let mut meter = Meter::start_function(&mut function, body, fuel)?;
+    meter.charge_fuel(body.as_bytes().len() / BODY_BYTES_PER_SURCHARGE * SURCHARGE_FUEL);
     let move_counts = signatures.count_moved_values(body, first as usize)?;
-    for (operator, move_count) in body.get_operators_reader()?.into_iter().zip(move_counts) {
+    for (position, operator) in body.get_operators_reader()?.into_iter().enumerate() {
         let (operator, sink) = (operator?, &mut function.instructions());
-        match operator {
-            Operator::Nop => {}
-            Operator::MemorySize { .. } => _ = sink.global_get(additions.page_count_global),
-            Operator::MemoryGrow { .. } => _ = sink.call(additions.grow_function),
-            _ => {
-                canonicalize_operand(sink, &operator, &scratch);
-                mark_write(sink, &operator, &scratch, additions);
-                function.instruction(&RoundtripReencoder.instruction(operator)?);
+        canonicalize_operand(sink, &operator, &scratch);
+        let store = describe_store(&operator, &scratch);
+        if let Some((value, _)) = store {
+            sink.local_set(value).local_tee(address).local_get(value);
+        } else if let Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } = operator {
+            meter.charge_length(sink.local_set(length).local_set(i32).local_set(address), length);
+            sink.local_get(address).local_get(length).call(additions.mark_range_function);
+            relocate_address(sink, address);
+            match operator {
+                Operator::MemoryCopy { .. } => relocate_address(sink, i32),
+                _ => _ = sink.local_get(i32),
             }
+            sink.local_get(length);
         }
-        append_nops(&mut function, move_count / VALUES_PER_NOP);
+        let instruction = match operator {
+            Operator::MemorySize { .. } => Instruction::GlobalGet(additions.page_count_global),
+            Operator::MemoryGrow { .. } => Instruction::Call(additions.grow_function),
+            _ => Relocator.instruction(operator.clone())?,
+        };
+        meter.append_instruction(&mut function, (position, &operator), instruction);
+        if let Some((_, offset)) = store {
+            mark_store(&mut function.instructions(), address, offset);
+        }
+        meter.charge_fuel(move_counts[position] / VALUES_PER_SURCHARGE * SURCHARGE_FUEL);
     }
     Ok(function)
-}
-
-fn append_nops(function: &mut Function, count: usize) {
-    (0..count).for_each(|_| _ = function.instructions().nop());
 }
 
 /// If `operator` reveals the bits of its last operand, replaces a NaN there with the canonical one.
@@ -291,15 +291,9 @@ fn canonicalize_operand(
     }
 }
 
-/// If `operator` writes memory, marks its target. If the address wraps, the write itself traps.
-fn mark_write(
-    sink: &mut InstructionSink<'_>,
-    operator: &Operator<'_>,
-    scratch: &Scratch,
-    additions: Additions,
-) {
+/// If `operator` is a store, returns the scratch local for its value, and its offset.
+fn describe_store(operator: &Operator<'_>, scratch: &Scratch) -> Option<(u32, u64)> {
     use Operator::*;
-    let &Scratch { address, length, .. } = scratch;
     let (value, memarg) = match operator {
         I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => (scratch.i32, memarg),
         I64Store { memarg }
@@ -308,49 +302,16 @@ fn mark_write(
         | I64Store32 { memarg } => (scratch.i64, memarg),
         F32Store { memarg } => (scratch.f32, memarg),
         F64Store { memarg } => (scratch.f64, memarg),
-        MemoryCopy { .. } | MemoryFill { .. } => {
-            sink.local_set(length).local_set(scratch.i32).local_tee(address);
-            sink.local_get(address).local_get(length).call(additions.mark_range_function);
-            sink.local_get(scratch.i32).local_get(length);
-            return;
-        }
-        _ => return,
+        _ => return None,
     };
-    sink.local_set(value).local_tee(address);
-    if memarg.offset != 0 {
-        sink.local_get(address).i32_const(memarg.offset as i32).i32_add().local_set(address);
-    }
-    mark_address(sink, address);
-    sink.local_get(value);
-}
-
-fn mark_address(sink: &mut InstructionSink<'_>, address: u32) {
-    for (unit_bytes, offset) in [(BLOCK_BYTES, BLOCK_MARKS_OFFSET as u64), (PAGE_BYTES, 0)] {
-        sink.local_get(address).i32_const(unit_bytes.ilog2() as i32).i32_shr_u();
-        sink.i32_const(1).i32_store8(MemArg { offset, align: 0, memory_index: MARKS_MEMORY });
-    }
-}
-
-/// Takes an address and a length. Its loop also makes a bulk write cost fuel by its size.
-fn create_mark_range_function() -> Function {
-    let (address, length, end) = (0, 1, 2);
-    let mut function = Function::new([(1, ValType::I32)]);
-    let sink = &mut function.instructions();
-    sink.local_get(length).i32_eqz().br_if(0);
-    sink.local_get(address).local_get(length).i32_add().local_set(end);
-    sink.local_get(address).i32_const(-(BLOCK_BYTES as i32)).i32_and().local_set(address);
-    mark_address(sink.loop_(BlockType::Empty), address);
-    sink.local_get(address).i32_const(BLOCK_BYTES as i32).i32_add().local_tee(address);
-    sink.local_get(end).i32_lt_u().br_if(0).end().end();
-    function
+    Some((value, memarg.offset))
 }
 
 fn create_grow_function(page_count: u32, max_pages: i32) -> Function {
     let mut function = Function::new([]);
     let sink = &mut function.instructions();
     sink.local_get(0).i32_const(max_pages).global_get(page_count).i32_sub().i32_gt_u();
-    sink.if_(BlockType::Empty).i32_const(FAILED_GROWTH_OFFSET as i32).i32_const(1);
-    sink.i32_store8(MemArg { offset: 0, align: 0, memory_index: MARKS_MEMORY });
+    set_flag(sink.if_(BlockType::Empty), FAILED_GROWTH_OFFSET);
     sink.i32_const(-1).return_().end();
     sink.global_get(page_count).global_get(page_count).local_get(0).i32_add();
     sink.global_set(page_count).end();

@@ -3,9 +3,9 @@
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 
-use leasehold_module::{NOP_FUEL, instrument_module};
+use leasehold_module::instrument_module;
 use leasehold_protocol::Error;
-use wasmtime::{Config, Engine, Linker, Module, OperatorCost, WasmBacktraceDetails};
+use wasmtime::{Config, Engine, Linker, Module, WasmBacktraceDetails};
 
 use crate::imports::{HostState, create_linker};
 
@@ -34,7 +34,7 @@ impl CompileError {
 /// How compiled code is kept inside its memory. Both give the same results and use the same fuel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemoryProtection {
-    /// Is faster, but reserves 8 GiB of address space per program: see `journal/program-limits.md`.
+    /// Is faster, but reserves 4 GiB of address space per program: see `journal/program-limits.md`.
     GuardRegions,
     /// Reserves 8.3 MiB per program.
     BoundsChecks,
@@ -52,23 +52,9 @@ impl MemoryProtection {
 
     fn create_linker(self) -> Linker<HostState> {
         let mut config = Config::new();
-        config.consume_fuel(true).max_wasm_stack(MAX_STACK_BYTES);
+        config.max_wasm_stack(MAX_STACK_BYTES);
         config.wasm_backtrace_max_frames(NonZeroUsize::new(MAX_BACKTRACE_FRAMES));
         config.wasm_backtrace_details(WasmBacktraceDetails::Disable);
-        // These take as long as several other instructions.
-        config.operator_cost(OperatorCost {
-            Br: 4,
-            BrIf: 2,
-            BrTable: 8,
-            CallIndirect: 8,
-            Nop: NOP_FUEL,
-            F32Sqrt: 4,
-            F64Sqrt: 4,
-            F32Div: 4,
-            F64Div: 4,
-
-            ..OperatorCost::new()
-        });
         // A memory is initialized once, so an image would only hold a file descriptor.
         config.memory_init_cow(false).generate_address_map(false);
         if self == Self::BoundsChecks {

@@ -1,6 +1,6 @@
 //! The functions that a module may import. They only collect effects, and cost fuel by size.
 
-use leasehold_module::IMPORT_MODULE;
+use leasehold_module::{HEADER_BYTES, IMPORT_MODULE};
 use leasehold_protocol::limits::{
     MAX_CALL_BYTES, MAX_CREDITS, MAX_RECORD_BYTES, MAX_RECORDS, MAX_RESULT_BYTES,
 };
@@ -8,6 +8,8 @@ use leasehold_protocol::{Error, KeyList, RecordIndex, check_key, check_limit};
 use wasmtime::{Engine, Linker, Memory, Result, Trap};
 
 use crate::frame::ABSENT;
+use crate::header::{get_fuel, set_fuel};
+use crate::reset::mark_range;
 
 const IMPORT_FUEL: u64 = 200;
 /// `find_key` compares its argument with every key.
@@ -63,19 +65,22 @@ pub(crate) fn get_guest_bytes(memory: &[u8], address: u32, length: u32) -> Resul
 }
 
 fn charge_fuel(caller: &mut Caller<'_>, fuel: u64) -> Result<()> {
-    let remaining = caller.get_fuel()?.checked_sub(fuel);
-    caller.set_fuel(remaining.unwrap_or(0))?;
+    let (header, _) = split_memory(caller)?;
+    let remaining = get_fuel(header).checked_sub(fuel);
+    set_fuel(header, remaining.unwrap_or(0));
     Ok(remaining.map(drop).ok_or(Trap::OutOfFuel)?)
 }
 
-fn get_memory(caller: &Caller<'_>) -> Result<Memory> {
+/// Returns the header and the guest's memory.
+fn split_memory<'a>(caller: &'a mut Caller<'_>) -> Result<(&'a mut [u8], &'a mut [u8])> {
     let error = || Error::ProgramTrapped("the start function may call no import".to_owned());
-    Ok(caller.data().memory.ok_or_else(error)?)
+    let memory = caller.data().memory.ok_or_else(error)?;
+    Ok(memory.data_mut(caller).split_at_mut(HEADER_BYTES))
 }
 
 fn read_bytes(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<Vec<u8>> {
     charge_fuel(caller, IMPORT_FUEL + u64::from(length))?;
-    Ok(get_guest_bytes(get_memory(caller)?.data(caller), address, length)?.to_vec())
+    Ok(get_guest_bytes(split_memory(caller)?.1, address, length)?.to_vec())
 }
 
 fn read_key(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<String> {
@@ -106,10 +111,11 @@ fn get_key(mut caller: Caller<'_>, index: u32, address: u32) -> Result<u32> {
     let index = check_index(&mut caller, index)?;
     let keys = caller.data().keys.clone().unwrap_or_default();
     let key = keys.get_key(index).as_bytes();
-    get_memory(&caller)?.write(&mut caller, address as usize, key)?;
-    let marks = caller.get_export(leasehold_module::MARKS_EXPORT).and_then(|it| it.into_memory());
-    let marks = marks.expect("an instrumented module exports its marks").data_mut(&mut caller);
-    crate::reset::mark_range(marks, address as usize..address as usize + key.len());
+    let (header, memory) = split_memory(&mut caller)?;
+    get_guest_bytes(memory, address, key.len() as u32)?;
+    let range = address as usize..address as usize + key.len();
+    memory[range.clone()].copy_from_slice(key);
+    mark_range(header, range);
     Ok(key.len() as u32)
 }
 
@@ -184,7 +190,6 @@ fn log_message(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> 
 }
 
 fn get_remaining_fuel(mut caller: Caller<'_>) -> Result<u32> {
-    get_memory(&caller)?;
     charge_fuel(&mut caller, IMPORT_FUEL)?;
-    Ok(caller.get_fuel()?.try_into().unwrap_or(u32::MAX))
+    Ok(get_fuel(split_memory(&mut caller)?.0).try_into().unwrap_or(u32::MAX))
 }

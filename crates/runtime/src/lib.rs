@@ -6,6 +6,7 @@
 
 mod compilation;
 mod frame;
+mod header;
 mod imports;
 mod instance;
 mod reset;

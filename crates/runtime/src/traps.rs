@@ -7,6 +7,7 @@ use leasehold_protocol::Error;
 use wasmtime::{Trap, WasmBacktrace};
 
 use crate::compilation::MAX_STACK_BYTES;
+use crate::header::Flags;
 
 const MAX_SYMBOL_BYTES: usize = 1024;
 const MAX_NAME_BYTES: usize = 100;
@@ -17,7 +18,7 @@ const LIBRARY_PREFIXES: [&str; 5] = ["std::", "core::", "alloc::", "dlmalloc::",
 /// What is known about a call besides its error.
 pub(crate) struct TrapContext {
     pub fuel_limit: u64,
-    pub has_failed_growth: bool,
+    pub flags: Flags,
     /// The functions from this index on belong to the instrumentation.
     pub function_count: u32,
 }
@@ -25,9 +26,10 @@ pub(crate) struct TrapContext {
 #[cold]
 pub(crate) fn describe_trap(error: &wasmtime::Error, context: TrapContext) -> Error {
     let memory_mebibytes = (MAX_GUEST_PAGES * PAGE_BYTES) >> 20;
-    let (cause, remedy) = match (error.downcast_ref::<Error>(), error.downcast_ref::<Trap>()) {
+    let trap = context.flags.is_out_of_fuel.then_some(&Trap::OutOfFuel).or(error.downcast_ref());
+    let (cause, remedy) = match (error.downcast_ref::<Error>(), trap) {
         // A panic has its own location.
-        (Some(Error::ProgramTrapped(message)), _) if !context.has_failed_growth => {
+        (Some(Error::ProgramTrapped(message)), _) if !context.flags.has_failed_growth => {
             return Error::ProgramTrapped(message.clone());
         }
         (_, Some(Trap::OutOfFuel)) => (
@@ -38,7 +40,7 @@ pub(crate) fn describe_trap(error: &wasmtime::Error, context: TrapContext) -> Er
             format!("call stack exhausted at {} KiB", MAX_STACK_BYTES / 1024),
             "Replace the recursion with a loop",
         ),
-        _ if context.has_failed_growth => (
+        _ if context.flags.has_failed_growth => (
             format!(
                 "out of memory: it could not grow beyond {memory_mebibytes} MiB or its declared maximum"
             ),
