@@ -16,7 +16,7 @@ use crate::engine::clients::channels::Channels;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
 use crate::engine::state::prefetch::{
-    MAX_CALL_PREFETCH_BYTES, prefetch_records, prefetch_written_pages,
+    MAX_CALL_PREFETCH_BYTES, prefetch_buffer, prefetch_written_pages,
 };
 use crate::engine::state::schedule::Urgency;
 
@@ -61,7 +61,7 @@ impl Programs {
                 self.prefetch_batch(share, context.delegations);
             }
             timer_count += 1;
-            self.prefetch_next(share, context.delegations);
+            self.prefetch_next(share, context);
             if let Some(index) = context.delegations.find_incarnation(incarnation)
                 && let Some(due) = self.run_timer(context, index, &mut work)
             {
@@ -80,13 +80,18 @@ impl Programs {
         delegations.for_each(|delegation| prefetch_written_pages(&delegation.machine));
     }
 
-    /// Loads the next match's records during this one's call.
-    fn prefetch_next(&self, share: usize, delegations: &Delegations) {
-        let entry = self.shares.table[share].timers.iterate_next().next();
-        if let Some(Delegation { machine, .. }) = entry.and_then(|it| delegations.get(it.index)) {
-            prefetch_records(machine.get_records(), MAX_CALL_PREFETCH_BYTES);
+    /// Loads the next match's tables during this one's call. The values of the match after that
+    /// load a line per write, since the core would stall on all their prefetches at once.
+    fn prefetch_next(&self, share: usize, context: &mut TickContext<'_>) {
+        let entries = self.shares.table[share].timers.iterate_next();
+        let mut machines = entries.map(|it| Some(&context.delegations.get(it.index)?.machine));
+        if let Some(machine) = machines.next().flatten() {
+            prefetch_buffer(machine.get_records().get_buffers().0, MAX_CALL_PREFETCH_BYTES);
             prefetch_memory(machine.get_version_buffer());
         }
+        let values = machines.next().flatten().map(|it| it.get_records().get_buffers().1);
+        let values = values.filter(|values| values.len() <= MAX_CALL_PREFETCH_BYTES);
+        context.transition.prefetch_during_writes(values.unwrap_or(&[]));
     }
 
     /// Returns when the match is due next, if it is.
