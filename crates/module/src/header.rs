@@ -9,6 +9,7 @@ use crate::{MEMORY_BYTES, MEMORY_PAGES, PAGE_BYTES};
 
 pub const HEADER_BYTES: usize = PAGE_BYTES;
 pub const BLOCK_BYTES: usize = 256;
+pub const MAX_STORE_BYTES: usize = 16;
 /// A store marks only one block, and ends at most this far beyond it.
 pub const MAX_OVERHANG_BYTES: usize = 64;
 /// The marks of pages start at 0.

@@ -13,8 +13,8 @@ use leasehold_protocol::Error;
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, DataSection, ExportKind, ExportSection, Function,
-    FunctionSection, GlobalSection, GlobalType, Instruction, InstructionSink, MemorySection,
-    MemoryType, Module, RawSection, SectionId, TypeSection, ValType,
+    FunctionSection, GlobalSection, GlobalType, Instruction, MemorySection, MemoryType, Module,
+    RawSection, SectionId, TypeSection, ValType,
 };
 use wasmparser::{FunctionBody, Operator, Parser, Payload};
 
@@ -22,6 +22,7 @@ use crate::data_flow::Signatures;
 use crate::header::{FAILED_GROWTH_OFFSET, HEADER_BYTES, set_flag};
 use crate::memory_access::{Relocator, create_mark_range_function, mark_store, relocate_address};
 use crate::metering::Meter;
+use crate::nans::{canonicalize_operand, canonicalize_result};
 use crate::validation::validate_within_budget;
 use crate::{CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES};
 
@@ -30,6 +31,8 @@ pub const ADDED_FUNCTION_COUNT: u32 = 4;
 /// Runs the start function, and saves the globals. It has the type of [`CALL_EXPORT`].
 pub const INITIALIZE_EXPORT: &str = "initialize";
 
+/// What a write costs besides its instruction.
+const MARK_FUEL: usize = 13;
 /// The step in which fuel is added where an instruction does the work of many.
 const SURCHARGE_FUEL: usize = 8;
 /// Moving a value takes a quarter of the time of an average instruction.
@@ -214,11 +217,12 @@ impl<'a> Rewriter<'a> {
 }
 
 /// The indexes of the added locals that hold an operand of each type.
-struct Scratch {
-    i32: u32,
-    i64: u32,
-    f32: u32,
-    f64: u32,
+pub(crate) struct Scratch {
+    pub i32: u32,
+    pub i64: u32,
+    pub f32: u32,
+    pub f64: u32,
+    pub v128: u32,
 }
 
 fn rewrite_function(
@@ -234,9 +238,10 @@ fn rewrite_function(
         first += count;
     }
     locals.extend([(3, ValType::I32), (2, ValType::I64), (1, ValType::F32), (1, ValType::F64)]);
-    let [address, length, i32, i64, fuel, f32, f64] =
+    locals.push((1, ValType::V128));
+    let [address, length, i32, i64, fuel, f32, f64, v128] =
         std::array::from_fn(|index| first + index as u32);
-    let scratch = Scratch { i32, i64, f32, f64 };
+    let scratch = Scratch { i32, i64, f32, f64, v128 };
     let mut function = Function::new(locals);
     let mut meter = Meter::start_function(&mut function, body, fuel)?;
     meter.charge_fuel(body.as_bytes().len() / BODY_BYTES_PER_SURCHARGE * SURCHARGE_FUEL);
@@ -246,8 +251,10 @@ fn rewrite_function(
         canonicalize_operand(sink, &operator, &scratch);
         let store = describe_store(&operator, &scratch);
         if let Some((value, _)) = store {
+            meter.charge_fuel(MARK_FUEL);
             sink.local_set(value).local_tee(address).local_get(value);
         } else if let Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } = operator {
+            meter.charge_fuel(MARK_FUEL);
             meter.charge_length(sink.local_set(length).local_set(i32).local_set(address), length);
             sink.local_get(address).local_get(length).call(additions.mark_range_function);
             relocate_address(sink, address);
@@ -263,32 +270,13 @@ fn rewrite_function(
             _ => Relocator.instruction(operator.clone())?,
         };
         meter.append_instruction(&mut function, (position, &operator), instruction);
+        canonicalize_result(&mut function.instructions(), &operator, &scratch);
         if let Some((_, offset)) = store {
             mark_store(&mut function.instructions(), address, offset);
         }
         meter.charge_fuel(move_counts[position] / VALUES_PER_SURCHARGE * SURCHARGE_FUEL);
     }
     Ok(function)
-}
-
-/// If `operator` reveals the bits of its last operand, replaces a NaN there with the canonical one.
-fn canonicalize_operand(
-    sink: &mut InstructionSink<'_>,
-    operator: &Operator<'_>,
-    scratch: &Scratch,
-) {
-    let &Scratch { f32, f64, .. } = scratch;
-    match operator {
-        Operator::F32Store { .. } | Operator::I32ReinterpretF32 | Operator::F32Copysign => {
-            sink.local_tee(f32).f32_const(f32::from_bits(0x7fc0 << 16).into());
-            sink.local_get(f32).local_get(f32).f32_eq().select();
-        }
-        Operator::F64Store { .. } | Operator::I64ReinterpretF64 | Operator::F64Copysign => {
-            sink.local_tee(f64).f64_const(f64::from_bits(0x7ff8 << 48).into());
-            sink.local_get(f64).local_get(f64).f64_eq().select();
-        }
-        _ => {}
-    }
 }
 
 /// If `operator` is a store, returns the scratch local for its value, and its offset.
@@ -302,6 +290,11 @@ fn describe_store(operator: &Operator<'_>, scratch: &Scratch) -> Option<(u32, u6
         | I64Store32 { memarg } => (scratch.i64, memarg),
         F32Store { memarg } => (scratch.f32, memarg),
         F64Store { memarg } => (scratch.f64, memarg),
+        V128Store { memarg }
+        | V128Store8Lane { memarg, .. }
+        | V128Store16Lane { memarg, .. }
+        | V128Store32Lane { memarg, .. }
+        | V128Store64Lane { memarg, .. } => (scratch.v128, memarg),
         _ => return None,
     };
     Some((value, memarg.offset))

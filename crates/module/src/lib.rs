@@ -6,6 +6,7 @@ mod header;
 mod instrumentation;
 mod memory_access;
 mod metering;
+mod nans;
 mod validation;
 
 pub use header::*;

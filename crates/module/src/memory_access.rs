@@ -7,7 +7,8 @@ use wasm_encoder::{BlockType, ConstExpr, DataSection, Function, InstructionSink,
 use wasmparser::{Data, DataKind, Operator};
 
 use crate::header::{
-    BLOCK_BYTES, BLOCK_MARKS_OFFSET, HEADER_BYTES, MAX_OVERHANG_BYTES, address_header,
+    BLOCK_BYTES, BLOCK_MARKS_OFFSET, HEADER_BYTES, MAX_OVERHANG_BYTES, MAX_STORE_BYTES,
+    address_header,
 };
 use crate::{MEMORY_BYTES, PAGE_BYTES};
 
@@ -23,7 +24,7 @@ impl Reencode for Relocator {
     }
 
     fn parse_data(&mut self, section: &mut DataSection, segment: Data<'_>) -> Result<(), Error> {
-        // No instruction of Lime1 can use a passive segment.
+        // No accepted instruction can use a passive segment.
         if let DataKind::Active { offset_expr, .. } = segment.kind {
             let offset = evaluate_offset(&offset_expr)?.saturating_add(HEADER_BYTES as u32);
             section.active(0, &ConstExpr::i32_const(offset as i32), segment.data.iter().copied());
@@ -61,7 +62,7 @@ pub(crate) fn relocate_address(sink: &mut InstructionSink<'_>, address: u32) {
 
 /// Must directly follow the store. That has then not trapped, so its marks are inside the header.
 pub(crate) fn mark_store(sink: &mut InstructionSink<'_>, address: u32, offset: u64) {
-    if offset > (MAX_OVERHANG_BYTES - size_of::<u64>()) as u64 {
+    if offset > (MAX_OVERHANG_BYTES - MAX_STORE_BYTES) as u64 {
         sink.local_get(address).i32_const(offset as i32).i32_add().local_set(address);
     }
     mark_address(sink, address);

@@ -14,20 +14,18 @@ use wasm_encoder::{BlockType, Function, Instruction, InstructionSink};
 use wasmparser::{FunctionBody, Operator, Result};
 
 use crate::header::{FUEL_OFFSET, OUT_OF_FUEL_OFFSET, address_header, set_flag};
+use crate::nans::{find_computed_lanes, find_revealed_operand};
 
-/// For an instruction and the code that the instrumentation adds to it.
+/// An instruction costs more than 1 if it takes as long as several others.
 fn get_price(operator: &Operator<'_>) -> i64 {
     use Operator::*;
     match operator {
         Nop | Drop | Block { .. } | Loop { .. } | Else | End | Return | Unreachable => 0,
         BrIf { .. } => 2,
         Br { .. } | F32Sqrt | F64Sqrt | F32Div | F64Div => 4,
-        I32ReinterpretF32 | I64ReinterpretF64 | F32Copysign | F64Copysign => 7,
         BrTable { .. } | CallIndirect { .. } => 8,
         MemoryGrow { .. } => 12,
-        I32Store { .. } | I32Store8 { .. } | I32Store16 { .. } => 14,
-        I64Store { .. } | I64Store8 { .. } | I64Store16 { .. } | I64Store32 { .. } => 14,
-        F32Store { .. } | F64Store { .. } | MemoryCopy { .. } | MemoryFill { .. } => 14,
+        _ if find_revealed_operand(operator).or(find_computed_lanes(operator)).is_some() => 7,
         _ => 1,
     }
 }

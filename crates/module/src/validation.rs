@@ -8,9 +8,9 @@ use wasmparser::{BinaryReaderError, FuncType, Parser, Payload, Validator, WasmFe
 use crate::data_flow::Signatures;
 use crate::{CALL_EXPORT, IMPORT_MODULE, MAX_GUEST_PAGES, MEMORY_EXPORT};
 
-/// Lime1 is what LLVM emits by default. In it, only stores, `memory.copy`, `memory.fill`,
+/// Lime1 is what LLVM emits by default. In it and in SIMD, only stores, `memory.copy`, `memory.fill`,
 /// `memory.grow` and `global.set` change an instance, and the instrumentation relies on that.
-const FEATURES: WasmFeatures = WasmFeatures::LIME1;
+const FEATURES: WasmFeatures = WasmFeatures::LIME1.union(WasmFeatures::SIMD);
 
 // These bound the fixed cost of a call, and keep most compilations far from their limits.
 const MAX_FUNCTION_BYTES: usize = 128 * 1024;
@@ -68,7 +68,9 @@ pub(crate) fn validate_within_budget(
 }
 
 pub(crate) fn describe_invalid_module(error: BinaryReaderError) -> Error {
-    Error::Invalid(format!("the module is not valid WebAssembly with the Lime1 features: {error}"))
+    Error::Invalid(format!(
+        "the module is not valid WebAssembly with the Lime1 and SIMD features: {error}"
+    ))
 }
 
 fn check_functions(module: &[u8], max_checked_values: usize) -> Result<(), Error> {

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use leasehold_module::{
-    ADDED_FUNCTION_COUNT, CALL_EXPORT, HEADER_BYTES, INITIALIZE_EXPORT, MEMORY_BYTES, MEMORY_EXPORT,
+    ADDED_FUNCTION_COUNT, CALL_EXPORT, HEADER_BYTES, INITIALIZE_EXPORT, MAX_STORE_BYTES,
+    MEMORY_BYTES, MEMORY_EXPORT,
 };
 use leasehold_protocol::limits::{DEFAULT_FUEL, MAX_CALL_BYTES};
 use leasehold_protocol::{Error, check_limit};
@@ -106,7 +107,7 @@ impl Program {
                 // Compiled code does not write back its fuel counter when it traps.
                 output.fuel = fuel_limit;
                 // On some CPUs, a store across the memory's end writes its first bytes.
-                mark_range(header, MEMORY_BYTES - size_of::<u64>()..MEMORY_BYTES);
+                mark_range(header, MEMORY_BYTES - MAX_STORE_BYTES..MEMORY_BYTES);
                 let function_count = self.function_count;
                 Err(describe_trap(&error, TrapContext { fuel_limit, flags, function_count }))
             }

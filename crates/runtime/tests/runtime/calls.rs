@@ -14,7 +14,16 @@ const TICK: Cause =
 
 #[test]
 fn computes_the_same_game_as_the_native_rules() {
-    let (mut random, mut program) = (StdRng::seed_from_u64(1), Program::compile(MODULE).unwrap());
+    compare_with_native_rules(MODULE);
+}
+
+#[test]
+fn computes_the_same_game_with_the_released_module() {
+    compare_with_native_rules(include_bytes!("../skirmish-released.wasm"));
+}
+
+fn compare_with_native_rules(module: &[u8]) {
+    let (mut random, mut program) = (StdRng::seed_from_u64(1), Program::compile(module).unwrap());
     for (record_count, lengths) in [(50, 64..65), (70, 0..40), (1, 12..13)] {
         let create_value = |_| {
             let length = random.random_range(lengths.clone());
@@ -81,6 +90,33 @@ fn reveals_only_canonical_nans() {
         game.records.get_value(0).unwrap(),
         [singles.as_flattened(), doubles.as_flattened()].concat()
     );
+}
+
+#[test]
+fn reveals_only_canonical_nans_in_vectors() {
+    let (singles, doubles) = (0x7fc0_0000_7fc0_0000_u64, 0x7ff8 << 48);
+    let operand = "(v128.load (local.get $value))";
+    let mut cases = vec![
+        (format!("(f32x4.demote_f64x2_zero {operand})"), singles),
+        (format!("(f64x2.promote_low_f32x4 {operand})"), doubles),
+        (format!("(f32x4.replace_lane 0 {operand} (f32.const -nan:0x12))"), singles | !0 << 32),
+        (format!("(f64x2.replace_lane 0 {operand} (f64.const -nan:0x12))"), doubles),
+    ];
+    for (shape, expected) in [("f32x4", singles), ("f64x2", doubles)] {
+        cases.push((format!("({shape}.splat ({shape}.extract_lane 0 {operand}))"), expected));
+        for name in ["sqrt", "ceil", "floor", "trunc", "nearest"] {
+            cases.push((format!("({shape}.{name} {operand})"), expected));
+        }
+        for name in ["add", "sub", "mul", "div", "min", "max"] {
+            cases.push((format!("({shape}.{name} {operand} {operand})"), expected));
+        }
+    }
+    for (expression, expected) in cases {
+        let body = format!("(v128.store (local.get $value) {expression})");
+        let mut game = Match::new([Some([0xff; 16])]);
+        game.send_input(&mut compile_text("", &body), &[]).unwrap();
+        assert_eq!(game.records.get_value(0).unwrap()[..8], expected.to_le_bytes(), "{expression}");
+    }
 }
 
 #[test]

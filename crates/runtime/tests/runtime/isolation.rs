@@ -16,8 +16,23 @@ fn stops_a_call_at_each_limit_and_changes_nothing() {
             "(loop $again (memory.fill (i32.const 0) (i32.const 1) (i32.const 8000000)) (br $again))",
             "units of fuel",
         ),
+        (
+            "(func $fill (param i32) (memory.fill (local.get 0) (i32.const 1) (i32.const 1))
+               (call $fill (i32.add (local.get 0) (i32.const 512))))",
+            "(call $fill (i32.const 0))",
+            "call stack exhausted",
+        ),
         ("", "(i32.store (i32.const 0x7ffffe) (i32.const -1))", "out of bounds"),
         ("", "(i32.store offset=0xffffffff (i32.const 5) (i32.const -1))", "out of bounds"),
+        // If these addresses wrapped, they would reach the marks and the fuel.
+        ("", "(i64.store (i32.const 0xffff0080) (i64.const 1))", "out of bounds"),
+        ("", "(i64.store offset=0xffff0080 (i32.const 0) (i64.const 1))", "out of bounds"),
+        ("", "(i64.store (local.get $value) (i64.load (i32.const 0xffff0080)))", "out of bounds"),
+        ("", "(memory.fill (i32.const 0xffff0000) (i32.const 0) (i32.const 200))", "out of bounds"),
+        ("", "(memory.copy (i32.const 0) (i32.const 0xffff0000) (i32.const 200))", "out of bounds"),
+        // The marks of these would be in the guest's memory.
+        ("", "(i32.store (i32.const 0x900000) (i32.const 1))", "out of bounds"),
+        ("", "(memory.fill (i32.const 0x7fff00) (i32.const 1) (i32.const 9000))", "out of bounds"),
         ("", "(memory.fill (i32.const 16) (i32.const 1) (i32.const -1))", "units of fuel"),
         (
             log,
@@ -145,4 +160,16 @@ fn names_the_cause_the_location_and_the_remedy_of_a_trap() {
             "`unreachable` instruction, in function 4. To",
         );
     }
+}
+
+/// A store with a small offset marks the block of its address operand.
+#[test]
+fn restores_the_widest_store_at_every_offset_from_the_end_of_a_block() {
+    let format_store = |offset| {
+        let address = 1024 * offset + 255;
+        format!("(v128.store offset={offset} (i32.const {address}) (v128.const i64x2 -1 -1))")
+    };
+    let mut program = compile_text("", &String::from_iter((0..300).map(format_store)));
+    Match::new([Some([0])]).send_input(&mut program, &[]).unwrap();
+    assert!(program.get_memory().iter().all(|&byte| byte == 0));
 }

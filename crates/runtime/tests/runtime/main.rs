@@ -1,4 +1,5 @@
 mod calls;
+mod fuel;
 mod isolation;
 mod random_modules;
 mod validation;
@@ -22,6 +23,11 @@ fn assemble_module(declarations: &str, body: &str) -> Vec<u8> {
 
 fn compile_text(declarations: &str, body: &str) -> Program {
     Program::compile(&assemble_module(declarations, body)).unwrap()
+}
+
+/// For the tests with random modules.
+fn get_seed_count() -> u64 {
+    std::env::var("LEASEHOLD_MODULE_SEEDS").map_or(100, |text| text.parse().unwrap())
 }
 
 struct Match {

@@ -9,7 +9,7 @@ use crate::Match;
 
 const FRAME_START: usize = MAX_GUEST_PAGES * PAGE_BYTES;
 const WINDOW_BYTES: usize = 4096;
-const TYPES: [&str; 4] = ["i32", "i64", "f32", "f64"];
+const TYPES: [&str; 5] = ["i32", "i64", "f32", "f64", "v128"];
 
 /// Prefers the boundaries of blocks, pages, the frame and the memory. Depends on the input.
 fn generate_address(random: &mut StdRng) -> String {
@@ -28,11 +28,17 @@ fn generate_address(random: &mut StdRng) -> String {
 fn generate_value(random: &mut StdRng, value_type: &str) -> String {
     let integer = match random.random_range(0..3) {
         0 => format!("(i64.const {})", random.random::<i64>()),
-        1 => format!("(i64.load {})", generate_address(random)),
+        1 => {
+            format!("(i64.load offset={} {})", random.random_range(0..3), generate_address(random))
+        }
         _ => "(i64.add (global.get $i64) (i64.extend_i32_u (local.get $input)))".to_owned(),
     };
     match value_type {
         "i64" => integer,
+        "v128" => format!(
+            "(i64x2.add (global.get $v128) (v128.load32_lane 1 {} (i64x2.splat {integer})))",
+            generate_address(random)
+        ),
         "i32" => format!("(i32.wrap_i64 {integer})"),
         _ => format!(
             "({value_type}.add (global.get ${value_type}) ({value_type}.convert_i64_s {integer}))"
@@ -57,11 +63,15 @@ fn generate_statement(random: &mut StdRng) -> String {
             let widths: &[&str] = match value_type {
                 "i32" => &["", "8", "16"],
                 "i64" => &["", "8", "16", "32"],
+                "v128" => &["", "", "8_lane", "16_lane", "32_lane", "64_lane"],
                 _ => &[""],
             };
-            let (width, offset) =
-                (widths.choose(random).unwrap(), [0, 0, 1, 250, 300].choose(random).unwrap());
-            format!("({value_type}.store{width} offset={offset} {address} {value})")
+            let (width, offset) = (
+                widths.choose(random).unwrap(),
+                [0, 0, 1, 48, 49, 60, 250, 300].choose(random).unwrap(),
+            );
+            let lane = if width.ends_with("lane") { "1" } else { "" };
+            format!("({value_type}.store{width} offset={offset} {lane} {address} {value})")
         }
     }
 }
@@ -70,11 +80,15 @@ fn generate_statement(random: &mut StdRng) -> String {
 fn generate_module(random: &mut StdRng, page_count: usize) -> Vec<u8> {
     let mut generate_body = || (0..6).map(|_| generate_statement(random)).collect::<String>();
     let (callee, body) = (generate_body(), generate_body());
-    let globals =
-        TYPES.map(|name| format!("(global ${name} (mut {name}) ({name}.const 3))")).concat();
+    let globals = TYPES.map(|name| {
+        let value = if name == "v128" { "i64x2 3 4" } else { "3" };
+        format!("(global ${name} (mut {name}) ({name}.const {value}))")
+    });
+    let globals = globals.concat();
     let data = "initial data".repeat(200);
     wat::parse_str(format!(
-        r#"(module (memory (export "memory") {page_count}) {globals} (data (i32.const 100) "{data}")
+        r#"(module (memory (export "memory") {page_count}) {globals}
+            (data (i32.sub (i32.const 120) (i32.mul (i32.const 4) (i32.const 5))) "{data}")
             (func $callee (param $input i32) (local f64 i64) {callee})
             (func (export "leasehold_call_v1") (param $frame i32) (local $input i32)
               (local.set $input (i32.load8_u offset=56 (local.get $frame)))
@@ -87,8 +101,7 @@ fn generate_module(random: &mut StdRng, page_count: usize) -> Vec<u8> {
 
 #[test]
 fn equals_a_new_instance_of_the_original_module() {
-    let seed_count =
-        std::env::var("LEASEHOLD_MODULE_SEEDS").map_or(100, |text| text.parse().unwrap());
+    let seed_count = crate::get_seed_count();
     let (engine, mut outcome_counts) = (Engine::default(), [0; 2]);
     for seed in 0..seed_count {
         let create_module =

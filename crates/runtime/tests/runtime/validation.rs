@@ -33,9 +33,9 @@ fn refuses_every_other_way_to_change_an_instance() {
     let (table, zeros) =
         ("(table 1 funcref) (func $f)", "(i32.const 0) (i32.const 0) (i32.const 0)");
     for (declarations, body) in [
-        ("", "(v128.store (i32.const 0) (v128.const i64x2 1 1))"),
         ("", "(i32.atomic.store (i32.const 0) (i32.const 1))"),
         ("(memory 1)", ""),
+        ("", "(i32.store 1 (i32.const 0) (i32.const 0))"),
         ("(data $d \"a\")", &format!("(memory.init $d {zeros})")),
         ("(data $d (i32.const 0) \"a\")", "(data.drop $d)"),
         (table, "(table.set (i32.const 0) (ref.null func))"),
@@ -44,8 +44,7 @@ fn refuses_every_other_way_to_change_an_instance() {
         (table, &format!("(table.copy {zeros})")),
         (&format!("{table} (elem $e func $f)"), &format!("(table.init $e {zeros})")),
         (&format!("{table} (elem $e (i32.const 0) $f)"), "(elem.drop $e)"),
-        // The instrumentation gives these indexes to its own memory, global, local and function.
-        ("", "(i32.store 1 (i32.const 0) (i32.const 0))"),
+        // The instrumentation gives these indexes to its own global, local and function.
         ("", "(global.set 0 (i32.const 0))"),
         ("", "(local.set 4 (i32.const 0))"),
         ("", "(call 1 (i32.const 0) (i32.const 0))"),
@@ -92,4 +91,10 @@ fn bounds_the_work_of_a_compilation() {
     ] {
         assert_error(validate_module(&assemble_module(&declarations, "")), expected);
     }
+}
+
+#[test]
+fn refuses_relaxed_simd_whose_results_differ_between_cpus() {
+    let body = "(drop (i32x4.relaxed_trunc_f32x4_s (v128.const i64x2 1 1)))";
+    assert_error(validate_module(&assemble_module("", body)), "not valid WebAssembly");
 }
