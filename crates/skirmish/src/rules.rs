@@ -30,23 +30,29 @@ type Unit = [u8; UNIT_BYTES];
 
 pub fn apply_tick<'a>(records: impl Iterator<Item = &'a mut [u8]>) {
     let mut units = [const { None }; MAX_UNITS];
-    let (mut cells, mut unit_count) = ([[(0, 0); TEAM_SIZE]; 2], 0);
+    let ([mut columns, mut rows], mut unit_count) = ([[[0; TEAM_SIZE]; 2]; 2], 0);
     for unit in iterate_units(records) {
         let (x, y) = move_unit(unit);
-        cells[unit_count % 2][unit_count / 2] = (x >> CELL_BITS, y >> CELL_BITS);
+        columns[unit_count % 2][unit_count / 2] = x >> CELL_BITS;
+        rows[unit_count % 2][unit_count / 2] = y >> CELL_BITS;
         units[unit_count] = Some(unit);
         unit_count += 1;
     }
     // The least of (squared distance, index) per unit. One pass over the pairs serves both teams.
     let mut nearest = [[OUT_OF_RANGE; TEAM_SIZE]; 2];
-    for (index, &(x, y)) in cells[0][..unit_count.div_ceil(2)].iter().enumerate() {
-        for (enemy_index, &(enemy_x, enemy_y)) in cells[1][..unit_count / 2].iter().enumerate() {
-            let distance = (((x - enemy_x).pow(2) + (y - enemy_y).pow(2)) as u32) << INDEX_BITS;
-            if distance < OUT_OF_RANGE {
-                nearest[0][index] = nearest[0][index].min(distance | enemy_index as u32);
-                nearest[1][enemy_index] = nearest[1][enemy_index].min(distance | index as u32);
-            }
+    for index in 0..unit_count.div_ceil(2) {
+        let mut least = OUT_OF_RANGE;
+        // This loop has no branch, so the compiler vectorizes it.
+        for enemy_index in 0..(unit_count / 2).min(TEAM_SIZE) {
+            let (x, y) = (
+                columns[0][index] - columns[1][enemy_index],
+                rows[0][index] - rows[1][enemy_index],
+            );
+            let distance = ((x * x + y * y) as u32) << INDEX_BITS;
+            least = least.min(distance | enemy_index as u32);
+            nearest[1][enemy_index] = nearest[1][enemy_index].min(distance | index as u32);
         }
+        nearest[0][index] = least;
     }
     for index in 0..unit_count {
         let nearest = nearest[index % 2][index / 2];
