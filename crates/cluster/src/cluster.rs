@@ -71,7 +71,8 @@ impl Cluster {
         let directory_lock = lock_directory(&options.directory)?;
         let ports = PortRange::reserve(options.base_port, layout::count_ports(&options) as u16)?;
         let runtime = BackgroundRuntime::start()?;
-        let network = ProxyNetwork::start()?;
+        let mut network = ProxyNetwork::start()?;
+        network.delays = options.link_delays.clone().into();
         let layout = Layout::open(&options, &ports, &network)?;
         let nodes = layout.write_nodes()?;
         layout.write_profiles()?;

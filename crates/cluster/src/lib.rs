@@ -1,6 +1,7 @@
 //! Runs local clusters of real processes with injected faults.
 
 mod cluster;
+mod delay;
 mod faults;
 mod layout;
 mod options;
@@ -12,6 +13,7 @@ mod readiness;
 mod runtime;
 
 pub use cluster::*;
+pub use delay::LinkDelay;
 pub use options::*;
 pub use process::ResourceUsage;
 pub use proxy::{Endpoint, LinkFaults, Partition};

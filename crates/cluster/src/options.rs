@@ -1,7 +1,9 @@
 //! Describes a local cluster and its nodes.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_config::DEFAULT_EXECUTOR_CAPACITY;
@@ -9,6 +11,8 @@ use leasehold_deployment::format_ledger_name;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{Parameters, Permission};
 use serde::Serialize;
+
+use crate::{Endpoint, LinkDelay};
 
 pub const MAX_EXECUTOR_COUNT: usize = 1000;
 pub const MAX_REPLICA_COUNT: usize = 32;
@@ -41,6 +45,8 @@ pub struct ClusterOptions {
     pub use_tls: bool,
     pub base_port: BasePort,
     pub proxies: Proxies,
+    /// By sender and receiver. `proxies` must cover these links.
+    pub link_delays: HashMap<(Endpoint, Endpoint), Arc<LinkDelay>>,
     pub ready_timeout: Duration,
 }
 
@@ -64,6 +70,7 @@ impl ClusterOptions {
             use_tls: false,
             base_port: BasePort::Free,
             proxies: Proxies::default(),
+            link_delays: HashMap::new(),
             ready_timeout: Duration::from_secs(180),
         }
     }

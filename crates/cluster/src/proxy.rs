@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::proxy_threads::ProxyThreads;
-use crate::{MAX_EXECUTOR_COUNT, NodeId};
+use crate::{LinkDelay, MAX_EXECUTOR_COUNT, NodeId};
 
 const FIRST_EXECUTOR_HOST: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 const BUFFER_BYTES: usize = 32 * 1024;
@@ -130,6 +130,8 @@ impl LinkFaults {
 
 pub struct ProxyNetwork {
     threads: ProxyThreads,
+    /// Applies to the proxies that are added later.
+    pub delays: Arc<HashMap<Direction, Arc<LinkDelay>>>,
     proxied_directions: Mutex<HashMap<Direction, Arc<LinkFaults>>>,
     block_counts: watch::Sender<BlockCounts>,
 }
@@ -137,7 +139,12 @@ pub struct ProxyNetwork {
 impl ProxyNetwork {
     pub fn start() -> io::Result<Self> {
         let threads = ProxyThreads::start()?;
-        Ok(Self { threads, proxied_directions: Mutex::default(), block_counts: Default::default() })
+        Ok(Self {
+            threads,
+            delays: Arc::default(),
+            proxied_directions: Mutex::default(),
+            block_counts: Default::default(),
+        })
     }
 
     /// Returns the address through which `link.0` reaches `target_address` of `link.1`.
@@ -152,7 +159,8 @@ impl ProxyNetwork {
         let faults = proxied.entry(link).or_default().clone();
         proxied.entry((link.1, link.0)).or_insert_with(|| faults.clone());
         let block_counts = self.block_counts.subscribe();
-        let gate = Gate { direction: link, block_counts, faults, connection_number: 0 };
+        let delays = self.delays.clone();
+        let gate = Gate { direction: link, delays, block_counts, faults, connection_number: 0 };
         tokio::spawn(async move {
             loop {
                 match listener.accept().await {
@@ -202,6 +210,7 @@ impl ProxyNetwork {
 struct Gate {
     direction: Direction,
     block_counts: watch::Receiver<BlockCounts>,
+    delays: Arc<HashMap<Direction, Arc<LinkDelay>>>,
     faults: Arc<LinkFaults>,
     connection_number: u64,
 }
@@ -259,10 +268,18 @@ async fn forward_connection(
     let ((source_input, source_output), (target_input, target_output)) =
         (source.split(), target.split());
     tokio::join!(
-        forward_bytes(early_bytes.as_slice().chain(source_input), target_output, outbound),
-        forward_bytes(target_input, source_output, inbound),
+        forward_with_delay(early_bytes.as_slice().chain(source_input), target_output, outbound),
+        forward_with_delay(target_input, source_output, inbound),
     );
     Ok(())
+}
+
+async fn forward_with_delay(input: impl AsyncRead + Unpin, output: WriteHalf<'_>, gate: Gate) {
+    let Some(delay) = gate.delays.get(&gate.direction).cloned() else {
+        return forward_bytes(input, output, gate).await;
+    };
+    let (pipe_output, pipe_input) = tokio::io::duplex(BUFFER_BYTES);
+    tokio::join!(delay.copy_bytes(input, pipe_output), forward_bytes(pipe_input, output, gate));
 }
 
 async fn forward_bytes(
