@@ -30,7 +30,7 @@ impl State {
     }
 
     /// Prefers the primary's region, and then another host. Among those it prefers a lease that
-    /// admits delegations, stands by for the fewest groups of this primary, and has the least load.
+    /// is not saturated, stands by for the fewest groups of this primary, and has the least load.
     /// Groups that ask at the same time get different leases, because each starts at its own index.
     fn list_candidates(&self, group: &GroupInfo, primary: &LeaseInfo) -> Vec<LeaseInfo> {
         let siblings = self.maps.groups.list_primary_groups(primary.id);
@@ -42,7 +42,8 @@ impl State {
             };
             let group_count = count_standbys(&self.maps.groups.list_lease_groups(lease.info.id));
             (
-                !self.fleet.get_region(lease).is_admitting(lease),
+                // In a burst, the estimates would send all groups to the one lease below the ceiling.
+                lease.get_reported_load() >= self.fleet.get_region(lease).ceiling,
                 count_standbys(&siblings),
                 lease.get_reported_load() / LOAD_STEP,
                 group_count / GROUP_STEP,

@@ -16,8 +16,8 @@ pub(crate) type Load = u64;
 
 pub(crate) const PERCENT: Load = 10_000;
 const FULL_LOAD: Load = 100 * PERCENT;
-/// A report cannot show how far a load exceeds the whole loop, so admission ends before that.
-const MAX_CEILING: Load = 98 * PERCENT;
+/// A core's speed varies, and a tick that is a period late is lost. So admission leaves some time.
+const MAX_CEILING: Load = 95 * PERCENT;
 /// Up to this load, an executor keeps its delegations and the clients that prefer it.
 pub(crate) const MODERATE_LOAD: Load = 50 * PERCENT;
 /// What the survivors of a failure keep free, to copy delegations to new standbys.
@@ -31,11 +31,16 @@ const PRIOR_COUNT: u64 = 8;
 /// An admission cannot be undone, so the estimate has a margin for the noise of the reports.
 const COST_MARGIN_DIVISOR: u64 = 8;
 const REPORT_PERIOD_BLOCKS: u64 = 2;
+const REPORT_COUNT: usize = 10;
+/// A delegation that was granted this many periods ago has run throughout the window of the present
+/// utilization.
+const MAX_DELAY_PERIODS: usize = 5;
+/// The mean age of what a utilization describes.
+const MEAN_DELAY_PERIODS: usize = 2;
 
-/// A lease's delegation count and utilization in each of the last periods, the latest first. The
-/// delegations of the last one have run throughout the window of the present utilization.
+/// A lease's delegation count and utilization in each of the last periods, the latest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RecentReports([(u32, u8); 5]);
+pub(crate) struct RecentReports([(u32, u8); REPORT_COUNT]);
 
 impl Lease {
     /// Must precede the update of `renewal_height` by the commit in block `height`.
@@ -55,13 +60,30 @@ impl Lease {
     }
 
     fn get_measured_count(&self) -> u64 {
-        self.recent_reports.0.into_iter().map(|(count, _)| count).min().unwrap_or(0).into()
+        let reports = &self.recent_reports.0[..MAX_DELAY_PERIODS];
+        reports.iter().map(|&(count, _)| count).min().unwrap_or(0).into()
     }
 
     /// Otherwise each low report in the noise would admit more, up to overload.
     fn get_peak_load(&self) -> Load {
-        let percents = self.recent_reports.0.into_iter().map(|(_, percent)| percent);
+        let percents =
+            self.recent_reports.0[..MAX_DELAY_PERIODS].iter().map(|&(_, percent)| percent);
         Load::from(percents.fold(self.info.utilization_percent, u8::max)) * PERCENT
+    }
+
+    /// Returns the least of all recent reports, which a short burst of work does not raise.
+    pub(crate) fn get_sustained_load(&self) -> Load {
+        let percents = self.recent_reports.0.into_iter().map(|(_, percent)| percent);
+        Load::from(percents.fold(self.info.utilization_percent, u8::min)) * PERCENT
+    }
+
+    /// Returns the mean of the recent reports, and the mean delegation count that they describe.
+    pub(crate) fn get_mean_report(&self) -> (Load, u64) {
+        const COUNT: usize = REPORT_COUNT - MEAN_DELAY_PERIODS;
+        let reports = &self.recent_reports.0;
+        let percents = reports[..COUNT].iter().map(|&(_, percent)| u64::from(percent));
+        let counts = reports[MEAN_DELAY_PERIODS..].iter().map(|&(count, _)| u64::from(count));
+        (percents.sum::<u64>() * PERCENT / COUNT as u64, counts.sum::<u64>() / COUNT as u64)
     }
 }
 
@@ -71,12 +93,10 @@ pub(crate) struct RegionLoad {
     pub mean: Load,
     /// An executor with this load takes no new delegation.
     pub ceiling: Load,
-    has_protected: bool,
 }
 
 impl RegionLoad {
-    const UNMEASURED: Self =
-        Self { delegation_cost: 0, mean: 0, ceiling: FULL_LOAD, has_protected: false };
+    const UNMEASURED: Self = Self { delegation_cost: 0, mean: 0, ceiling: FULL_LOAD };
 
     fn new(leases: &[&Lease]) -> Self {
         let sum = |get: &dyn Fn(&Lease) -> u64| leases.iter().map(|lease| get(lease)).sum::<u64>();
@@ -101,13 +121,7 @@ impl RegionLoad {
                     + RECOVERY_LOAD * protected_mean / mean.max(1)
             }
         };
-        let has_protected = leases.iter().any(|lease| lease.protected_count > 0);
-        Self {
-            mean,
-            has_protected,
-            ceiling: FULL_LOAD.saturating_sub(reserve).min(MAX_CEILING),
-            ..region
-        }
+        Self { mean, ceiling: FULL_LOAD.saturating_sub(reserve).min(MAX_CEILING), ..region }
     }
 
     pub fn estimate_load(&self, lease: &Lease) -> Load {
@@ -116,12 +130,8 @@ impl RegionLoad {
         lease.get_peak_load() + new_count * self.delegation_cost
     }
 
-    /// Without a failover to provide for, an executor may be filled until it falls behind.
     pub fn is_admitting(&self, lease: &Lease) -> bool {
-        match self.has_protected || lease.protected_count > 0 {
-            true => self.estimate_load(lease) < self.ceiling,
-            false => lease.get_reported_load() < FULL_LOAD,
-        }
+        self.estimate_load(lease) < self.ceiling
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
-    BlockVersion, ChainId, DelegationInfo, DelegationNumber, Height, LeaseId, LeaseInfo,
+    BlockVersion, ChainId, DelegationInfo, DelegationNumber, GroupId, Height, LeaseId, LeaseInfo,
     Parameters, Principal, PrincipalId, PrincipalInfo, PublicKey, StateHash, Usage,
 };
 use serde::{Deserialize, Serialize};
@@ -105,6 +105,15 @@ pub struct Lease {
     pub(crate) recent_reports: RecentReports,
     /// Counts its delegations that have `has_standby` or `reassigns`.
     pub protected_count: u32,
+    /// The recent requests to give one of its groups away.
+    pub(crate) requested_switches: Vec<RequestedSwitch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequestedSwitch {
+    pub group: GroupId,
+    pub target: LeaseId,
+    pub height: Height,
 }
 
 impl Lease {

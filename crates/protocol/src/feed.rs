@@ -87,6 +87,11 @@ pub enum LeaseEvent {
         load_permille: u32,
         max_count: u32,
     },
+    /// Asks the group's primary to make `target` the standby. It drops a request that fails.
+    StandbyMoveRequested {
+        group: GroupId,
+        target: Box<LeaseInfo>,
+    },
 }
 
 /// The bytes by which a lease's delegations may exceed their committed values.

@@ -8,7 +8,7 @@ use leasehold_protocol::{
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
-use super::standby::Standby;
+use super::standby::{Role, Standby};
 use super::state::schedule::Urgency;
 use super::state::timer::LedgerClock;
 use super::unreachable::sign_revoke;
@@ -232,7 +232,10 @@ impl Engine {
                 self.take_over_group(height, group, members, now)
             }
             LeaseEvent::GroupMoveRequested { group, target } => {
-                self.standby.groups.plan_move(group, *target)
+                self.standby.groups.plan_move(group, *target, Role::Primary)
+            }
+            LeaseEvent::StandbyMoveRequested { group, target } => {
+                self.standby.groups.plan_move(group, *target, Role::Standby)
             }
             LeaseEvent::GroupEnded(group) => self.end_group(group, now),
             LeaseEvent::ModelStored { .. } if self.config.training_bytes.is_none() => {}
@@ -295,6 +298,9 @@ impl Engine {
     }
 
     pub(super) fn add_loaded_delegations(&mut self, now: Time) {
+        if self.voters.loader.resume_at.take_if(|time| *time <= now).is_some() {
+            self.voters.continue_transfers(now);
+        }
         if !self.voters.loader.has_completed_loads() {
             return;
         }

@@ -14,6 +14,10 @@ use super::{ConnectionId, Engine, StreamAction, StreamId};
 const BATCH_INTERVAL_PER_MEMBER: Duration = Duration::from_nanos(150);
 /// An acknowledgement waits for up to three intervals.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(133);
+/// Covers the opens of a group that was taken over.
+const DEFERRAL_PER_MEMBER: Duration = Duration::from_micros(60);
+/// The deferred transfers should end before the next block's switch.
+const MAX_DEFERRAL: Duration = Duration::from_millis(150);
 
 impl Engine {
     /// Returns how long after one wakeup an idle driver should let input accumulate. A replicated
@@ -233,6 +237,7 @@ impl Engine {
             }
         }
         let (lease, mut states) = (context.lease, replica.into_members());
+        self.defer_transfers(members.len(), now);
         for member in &members {
             self.start_promoted((lease, height), member, states.remove(&member.notice.number), now);
         }
@@ -241,8 +246,18 @@ impl Engine {
         });
     }
 
+    /// The clients of `member_count` delegations are paused until they have opened them here. Loading
+    /// the committed states, and copying to a new standby, would each take as long as those opens.
+    fn defer_transfers(&mut self, member_count: usize, now: Time) {
+        let time = now + (DEFERRAL_PER_MEMBER * member_count as u32).min(MAX_DEFERRAL);
+        (self.voters.loader.resume_at, self.standby.groups.copy_at) = (Some(time), time);
+    }
+
     /// A drain moves the delegations that no switch will take away.
     pub(super) fn request_moves(&mut self) {
+        if self.lease.is_drained() {
+            self.standby.groups.confirm_drain();
+        }
         let switching = self.standby.groups.list_switching_gates(self.feed.get_height());
         let is_switching = |gate: Option<_>| gate.is_some_and(|gate| switching.contains(&gate));
         self.delegations

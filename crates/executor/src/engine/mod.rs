@@ -149,7 +149,9 @@ impl Engine {
         self.process_feed(now);
         self.add_loaded_delegations(now);
         if self.programs.admit_checkpoint_slice(self.has_waiting_ticks(), now) {
+            let start = self.utilization.read_clock();
             self.run_checkpointer(now);
+            self.utilization.checkpoint_time += self.utilization.read_clock() - start;
         }
         self.resume_backlog(now);
         self.run_programs(now);
@@ -161,6 +163,11 @@ impl Engine {
     pub fn record_busy_time(&mut self, duration: Duration, engine_duration: Duration) {
         self.utilization.busy_time += duration;
         self.utilization.engine_time += engine_duration;
+    }
+
+    /// Lets the utilization tell the time for checkpoints from the rest of `run_tasks`.
+    pub fn set_utilization_clock(&mut self, read_clock: fn() -> Time) {
+        self.utilization.clock = Some(read_clock);
     }
 
     /// Returns when `run_tasks` has work, which may be in the past.
@@ -179,6 +186,7 @@ impl Engine {
             .get_deadline()
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
+            .min(self.voters.loader.resume_at.unwrap_or(Time::MAX))
             .min(self.programs.get_deadline(self.lease.is_reported_suspended()))
             .min(self.standby.get_deadline())
             .min(self.channels.connections.get_heartbeat_deadline())

@@ -13,16 +13,16 @@ const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
 /// 100 only if it is this busy, and also misses or refuses one in `LATE_DIVISOR` transactions.
 const MIN_SATURATED_SHARE: f64 = 0.9;
 const LATE_DIVISOR: u64 = 500;
-/// A loop with idle time makes a socket call for every few messages, and a busier one fewer. So the
-/// time in those calls counts only by this factor.
-const SOCKET_WEIGHT: f64 = 0.3;
+/// A busier loop passes more messages per socket call, and covers more transactions per checkpoint.
+/// So the time for those two counts only by this factor.
+const BATCHED_WEIGHT: f64 = 0.3;
 
 /// Totals since the start.
 #[derive(Clone, Copy)]
 struct Sample {
     time: Time,
     busy_time: Duration,
-    engine_time: Duration,
+    unbatched_time: Duration,
     applied_count: u64,
     late_count: u64,
 }
@@ -31,6 +31,10 @@ struct Sample {
 pub(super) struct UtilizationMeter {
     pub busy_time: Duration,
     pub engine_time: Duration,
+    /// A part of `engine_time`.
+    pub checkpoint_time: Duration,
+    /// The driver's clock, which only measures `checkpoint_time`.
+    pub clock: Option<fn() -> Time>,
     samples: VecDeque<Sample>,
     percent: u8,
 }
@@ -41,6 +45,10 @@ impl UtilizationMeter {
         self.percent.max((!self.busy_time.is_zero()).into())
     }
 
+    pub fn read_clock(&self) -> Time {
+        self.clock.map_or(Time::ZERO, |read_clock| read_clock())
+    }
+
     pub fn update_percent(&mut self, counters: &Counters, now: Time) {
         if self.samples.back().is_some_and(|last| now < last.time + SAMPLE_PERIOD) {
             return;
@@ -48,7 +56,7 @@ impl UtilizationMeter {
         let last = Sample {
             time: now,
             busy_time: self.busy_time,
-            engine_time: self.engine_time,
+            unbatched_time: self.engine_time.saturating_sub(self.checkpoint_time),
             applied_count: counters.applied_transactions,
             late_count: counters.missed_ticks + counters.overloaded_transactions,
         };
@@ -60,8 +68,10 @@ impl UtilizationMeter {
         let to_share =
             |duration: Duration| duration.div_duration_f64((now - first.time).max(WINDOW));
         let busy_share = to_share(last.busy_time - first.busy_time);
-        let socket_share = busy_share - to_share(last.engine_time - first.engine_time);
-        let percent = (100.0 * (busy_share - (1.0 - SOCKET_WEIGHT) * socket_share)).min(99.0) as u8;
+        let batched_share =
+            busy_share - to_share(last.unbatched_time.saturating_sub(first.unbatched_time));
+        let percent =
+            (100.0 * (busy_share - (1.0 - BATCHED_WEIGHT) * batched_share)).min(99.0) as u8;
         let is_late = (last.late_count - first.late_count) * LATE_DIVISOR
             > last.applied_count - first.applied_count;
         self.percent = if is_late && busy_share >= MIN_SATURATED_SHARE { 100 } else { percent };
@@ -92,11 +102,14 @@ mod tests {
     }
 
     #[test]
-    fn discounts_the_time_in_socket_calls() {
-        let (mut meter, counters) = (UtilizationMeter::default(), Counters::default());
-        meter.update_percent(&counters, Time::ZERO);
-        (meter.busy_time, meter.engine_time) = (WINDOW * 3 / 4, WINDOW / 2);
-        meter.update_percent(&counters, Time::ZERO + WINDOW);
-        assert_eq!(meter.get_percent(), 57);
+    fn discounts_the_time_in_socket_calls_and_checkpoints() {
+        for (checkpoint_time, expected) in [(Duration::ZERO, 57), (WINDOW / 5, 43)] {
+            let (mut meter, counters) = (UtilizationMeter::default(), Counters::default());
+            meter.update_percent(&counters, Time::ZERO);
+            (meter.busy_time, meter.engine_time) = (WINDOW * 3 / 4, WINDOW / 2);
+            meter.checkpoint_time = checkpoint_time;
+            meter.update_percent(&counters, Time::ZERO + WINDOW);
+            assert_eq!(meter.get_percent(), expected);
+        }
     }
 }

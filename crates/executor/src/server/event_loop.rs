@@ -142,6 +142,7 @@ impl EventLoop {
         compiler: &Compiler,
         mut lease_file: Option<&mut LeaseFile>,
     ) -> io::Result<()> {
+        self.context.engine.set_utilization_clock(read_clock);
         let mut events = Events::with_capacity(MAX_EVENTS);
         while !self.context.engine.is_drained() {
             if self.signal_count > 1 {

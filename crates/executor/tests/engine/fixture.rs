@@ -44,6 +44,7 @@ pub struct Fixture {
     pub holds_feed: bool,
     /// No voter supplies the state of a new delegation.
     pub holds_grants: bool,
+    pub grant_read_count: usize,
     /// No program finishes compiling.
     pub holds_compilations: bool,
     /// The host lacks the memory for any program.
@@ -110,6 +111,7 @@ impl Fixture {
             holds_commits: false,
             holds_feed: false,
             holds_grants: false,
+            grant_read_count: 0,
             holds_compilations: false,
             fails_compilations: false,
             is_paused: false,
@@ -289,6 +291,7 @@ impl Fixture {
             }
             LedgerRequest::ReadGrants { id, ranges, .. } => {
                 let Some((_, _, lease, _)) = self.feed else { return };
+                self.grant_read_count += 1;
                 let parts = match self.holds_grants {
                     true => Vec::new(),
                     false => self.transfers.read_grants(&self.state, lease, &ranges),

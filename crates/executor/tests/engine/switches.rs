@@ -118,14 +118,20 @@ impl Game {
     }
 
     fn request_move(&mut self, target: usize) {
+        self.push_request(target, |group, target| LeaseEvent::GroupMoveRequested { group, target });
+    }
+
+    fn push_request(
+        &mut self,
+        target: usize,
+        create_event: fn(GroupId, Box<LeaseInfo>) -> LeaseEvent,
+    ) {
         let state = &self.cluster.executors[0].state;
         let lease = state.find_lease(self.cluster.executors[target].get_lease().unwrap()).unwrap();
         let (group, target) =
             (self.cluster.get_group(self.assignment).id, lease.info.clone().into());
         let primary = self.get_executors().0;
-        self.cluster.executors[primary]
-            .added_events
-            .push(LeaseEvent::GroupMoveRequested { group, target });
+        self.cluster.executors[primary].added_events.push(create_event(group, target));
     }
 
     /// Checks that the match continues, and that it commits all that was acknowledged.
@@ -175,6 +181,40 @@ fn moves_a_group_to_any_executor_that_the_ledger_names() {
         game.run_until(|game| game.get_executors() == (target, Some(previous)));
         game.run_steps(10);
     }
+    game.assert_undisturbed();
+}
+
+#[test]
+fn drains_to_the_executor_that_the_block_with_the_drain_names() {
+    let mut game = Game::start(3);
+    let standby = game.get_executors().1.unwrap();
+    game.cluster.executors[PRIMARY].engine.start_drain();
+    game.request_move(3 - standby);
+    game.run_until(|game| game.cluster.executors[PRIMARY].engine.is_drained());
+    game.assert_undisturbed();
+    assert_eq!(game.get_executors(), (3 - standby, Some(standby)));
+}
+
+#[test]
+fn moves_only_the_standby_if_the_ledger_asks_for_that() {
+    let mut game = Game::start(3);
+    let target = 3 - game.get_executors().1.unwrap();
+    game.push_request(target, |group, target| LeaseEvent::StandbyMoveRequested { group, target });
+    game.run_steps(5 * STEPS_PER_BLOCK);
+    game.assert_undisturbed();
+    assert_eq!(game.get_executors(), (PRIMARY, Some(target)));
+}
+
+#[test]
+fn serves_the_clients_of_a_switched_group_before_it_loads_the_committed_states() {
+    let mut game = Game::start(2);
+    game.request_move(STANDBY);
+    game.run_steps(STEPS_PER_BLOCK);
+    game.run_until(|game| game.get_executors().0 == STANDBY);
+    let new_primary = &game.cluster.executors[STANDBY];
+    assert_eq!((new_primary.engine.count_delegations(), new_primary.grant_read_count), (1, 0));
+    game.run_steps(1);
+    assert_eq!(game.cluster.executors[STANDBY].grant_read_count, 1);
     game.assert_undisturbed();
 }
 

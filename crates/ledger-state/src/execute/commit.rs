@@ -53,6 +53,7 @@ impl PendingBlock {
             return Err(error.clone());
         }
 
+        self.has_new_drain |= is_draining && !info.is_draining;
         let has_utilization = self.state.uses_rules_of(BlockVersion::Four);
         let value_growth = accepted.iter().map(|(_, prepared)| prepared.value_growth).sum();
         self.update_lease_row(lease, |lease| {

@@ -101,6 +101,7 @@ impl PendingBlock {
             intake_limit: 0,
             min_usable_expiry_height: Height::ZERO,
             recent_reports: RecentReports::default(),
+            requested_switches: Vec::new(),
             protected_count: 0,
         };
         if let Some(ranking) = &mut self.ranking {

@@ -23,6 +23,7 @@ mod placement;
 mod prefixes;
 mod principal;
 mod programs;
+mod projection;
 mod quota;
 mod ranking;
 mod reassignment;
@@ -77,6 +78,8 @@ pub struct PendingBlock {
     prefix_key_count: usize,
     /// False while executing a block that a leader has built.
     checks_quotas: bool,
+    /// A commit of this block has started the drain of its lease.
+    has_new_drain: bool,
 }
 
 impl State {
@@ -132,6 +135,7 @@ impl PendingBlock {
             changed_principals: BTreeSet::new(),
             created_work: 0,
             checks_quotas: true,
+            has_new_drain: false,
         }
     }
 

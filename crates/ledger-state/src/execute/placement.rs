@@ -188,7 +188,7 @@ impl PendingBlock {
         let named = (named_ids.into_iter().flatten().rev()).filter_map(|&id| {
             Candidate::new(state.find_lease(id)?, &state.fleet, state.get_height())
         });
-        let named: Vec<_> = named.collect();
+        let named: Vec<_> = named.filter(|it| placement.is_required || !it.is_overused).collect();
         let local = search.region.and_then(|name| ranking.regions.get_mut(name));
         let mut choose_anywhere = || search.choose_in_pool(state, &mut ranking.all, &named);
         let is_avoided = |id: &LeaseId| search.is_avoided(id);

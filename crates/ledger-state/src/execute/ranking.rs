@@ -47,6 +47,8 @@ pub(super) struct Candidate {
     /// Also covers the load. The least is placed first.
     rank: u64,
     has_typical_load: bool,
+    /// Rebalancing is about to take delegations from it, so a preference for it does not count.
+    pub is_overused: bool,
 }
 
 fn get_fraction(used: u64, capacity: u64) -> u64 {
@@ -66,14 +68,16 @@ impl Candidate {
             .max(get_fraction(info.byte_count, info.capacity_bytes));
         let load = region.estimate_load(lease);
         let load_fraction = get_fraction(load.saturating_sub(NEGLIGIBLE_LOAD), 100 * PERCENT);
+        let has_typical_load =
+            load <= MODERATE_LOAD.max(region.mean + region.mean / AFFINITY_LOAD_DIVISOR);
         Some(Self {
             id: info.id,
             free: Size { value_bytes, grant_bytes: lease.get_max_grant_bytes() },
             is_admitting: region.is_admitting(lease),
             used_fraction,
             rank: used_fraction.max(load_fraction),
-            has_typical_load: load
-                <= MODERATE_LOAD.max(region.mean + region.mean / AFFINITY_LOAD_DIVISOR),
+            has_typical_load,
+            is_overused: !has_typical_load && lease.get_sustained_load() > MODERATE_LOAD,
         })
     }
 

@@ -19,8 +19,11 @@ struct Fleet {
     costs: BTreeMap<String, f64>,
     /// The loads after each block, the latest first.
     history: VecDeque<BTreeMap<LeaseId, f64>>,
-    /// The requested standby of each group that is being moved.
-    targets: BTreeMap<GroupId, LeaseId>,
+    /// The requested standby of each group that is being moved, and whether to switch to it.
+    targets: BTreeMap<GroupId, (LeaseId, bool)>,
+    draining_lease: Option<LeaseId>,
+    /// Multiplies the reports of an executor whose core is slow at present.
+    slowdowns: BTreeMap<LeaseId, f64>,
     request_count: usize,
 }
 
@@ -33,6 +36,8 @@ impl Fleet {
             costs: BTreeMap::new(),
             history: VecDeque::new(),
             targets: BTreeMap::new(),
+            draining_lease: None,
+            slowdowns: BTreeMap::new(),
             request_count: 0,
         };
         hosts.iter().for_each(|&host| fleet.add_executor(host));
@@ -40,7 +45,7 @@ impl Fleet {
     }
 
     fn add_executor(&mut self, host: u32) {
-        let name = format!("executor-{}", self.ledger.healthy_leases.len());
+        let name = format!("executor-{}", self.ledger.healthy_leases.last().map_or(0, |it| it.0));
         let mut registration = create_located_register(&name, host, None);
         let Body::Register { utilization_percent, .. } = &mut registration else { unreachable!() };
         *utilization_percent = 1;
@@ -78,11 +83,13 @@ impl Fleet {
 
     fn create_report(&mut self, lease: LeaseId, checkpoints: Vec<Checkpoint>) -> Body {
         let loads = REPORT_AGES.filter_map(|age| self.history.get(age)?.get(&lease));
-        let load = loads.sum::<f64>() / REPORT_AGES.len() as f64;
+        let load = loads.sum::<f64>() / REPORT_AGES.len() as f64
+            * self.slowdowns.get(&lease).unwrap_or(&1.0);
         let noisy_load = (load * self.random.random_range(0.96..1.04)).min(99.0);
         let mut body = self.ledger.create_commit(lease, checkpoints);
         let Body::Commit(commit) = &mut body else { unreachable!() };
         commit.utilization_percent = if load > 100.0 { 100 } else { noisy_load.max(1.0) as u8 };
+        commit.is_draining = self.draining_lease == Some(lease);
         body
     }
 
@@ -92,7 +99,10 @@ impl Fleet {
         for event in self.ledger.get_events(lease) {
             match event {
                 LeaseEvent::GroupMoveRequested { group, target } => {
-                    _ = self.targets.insert(group, target.id)
+                    _ = self.targets.insert(group, (target.id, true))
+                }
+                LeaseEvent::StandbyMoveRequested { group, target } => {
+                    _ = self.targets.insert(group, (target.id, false))
                 }
                 LeaseEvent::MovesRequested { load_permille, max_count } => {
                     let mut remaining = self.history[0][&lease] * f64::from(load_permille) / 1000.0;
@@ -119,12 +129,19 @@ impl Fleet {
     /// Takes one step toward a standby for the group, or toward its requested primary.
     fn change_group(&mut self, group: GroupInfo) -> Option<Body> {
         let (lease, action) = match (group.standby, self.targets.get(&group.id).copied()) {
-            (Some(standby), Some(target)) if standby == target => {
+            (Some(standby), Some((target, is_switch))) if standby == target => {
                 self.targets.remove(&group.id);
+                is_switch.then_some((standby, GroupAction::Switch))?
+            }
+            (Some(standby), None)
+                if self.ledger.state.find_lease(group.primary)?.info.is_draining =>
+            {
                 (standby, GroupAction::Switch)
             }
-            (Some(_), Some(_)) => (group.primary, GroupAction::Detach),
-            (None, Some(target)) => (group.primary, GroupAction::Attach(target)),
+            (Some(standby), None) if Some(standby) == self.draining_lease => {
+                (group.primary, GroupAction::Detach)
+            }
+            (_, Some((target, _))) => (group.primary, GroupAction::Attach(target)),
             (None, None) => (
                 group.primary,
                 GroupAction::Attach(*list_candidates(&self.ledger, group.id).first()?),
@@ -160,6 +177,27 @@ impl Fleet {
         (0..block_count).for_each(|_| drop(self.run_block(Vec::new())));
     }
 
+    /// Drains the oldest executor, and returns the greatest load of any executor meanwhile.
+    fn drain_oldest(&mut self) -> f64 {
+        let lease = *self.draining_lease.insert(self.ledger.healthy_leases[0]);
+        let loads = (0..8).map(|_| {
+            self.run_blocks(1);
+            self.get_max_load()
+        });
+        let max_load = loads.fold(0.0, f64::max);
+        assert_eq!(self.history[0].get(&lease), None);
+        self.ledger.healthy_leases.remove(0);
+        max_load
+    }
+
+    /// Offers matches of 0.2% until the executors have `mean_load`, and lets the reports follow.
+    fn fill_executors(&mut self, mean_load: f64, configure: fn(&mut Delegate)) {
+        while self.get_mean_load() < mean_load {
+            self.offer_matches(&[0.2; 20], configure);
+        }
+        self.run_blocks(20);
+    }
+
     /// Offers one delegation per cost in one block, and returns the number that were refused.
     fn offer_matches(&mut self, costs: &[f64], configure: fn(&mut Delegate)) -> usize {
         let create_request = |&cost: &f64| {
@@ -181,17 +219,17 @@ const CONFIGURATIONS: [fn(&mut Delegate); 3] =
 #[test]
 fn unprotected_matches_are_admitted_until_the_executors_are_saturated() {
     let mut fleet = Fleet::new(&[0, 1]);
-    while fleet.offer_matches(&[0.1; 10], CONFIGURATIONS[0]) < 10 {
-        assert!(fleet.get_max_load() < 105.0, "{:?}", fleet.history[0]);
-    }
-    assert!(fleet.get_mean_load() > 100.0, "{:?}", fleet.history[0]);
+    let refused_count: usize =
+        (0..80).map(|_| fleet.offer_matches(&[0.1; 50], CONFIGURATIONS[0])).sum();
+    assert!(refused_count > 1800, "{refused_count} were refused");
+    assert!((92.0..=104.0).contains(&fleet.get_max_load()), "{:?}", fleet.history[0]);
 }
 
 #[test]
-fn protected_burst_on_an_empty_cluster_is_admitted_only_as_fast_as_it_is_measured() {
+fn burst_on_an_empty_cluster_is_admitted_only_as_fast_as_it_is_measured() {
     for (cost, block_count, expected_loads) in [(0.2, 40, 85.0..=101.0), (0.002, 20, 4.0..=8.0)] {
-        let mut fleet = Fleet::new(&[0]);
-        (0..block_count).for_each(|_| _ = fleet.offer_matches(&[cost; 200], CONFIGURATIONS[1]));
+        let mut fleet = Fleet::new(&[0, 1]);
+        (0..block_count).for_each(|_| _ = fleet.offer_matches(&[cost; 400], CONFIGURATIONS[0]));
         assert!(expected_loads.contains(&fleet.get_max_load()), "{:?}", fleet.history[0]);
     }
 }
@@ -269,4 +307,67 @@ fn new_matches_go_to_the_executor_with_the_least_load_although_it_has_more() {
     (0..20).for_each(|_| assert_eq!(fleet.offer_matches(&[0.01; 2], CONFIGURATIONS[0]), 0));
     let counts = fleet.ledger.state.iterate_leases().map(|lease| lease.info.delegation_count);
     assert_eq!(counts.collect::<Vec<_>>(), [10, 40]);
+}
+
+/// Prefers the first of four executors for a third of the matches.
+fn prefer_unevenly(request: &mut Delegate) {
+    let index = request.name.parse::<usize>().unwrap() % 9 % 4;
+    request.placement.executor = Some(format!("executor-{index}"));
+}
+
+#[test]
+fn uneven_preferences_cause_no_moves() {
+    for mean_load in [45.0, 60.0, 75.0] {
+        let mut fleet = Fleet::new(&[0, 1, 2, 3]);
+        while fleet.get_mean_load() < mean_load {
+            fleet.offer_matches(&[0.5; 2], prefer_unevenly);
+        }
+        fleet.run_blocks(MINUTE_BLOCKS);
+        assert_eq!(fleet.request_count, 0, "{:?}", fleet.history[0]);
+    }
+}
+
+#[test]
+fn slow_core_causes_moves_only_if_its_load_stays_high() {
+    for (slowdown, block_count, expects_moves) in
+        [(1.3, 100, false), (1.8, 15, false), (1.8, 50, true)]
+    {
+        let mut fleet = Fleet::new(&[0, 1, 2, 3]);
+        fleet.fill_executors(50.0, CONFIGURATIONS[0]);
+        for lease in fleet.ledger.healthy_leases.clone() {
+            fleet.slowdowns = [(lease, slowdown)].into();
+            fleet.run_blocks(block_count);
+        }
+        assert_eq!(fleet.request_count > 0, expects_moves, "{slowdown} for {block_count} blocks");
+    }
+}
+
+#[test]
+fn rolling_restart_and_a_later_failure_keep_the_loads_even() {
+    // The intervals make a drain start at various times after a round.
+    for interval_blocks in [3, 14, 17, 23] {
+        let mut fleet = Fleet::new(&[0, 0, 0, 0]);
+        fleet.fill_executors(55.0, CONFIGURATIONS[2]);
+        let limit = 1.2 * fleet.get_mean_load() * 4.0 / 3.0;
+        for _ in 0..4 {
+            let max_load = fleet.drain_oldest();
+            assert!(max_load < limit, "{max_load} in a drain after {interval_blocks} blocks");
+            fleet.run_blocks(10);
+            fleet.add_executor(0);
+            fleet.run_blocks(interval_blocks);
+        }
+        fleet.run_blocks(MINUTE_BLOCKS / 2);
+        let request_count = fleet.request_count;
+        fleet.run_blocks(MINUTE_BLOCKS / 2);
+        assert_eq!(fleet.request_count, request_count, "a steady cluster moves nothing");
+
+        let mut failover_loads = BTreeMap::new();
+        for group in fleet.ledger.state.iterate_groups() {
+            let standby = group.standby.unwrap();
+            *failover_loads
+                .entry((group.primary, standby))
+                .or_insert(fleet.history[0][&standby]) += 0.2 * f64::from(group.member_count);
+        }
+        assert!(failover_loads.values().all(|&load| load < limit), "{failover_loads:?}");
+    }
 }

@@ -31,6 +31,7 @@ impl Checker {
                 let name = match event {
                     LeaseEvent::GroupMoveRequested { .. } => "ledger.switch_requested",
                     LeaseEvent::MovesRequested { .. } => "ledger.moves_requested",
+                    LeaseEvent::StandbyMoveRequested { .. } => "ledger.standby_move_requested",
                     _ => continue,
                 };
                 *counters.entry(name).or_default() += 1;

@@ -99,6 +99,8 @@ pub(in crate::engine) struct Loader {
     loaded_bytes: u64,
     /// The greatest `Commit::intake_limit` that the ledger has included.
     intake_limit: u64,
+    /// Nothing is requested while this is set.
+    pub resume_at: Option<Time>,
 }
 
 impl Default for Loader {
@@ -113,6 +115,7 @@ impl Default for Loader {
             granted_bytes: 0,
             loaded_bytes: 0,
             intake_limit: INITIAL_INTAKE_BYTES,
+            resume_at: None,
         }
     }
 }
@@ -212,6 +215,9 @@ impl Loader {
 
     /// Returns the ranges of request `id`, or `None` if there is nothing to request now.
     pub fn poll_request(&mut self, id: RequestId, now: Time) -> Option<Vec<GrantRange>> {
+        if self.resume_at.is_some() {
+            return None;
+        }
         // A backlog in this process counts like one on the link.
         let max_bytes = self.window.get_transfer_bytes().filter(|_| self.completed.is_empty())?;
         let max_bytes = max_bytes.min(MAX_GRANT_READ_BYTES / 2) as u32;

@@ -36,6 +36,8 @@ pub(in crate::engine) struct Groups {
     handover_times: BTreeMap<GroupId, Time>,
     /// A copy's window may have room.
     has_copy_work: bool,
+    /// Copies wait for the first acknowledgement after this time.
+    pub copy_at: Time,
     /// When the driver must ask again for the output that a stream is coalescing.
     pub(super) write_at: Option<Time>,
 }
@@ -147,8 +149,8 @@ impl Groups {
     pub(super) fn copy_members(&mut self, context: &mut StandbyContext<'_>) {
         let must_yield =
             self.groups.values().flat_map(Group::iterate_streams).any(Stream::is_congested);
-        self.has_copy_work =
-            self.groups.values_mut().any(|group| group.copy_members(context, must_yield));
+        self.has_copy_work = context.now >= self.copy_at
+            && self.groups.values_mut().any(|group| group.copy_members(context, must_yield));
     }
 
     pub(super) fn run_period(&mut self, context: &mut StandbyContext<'_>) {

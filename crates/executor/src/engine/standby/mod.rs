@@ -31,6 +31,7 @@ use self::monitor::{Isolation, LedgerPing};
 pub(super) use self::replica::{Replica, ReplicaMember};
 use self::replicas::Replicas;
 pub use self::stream::StreamAction;
+pub(super) use self::switch::Role;
 use super::clients::channels::Channels;
 pub use super::clients::stream_buffer::StreamId;
 use super::ledger::voters::Voters;

@@ -35,11 +35,17 @@ const MAX_QUEUE_PERIODS: u32 = 3;
 /// After these 16 s, a drain moves the delegations that have not been switched.
 const MAX_DRAIN_BLOCKS: u64 = 40;
 
-/// A primary's intent to give one group away.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::engine) enum Role {
+    Primary,
+    Standby,
+}
+
+/// A primary's intent to give one group away, or to replace its standby.
 #[derive(Default)]
 pub(super) struct SwitchPlan {
-    /// The executor to which the ledger has asked to move the group.
-    pub target: Option<LeaseInfo>,
+    /// The executor to which the ledger has asked to move one of the group's roles.
+    pub target: Option<(LeaseInfo, Role)>,
     request_count: u32,
 }
 
@@ -63,6 +69,8 @@ pub(super) struct Switches {
     inherited: FxHashMap<DelegationNumber, MemberIndex>,
     request_at: Time,
     drain_height: Option<Height>,
+    /// The ledger has seen the drain, and named a target for each group whose standby is too busy.
+    is_drain_planned: bool,
 }
 
 impl Switches {
@@ -147,15 +155,17 @@ impl Standby {
             });
         }
         for group in groups.values_mut().filter(|group| group.is_settled()) {
-            if let Some(target) =
-                group.plan.target.as_ref().filter(|it| Some(it.id) != group.info.standby)
-            {
-                group.start_attempt(context, target.clone(), connections);
+            match &group.plan.target {
+                Some((target, _)) if Some(target.id) != group.info.standby => {
+                    group.start_attempt(context, target.clone(), connections);
+                }
+                Some((_, Role::Standby)) => group.plan.target = None,
+                _ => {}
             }
         }
         if context.now >= switches.request_at
             && let Some(group) = (groups.values_mut())
-                .filter(|group| group.is_due_to_switch(context.is_draining))
+                .filter(|group| group.is_due_to_switch(switches.is_drain_planned))
                 .min_by_key(|group| group.plan.request_count)
         {
             switches.request_at = context.now + SWITCH_TIMEOUT;
@@ -193,11 +203,16 @@ impl Group {
 }
 
 impl Groups {
-    /// Handles the ledger's request to make `target` the group's primary.
-    pub fn plan_move(&mut self, id: GroupId, target: LeaseInfo) {
+    /// Handles the ledger's request that `target` get `role` in the group.
+    pub fn plan_move(&mut self, id: GroupId, target: LeaseInfo, role: Role) {
         if let Some(group) = self.groups.get_mut(&id).filter(|it| it.info.primary != target.id) {
-            group.plan = SwitchPlan { target: Some(target), request_count: 0 };
+            group.plan = SwitchPlan { target: Some((target, role)), request_count: 0 };
         }
+    }
+
+    /// Follows the block that includes the drain. Groups without a target then switch as they are.
+    pub fn confirm_drain(&mut self) {
+        self.switches.is_drain_planned = true;
     }
 
     /// Returns the gates of the groups whose members a drain need not move, because they will switch.

@@ -153,6 +153,7 @@ impl From<Lease> for state::Lease {
             intake_limit: old.intake_limit,
             min_usable_expiry_height: old.min_usable_expiry_height,
             recent_reports: RecentReports::default(),
+            requested_switches: Vec::new(),
             protected_count: 0,
         }
     }
