@@ -9,10 +9,8 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - A listing fails at a long run of withheld records instead of skipping it, and passes the locks of absent keys without a bound.
 - The check of a token's `readable` misses keys that another handle adds, or that a transaction later creates under a partly private prefix ([private records](private-records.md#keys-that-join-later)).
-- Without `standby` or `reassign`, admission refuses only once an executor falls behind, so a burst overfills it and its matches miss ticks ([placement](placement.md)). The full-size test `admitted_matches_keep_their_ticks_at_twice_the_capacity` has failed for that, at 95% of the ticks.
-- `rebalance` has not passed: a drain switches each group to its standby, which can saturate that executor until the next round.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
-- Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes, and does not even out the standbys.
+- Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - Under congestion a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
 - At the full rate, a ledger node's 40 retained states take an estimated 6 GB.
@@ -24,6 +22,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - The commit lag of `trace-struct` and `trace-json` is above 0.8 s ([block pipeline](block-pipeline.md)).
 - `rebalance` ran 98.0% of its ticks, at a lag of 2.08 s, on a busy machine: a drain switches each group to its standby whatever that one's load.
 - On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s.
+- On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s, and `failover` an ack of 7.5 ms.
 - `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
 - On a machine that is short of CPU time, `trace-struct` stays at 1.4 s: commits are late, and the executors' margin reaches its limit, which ends the pacing. The margin also grows for a commit that was in time and did not fit.
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
@@ -39,7 +38,6 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 | Check | Strict form |
 |---|---|
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
-| Admission without standbys | The two model tests of `load.rs` expect refusal only once an executor falls behind. Restore their earlier form with an admission that passes it. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
 
@@ -56,6 +54,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 ## Not measured
 
 - `faults/failover-rewrite`, `-strict` and `-ledger` at 40,000 matches. They pass at 2,000.
+- Since drains are planned and all admission is by the estimate: three runs of `rebalance`, the tests of `system/utilization.rs`, and the start of `headroom`, `program-players` and `one-core`.
 - Public reads beside private records.
 - The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.

@@ -50,3 +50,8 @@ fenced only executors with an unread revocation, and not those with an unread ea
 
 The busiest of 8 executors was drained at the peak of 40,000 matches, on one machine, once. Of the 11,355 matches with a role there, the median paused 8 ms, 99% at most
 61 ms, and the worst **72 ms**, clients included. A kill in the same run paused them for up to 0.49 s, and dropping all packets to an executor for up to 0.72 s.
+
+Later runs had up to 109 ms. In a profile of a switch of 2,670 members, which paused 86 ms, the old primary took 10 ms to give them up and the new one 10 ms to start them.
+For the next 50 ms, its clients' opens shared the core with the loading of the committed states and the copy to the next standby. No client waits for those two, so they now start
+60 us per member later. Three drains at the peak then paused a match for at most **65 ms**, in one run. The two deferrals were not measured separately. Smaller groups would
+shorten the pause further, but each has its own stream.
