@@ -46,6 +46,9 @@ If a region loses `k` of its `n` executors, each survivor gains `k / (n - k)` of
 eight groups. 10% more is kept for the copies to new standbys. One ceiling per region keeps placement at O(log n). It assumes that groups are spread evenly:
 on two hosts of two executors, five groups per primary left the survivors at 104% and 84% in the model, so groups are now opened in pairs.
 
+The reserve first followed the load at the start of the block. Once delegations were batched, one block could fill four executors to a ceiling that was meant for a third of that load:
+2,295 matches were admitted, at 72%, and ran 95.8% of their ticks after a kill. The ceiling is now the load whose own reserve still fits.
+
 One group for an executor with few matches would have saved a stream. But a primary with one peer cannot tell who is cut off, and a partition test failed. The minimum is two.
 
 ## Rebalancing

@@ -113,15 +113,16 @@ impl RegionLoad {
         }) / lease_count;
 
         let lost_count = count_largest_failure(leases);
-        let reserve = match lease_count - lost_count {
-            0 => 0,
+        let ceiling = match lease_count - lost_count {
+            survivor_count if survivor_count == 0 || protected_mean == 0 => FULL_LOAD,
             survivor_count => {
-                let inherited = protected_mean * lost_count / survivor_count;
-                inherited.max(protected_mean / MAX_OPEN_GROUPS as u64)
-                    + RECOVERY_LOAD * protected_mean / mean.max(1)
+                let inherited = (protected_mean * lost_count / survivor_count)
+                    .max(protected_mean / MAX_OPEN_GROUPS as u64);
+                // One block can fill the executors, so `inherited` must grow with the load.
+                (FULL_LOAD * mean - RECOVERY_LOAD * protected_mean) / (mean + inherited)
             }
         };
-        Self { mean, ceiling: FULL_LOAD.saturating_sub(reserve).min(MAX_CEILING), ..region }
+        Self { mean, ceiling: ceiling.min(MAX_CEILING), ..region }
     }
 
     pub fn estimate_load(&self, lease: &Lease) -> Load {

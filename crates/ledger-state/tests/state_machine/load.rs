@@ -371,3 +371,12 @@ fn rolling_restart_and_a_later_failure_keep_the_loads_even() {
         assert!(failover_loads.values().all(|&load| load < limit), "{failover_loads:?}");
     }
 }
+
+#[test]
+fn burst_within_one_block_leaves_the_reserve_for_its_own_failover() {
+    let mut fleet = Fleet::new(&[0, 1]);
+    fleet.offer_matches(&[0.3; 40], CONFIGURATIONS[1]);
+    fleet.run_blocks(20);
+    assert!(fleet.offer_matches(&[0.3; 500], CONFIGURATIONS[1]) > 0);
+    assert!((30.0..=45.0).contains(&fleet.get_mean_load()), "{:?}", fleet.history[0]);
+}
