@@ -25,6 +25,8 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s, and `failover` an ack of 7.5 ms.
 - `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
 - On a machine that is short of CPU time, `trace-struct` stays at 1.4 s: commits are late, and the executors' margin reaches its limit, which ends the pacing. The margin also grows for a commit that was in time and did not fit.
+- `program` has run all its ticks on a slow host only once, at a quarter of its size and in an invalid run. `program-players` delivers ticks late, and `per-player` has no margin ([program speed](program-speed.md)).
+- `trace-struct` had 1.04 s on `4d2c7c9` and 1.3 s on `95a1006`, on different machines. That may be a regression.
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`.
 - On one machine with 960 executors, the lag of 100,000 matches is 17% above its floor, with full blocks ([start rate](start-rate.md)).

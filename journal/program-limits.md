@@ -34,7 +34,7 @@ compiled 200 programs in 12 s. Now 200 `delegate` and `call` commands, each for 
 
 ## Fuel and time
 
-wasmtime charges an instruction the same whatever it moves. The instrumentation now removes the module's `nop`s, prices `nop` at 8, and adds one for every 32 values that
+wasmtime charged an instruction the same whatever it moved. The instrumentation now adds 8 units for every 32 values that
 a call passes, or that can differ where paths merge: a block's parameters and results, and the locals that it assigns. The benchmark's game pays nothing for this.
 
 | A call that exhausts 1,000,000 units | Time |
@@ -50,7 +50,7 @@ It is now read at most every 250 µs, and after any longer call. The charge also
 
 ## Address space
 
-Guard regions make each of a program's two memories reserve 4 GiB. Explicit bounds checks need 8.3 MiB, but every store has three of them, for its target and two marks.
+Guard regions make a program's memory reserve 4 GiB. Explicit bounds checks need 8.3 MiB, but every store has three of them, for its target and two marks.
 
 | Protection (`measure_calls`, best of three runs) | Tick | Input |
 |---|---|---|

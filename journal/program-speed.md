@@ -73,7 +73,36 @@ the time in the functions that its change affects.
 The game's code went from 36% of the loop to 41%. **That is not enough on a slow core:** `program` still ran only 90% of its ticks there, so four such cores hold about 36,000 matches.
 
 A slow core costs the native game a factor of 1.4, but the program 2. Its inner loop has 25 instructions and three taken branches, and spills registers around
-wasmtime's call for exhausted fuel, which may return. Metering in the instrumentation, with a trap instead of that call, is the next thing to try. SIMD would also need marks and NaN handling.
+wasmtime's call for exhausted fuel, which may return.
+
+## Own metering, one memory and SIMD
+
+The instrumentation now counts fuel in a local, and traps when it is exhausted. Most costs stay in a constant until paths merge, so a loop usually pays one addition and one check per
+iteration. A fuzz test compares the count with wasmtime's on random control flow. The marks moved from a second memory to a page before the guest's, which frees a register.
+
+wasmtime checks fuel only in loops, at bulk writes and on entry, so the code after each call of a deep recursion ran unchecked. Fuel is now checked after calls too.
+
+| `measure_calls`, fastest run | Tick | Input | Native tick |
+|---|---|---|---|
+| Before | 2.78 µs | 0.45 µs | 1.26 µs |
+| Own metering and one memory, which were not timed separately | 2.53 µs | 0.42 µs | 1.18 µs |
+| With Cranelift's optimizer off, since it recomputes constant sums inside loops (dropped) | 2.61 µs | 0.42 µs | |
+| SIMD accepted, and the game's inner loop without its branch, which LLVM did not vectorize (dropped) | 2.74 µs | 0.44 µs | 1.61 µs |
+| **Also the coordinates in two arrays and the minimum in a local, which it vectorizes** | 1.65 µs | 0.43 µs | 0.84 µs |
+
+**Wrong guess:** metering was expected to gain a quarter, and gains a tenth. That is all that an existing module gets. The rest needs a build with `simd128` and a loop that can be vectorized.
+The game compares the same pairs as before, and a test checks that the released module gives the same bytes.
+
+`program` then ran with a quarter of its matches and ledger budget on one executor, and windows of 15 to 20 s. Its 8-core machine also ran the ledger and the generator, whose delays made all three runs invalid.
+
+| Build | Ticks | Commit lag | The game's share of the profile | p99 ack |
+|---|---|---|---|---|
+| Before, two runs | 94.2%, 87.5% | 4.4, 4.8 s | 40% | 545, 963 ms |
+| After, one run | 100.0% | 2.7 s | 21% | 111 ms |
+
+That build also prefetches a timer's values a line per write of an earlier tick. `run_ticks` had 5.1 and 4.6% before and 4.4% after, with more ticks, so the gain is about 1%.
+
+On that machine, one executor of `program-players` delivered ticks in 163 ms at p99 before, and in 142 ms after, in an invalid run. The kernel has 72% of that core, and the game 3%.
 
 ## Colyseus
 

@@ -18,7 +18,7 @@ interpreter (17 µs). That leaves one instance per program, reset after each cal
 | All memory is restored: 128 KiB, as with a 16 KiB stack | 0.41, 0.32 | No difference shows at this load, where wake-ups dominate. It needs linker flags, and slows with every page. |
 | All memory is restored: 1.1 MiB, with Rust's default stack | 1.02, 1.03; inputs stay unanswered | A first program would be unusable. |
 
-Marks make the rewriter the isolation boundary, so it is kept small. The validator allows only Lime1, in which five kinds of instruction change an instance, and a fuzz test compares a
+Marks make the rewriter the isolation boundary, so it is kept small. The validator allows only Lime1 and SIMD, in which five kinds of instruction change an instance, and a fuzz test compares a
 reused instance with a new instance of the original module. Marks have two levels, so a reset scans 128 bytes and then 256 per written page. Memory cannot shrink, so
 `memory.grow` only counts, in a memory of fixed size. That also makes a snapshot after the first allocation unnecessary.
 
@@ -26,12 +26,15 @@ reused instance with a new instance of the original module. Marks have two level
 
 A call is a pure function that returns operations, which the ordinary apply path then takes. The only new state is the timer's.
 
-| A standby receives | Bytes per tick | Its time per tick, per input | Also needs |
-|---|---|---|---|
-| Write sets (chosen) | 600 | 0.8 µs, and one patch | Nothing. Subscribers get the same bytes. |
-| Inputs | The entry's header alone | 3.9 µs, 1.0 µs | The compiled program before it can acknowledge, and the same stack overflow depth on every CPU and release |
+`cargo run --release --example measure_replication` runs both designs for 10,000 matches, between two threads over loopback TCP, and checks that the replicas end equal.
+It uses the real runtime, but not the executor's streams or prefetches. These are three runs at a load of 12:
 
-These are the parts as `measure_calls` times them; replicating inputs was not built. Write sets cost 60 MB/s per full core. Inputs would nearly double the cores, and turn any nondeterminism into silent divergence.
+| A standby receives | Primary's cores | Standby's cores | MB/s | Ack of 100 calls: p50; p99 | Also needs |
+|---|---|---|---|---|---|
+| Write sets (chosen) | 0.40 to 0.45 | 0.13 | 61.6 | 0.11 ms; 0.18 ms | Nothing. Subscribers get the same bytes. |
+| Inputs and seeds | 0.38 to 0.42 | 0.39 to 0.42 | 2.5 | 0.25 ms; 0.37 to 0.44 ms | The compiled program before it can acknowledge, and the same stack overflow depth on every CPU and release |
+
+Inputs save 96% of the bytes. They take half as many cores again in all, double the wait for the standby, and turn any nondeterminism into silent divergence.
 
 ## What the first end-to-end runs showed
 
