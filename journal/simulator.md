@@ -362,3 +362,10 @@ In the P5 run, the executor learned the ledger's height from a status answer 1.5
 past their validity when they arrived. A renewal now names the greatest height that any voter has reported. That is safe for P2, because the self-fence moves only when the feed
 shows the renewal, and so after every earlier revoke. The lead is at most 9 blocks: the voters keep 40, and an executor whose feed has stopped must still lose its lease.
 1,000 runs with only slow links, pauses, cuts from the leader, divergences and handovers did not reach the failure before the fix, so it rests on the trace and a scripted test.
+
+Seed 24301353 on `398ac73` failed a wrong check of P1. A replay failed on a successor, whose snapshot at sequence 11 was delayed by a partition until sequence 19 had committed.
+The SDK rightly set `is_committed`, and the check required a checkpoint at 11, where there were ones at 8 and 12. Such a state must now lie between two consecutive checkpoints,
+in its sequence and in its transfers. The reverted delegation's own checkpoint must still match exactly.
+
+Without P6's exemption for random delays, 1,000 runs with `--faults connection_delay,client_kill,client_pause,leadership_transfer` passed. The exemption stays, because nothing
+prevents that case: an executor cannot know that its later renewals will be delayed.

@@ -22,10 +22,39 @@ impl Checker {
         let delegation = rollback.delegation;
         let end = self.find_delegation(delegation).and_then(|info| info.end);
         let end_height = end.expect("P1: an active delegation is rolled back").height;
+        let mut heights = (end_height.0..=self.get_height().0).rev();
         assert!(
-            (end_height.0..=self.get_height().0).rev().any(is_checkpoint_at),
+            heights
+                .any(|it| is_checkpoint_at(it) || self.is_inside_checkpoint(rollback, Height(it))),
             "P1: a rollback of delegation {delegation} is not to the last committed checkpoint"
         );
+    }
+
+    /// A successor's snapshot can be in flight until a later checkpoint covers it. Returns whether
+    /// the state lies strictly between that successor's checkpoints before and at `height`, with
+    /// every transfer of the first and none that the second lacks.
+    fn is_inside_checkpoint(
+        &self,
+        Rollback { delegation, state }: &Rollback,
+        height: Height,
+    ) -> bool {
+        let name = self.find_delegation(*delegation).expect("it is retained").name;
+        let list_marked =
+            |value: Option<&[u8]>| self.model.list_marked(&name, value.unwrap_or_default());
+        let read_checkpoint = |height| {
+            let answer =
+                self.get_state_at(height).answer_query(&Query::Checkpoint(state.delegation));
+            let Ok(Answer::Checkpoint(Some(it))) = answer else { return None };
+            Some((it.sequence, list_marked(it.records.get_value(it.keys.find_key(&name)?))))
+        };
+        let [Some(earlier), Some(later)] = [height - 1, height].map(read_checkpoint) else {
+            return false;
+        };
+        let marked = list_marked(state.get_value(&name));
+        state.delegation != *delegation
+            && (earlier.0 + 1..later.0).contains(&state.sequence)
+            && earlier.1.iter().all(|id| marked.contains(id))
+            && marked.iter().all(|id| later.1.contains(id))
     }
 
     /// A successor's executor applies the additions of one block one by one, so its state may lack
