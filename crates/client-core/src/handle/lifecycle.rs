@@ -36,8 +36,6 @@ pub(super) fn get_changed_keys(info: &DelegationInfo) -> Option<&Vec<String>> {
     }
 }
 
-impl Credential {}
-
 impl Handle {
     pub fn new(
         context: &mut Context,

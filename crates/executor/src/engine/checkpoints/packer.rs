@@ -56,7 +56,7 @@ impl CheckpointSize {
     }
 }
 
-fn count_item_milliwrites(item_count: u32) -> u32 {
+pub(in crate::engine) fn count_item_milliwrites(item_count: u32) -> u32 {
     (item_count * 1000).div_ceil(ITEMS_PER_WRITE)
 }
 

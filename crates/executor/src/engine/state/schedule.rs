@@ -7,15 +7,15 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE};
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Demand, DemandBucket, PerSize, SizeClass, Terms, Time};
 
 use super::ids::DelegationIndex;
+use crate::engine::checkpoints::packer::count_item_milliwrites;
 
 /// A delegation gets one explicit checkpoint per period, after a burst.
 const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);
 const EXPLICIT_BURST: u32 = 4;
-const ITEM_MILLIWRITES: u32 = 1000_u32.div_ceil(ITEMS_PER_WRITE);
 const DEMAND_BUCKET_COUNT: usize = 64;
 const MIN_BUCKET_WIDTH_MS: u64 = 10;
 /// The time from a block to the next snapshots. Demand includes what falls due meanwhile.
@@ -245,7 +245,8 @@ impl Schedule {
         if rewrite_total > 0 {
             for entry in unmeasured {
                 let product = u64::from(entry.rewrite_milliwrites) * measured_total;
-                entry.milliwrites = (product.div_ceil(rewrite_total) as u32).max(ITEM_MILLIWRITES);
+                entry.milliwrites =
+                    (product.div_ceil(rewrite_total) as u32).max(count_item_milliwrites(1));
             }
         } else if let Some(oldest) = unmeasured.min_by_key(|entry| entry.changed_at)
             && oldest.changed_at != Time::MAX
