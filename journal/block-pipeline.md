@@ -111,3 +111,12 @@ Six execution threads could not be judged, because the host withheld 3 to 10 cor
 In the same conditions `peak-hot` had 3.34 s, and `trace-json` 0.88 and 1.11 s.
 
 At 32,000 checkpoints per block, the five ledger nodes, the executors and the generator use 22 to 25 of the 32 cores. A valid run with all 40,000 needs less CPU time per checkpoint, or more machines.
+
+## Full runs
+
+One run each on `87bc487`, which has the pacing and the [shorter checkpoints](checkpoint-bytes.md), on an otherwise idle 32-core machine.
+
+| Scenario | p99 lag | p99 ack | p99 direct write | Result |
+|---|---|---|---|---|
+| `trace-json` | 0.63 s | 1.9 ms | 0.57 s | Valid, and passed |
+| `trace-struct` | 1.22 s | 8.8 ms | 0.77 s | Invalid: the generator was 4.4 ms late |

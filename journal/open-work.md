@@ -19,14 +19,11 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 ## Targets that are missed
 
 - `failover` has a p99 ack of 5.8 ms on `37cdef5`, and 2.4 ms without its faults and their proxies ([standby](standby.md#the-p99-ack-of-failover)).
-- The commit lag of `trace-struct` and `trace-json` is above 0.8 s ([block pipeline](block-pipeline.md)).
-- `rebalance` ran 98.0% of its ticks, at a lag of 2.08 s, on a busy machine: a drain switches each group to its standby whatever that one's load.
-- On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s.
-- On `621fd21`, in one valid run each on a somewhat contended host: `live-game` has a lag of 1.32 s and a leave of 1.24 s, `rebalance` a pause of 1.012 s, and `failover` an ack of 7.5 ms.
-- `program` misses its `tick_fraction` on a slow host ([program speed](program-speed.md)).
+- `trace-struct` has a lag of 1.22 s and direct writes of 0.77 s on `87bc487`, in an invalid run. The postponed seal probably causes the latter ([block pipeline](block-pipeline.md)).
+- `trace-json`, `rebalance`, `restart` and `failover-players` have passed one run each on `87bc487`, not three.
+- `live-game` had a lag of 1.32 s and a leave of 1.24 s in its last full run, on `621fd21`.
 - On a machine that is short of CPU time, `trace-struct` stays at 1.4 s: commits are late, and the executors' margin reaches its limit, which ends the pacing. The margin also grows for a commit that was in time and did not fit.
-- `program` has run all its ticks on a slow host only once, at a quarter of its size and in an invalid run. `program-players` delivers ticks late, and `per-player` has no margin ([program speed](program-speed.md)).
-- `trace-struct` had 1.04 s on `4d2c7c9` and 1.3 s on `95a1006`, on different machines. That may be a regression.
+- `program` passes two runs of three ([program speed](program-speed.md#three-full-runs)).
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`.
 - On one machine with 960 executors, the lag of 100,000 matches is 17% above its floor, with full blocks ([start rate](start-rate.md)).
@@ -40,6 +37,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 | Check | Strict form |
 |---|---|
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
+| The simulator's P1, for a successor's snapshot between two checkpoints | `is_inside_checkpoint` compares only the marked transfers. Compare every record and key, and accept only a state that came from an executor. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
 

@@ -104,6 +104,18 @@ That build also prefetches a timer's values a line per write of an earlier tick.
 
 On that machine, one executor of `program-players` delivered ticks in 163 ms at p99 before, and in 142 ms after, in an invalid run. The kernel has 72% of that core, and the game 3%.
 
+## Three full runs
+
+On `87bc487` and an otherwise idle 32-core machine. All nine runs are valid.
+
+| Scenario | Ticks | p99 ack | p99 tick delivery |
+|---|---|---|---|
+| `program` | **99.61**, 99.97, 99.98% | 3.6, 2.7, 2.7 ms | |
+| `program-players` | 99.98% each | 2.4, 2.5, 2.5 ms | 55, 89, 82 ms |
+| `per-player` | 99.98% each | 2.4, 2.6, 2.6 ms | |
+
+The four executors of `program` used 4.1 to 4.2 cores in every run, so they have no slack. The run that failed also had a commit lag of 4.8 s, against 1.9 and 2.4 s.
+
 ## Colyseus
 
 `scripts/compare-programs` runs the same rules as a Colyseus 0.18 room on Node 22, with five players, one patch per tick and an acknowledgement per input. Its clients do not decode.
