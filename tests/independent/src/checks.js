@@ -7,6 +7,7 @@ import {
 } from "./feature-checks.js";
 import { groupBy, History, isActiveAt, listPairs } from "./history.js";
 import {
+  checkBursts,
   checkJoins,
   checkPrivateRecords,
   checkRefusals,
@@ -462,6 +463,11 @@ function summarizeHistory(history) {
       .getEvents("market")
       .filter(({ records }) => Object.values(records).some(({ held }) => held > 0)).length,
     invalidRequests: countBy(history.getEvents("invalid_request"), ({ code }) => code),
+    burstRequests: countBy(
+      history.getEvents("burst_request"),
+      (r) => `${r.kind} ${r.codes.at(-1)}`,
+    ),
+    batchCount: blocks.reduce((sum, { batchCount = 0 }) => sum + batchCount, 0),
     repeatedJoins: countBy(history.getEvents("escrow_join"), ({ codes }) => codes.join()),
     privateAnswers: countBy(history.getEvents("private_answer"), (a) => `${a.reader} ${a.source}`),
     readableHandCount: history
@@ -517,6 +523,7 @@ function* checkCoverage(history) {
     "committed calls": [summary.calls.committed, 1],
     "refusals of a token": [summary.forbiddenRequests.unauthorized, 1],
     "failed operations of invalid requests": [summary.invalidRequests.operation_failed, 1],
+    "delegations of bursts": [summary.burstRequests["valid ok"], 1],
     "repeated joins": [summary.repeatedJoins["ok,ok,ok"], 1],
     "anonymous reads of private records": [summary.privateAnswers["anonymous read"], 1],
     "private values that a player may read": [summary.readableHandCount, 1],
@@ -561,6 +568,7 @@ export const CHECKS = {
   "temporary records": checkTemporaryRecords,
   "private records": checkPrivateRecords,
   refusals: checkRefusals,
+  bursts: checkBursts,
   programs: checkPrograms,
   "token scopes": checkTokenScopes,
   "name outcomes": checkNameOutcomes,

@@ -10,6 +10,7 @@ import { parseArgs } from "node:util";
 import { Client } from "@leasehold/client";
 import { loadProfile } from "@leasehold/client/node";
 import { parse, stringify } from "smol-toml";
+import { runBursts } from "./bursts.js";
 import { checkHistory } from "./checks.js";
 import { Cluster } from "./cluster.js";
 import { runEscrows } from "./escrows.js";
@@ -116,6 +117,7 @@ async function createClients(cluster, sockets) {
     client: createClient(key),
     otherClient: createClient(key),
     playerClient: createClient(),
+    burstClient: createClient(key),
     holderClient: createClient(key),
     shortTimeoutClient: createClient(key, 2000),
   };
@@ -154,6 +156,7 @@ async function runCluster(cluster, recordEvent, options, context) {
       ),
     ),
     runRefusals(context),
+    runBursts(context),
     ...IMPAIRED_ROUTES.map((route) => runRoute(context, route)),
     dropConnections(context, sockets),
   ];

@@ -77,6 +77,12 @@ function splitBundle(raw) {
   return offset === raw.length ? lengths : [];
 }
 
+/** Whether the transaction's bytes contain the names of several requests of `bursts.js`. */
+function isBatchOfBurst({ raw }) {
+  const text = Buffer.from(raw, "base64").toString("latin1");
+  return new Set(text.match(/burst\/\d+\/\d+/g)).size > 1;
+}
+
 /** Fetches several blocks at once when it is behind, because only recent blocks are served. */
 async function auditBlocks(context) {
   const { voters } = context.cluster;
@@ -95,7 +101,8 @@ async function auditBlocks(context) {
             : charge;
         });
         const { write_count: writeCount, sealed_unix_ms: sealedMs } = block;
-        context.recordEvent("block", { height, writeCount, sealedMs, charges });
+        const batchCount = block.transactions.filter(isBatchOfBurst).length;
+        context.recordEvent("block", { height, writeCount, sealedMs, charges, batchCount });
       } else if (lastHeight <= height + 5) {
         return;
       }

@@ -1,6 +1,7 @@
-/** The checks of refusals, joins, and temporary and private records. They yield what `checks.js` does. */
+/** The checks of refusals, bursts, joins, and temporary and private records. They yield what `checks.js` does. */
+import { BURST_BALANCE, BURST_FEE } from "./bursts.js";
 import { ESCROW_PLAYERS, JOIN_FEE } from "./escrows.js";
-import { groupBy } from "./history.js";
+import { groupBy, isActiveAt, listPairs } from "./history.js";
 import { INITIAL_BALANCE } from "./table.js";
 
 export function* checkRefusals(history) {
@@ -10,6 +11,57 @@ export function* checkRefusals(history) {
   }
   for (const listing of history.getEvents("refused_records")) {
     if (listing.keys.length > 0) yield ["a refused request wrote a record", listing];
+  }
+}
+
+/** The results that one call of a burst may have, whatever the rest of its batch does. */
+function listAllowedCodes({ kind }, isKeyShared) {
+  const codes = ["outcome_unknown", "overloaded", "unavailable"];
+  if (isKeyShared) codes.push("delegated");
+  const isInvalid = ["failed_guard", "overdraft"].includes(kind);
+  return [...codes, ...(isInvalid ? ["operation_failed"] : ["ok", "stale_delegation"])];
+}
+
+export function* checkBursts(history) {
+  const requests = history.getEvents("burst_request");
+  const getDelegations = history.allDelegationsByName.get;
+  for (const group of groupBy(requests, ({ poolKey }) => poolKey).values()) {
+    const names = [...new Set(group.map(({ name }) => name))];
+    const delegations = names.flatMap(getDelegations).sort((a, b) => a.number - b.number);
+    for (const [earlier, later] of listPairs(delegations)) {
+      if (isActiveAt(earlier, later.startHeight)) yield ["overlapping delegations", earlier, later];
+    }
+    for (const request of group) {
+      const isKeyShared = delegations.some(({ name }) => name !== request.name);
+      const allowedCodes = listAllowedCodes(request, isKeyShared);
+      if (!request.codes.every((code) => allowedCodes.includes(code))) {
+        yield [`expected one of the codes ${allowedCodes}`, request];
+      }
+    }
+  }
+  for (const calls of groupBy(requests, ({ name }) => name).values()) {
+    const [first] = getDelegations(calls[0].name);
+    const hasCode = (code) => calls.some(({ codes }) => codes.includes(code));
+    const isGranted = hasCode("ok") || hasCode("stale_delegation");
+    if (first ? !isGranted && !hasCode("outcome_unknown") : isGranted) {
+      yield ["the result disagrees with the ledger", calls, first];
+    } else if (calls.some(({ origin }) => origin !== undefined && origin !== first.origin)) {
+      yield ["a handle has another name's delegation", calls, first];
+    }
+  }
+  const requestsByBurst = groupBy(requests, ({ burst }) => burst);
+  for (const { burst, height, amounts } of history.getEvents("burst")) {
+    const expectedAmounts = {};
+    for (const { name, walletKey, poolKey } of requestsByBurst.get(burst)) {
+      if (!(getDelegations(name)[0]?.startHeight <= height)) continue;
+      const fee = history.outcomesByName.get(name)[0]?.height <= height ? 0 : BURST_FEE;
+      expectedAmounts[walletKey] = BURST_BALANCE - fee;
+      expectedAmounts[poolKey] ||= fee;
+    }
+    for (const key of Object.keys({ ...amounts, ...expectedAmounts })) {
+      const [actual, expected] = [amounts[key], expectedAmounts[key]];
+      if (actual !== expected) yield ["wrong balance", { key, height, actual, expected }];
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 /** Shows that every check can fail: each case alters a valid history in one way. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { BURST_BALANCE, BURST_FEE } from "../src/bursts.js";
 import { checkHistory, CHECKS } from "../src/checks.js";
 import { ESCROW_PLAYERS, JOIN_FEE } from "../src/escrows.js";
 import { PLAYERS, RAKE, STAKE, TIP } from "../src/markets.js";
@@ -113,6 +114,25 @@ function addProgramAndRoute(add) {
   });
 }
 
+/** One request of a burst is granted, one conflicts with it, and one has a guard that fails. */
+function addBurst(add) {
+  const burst = "burst/0";
+  const requests = [
+    { kind: "valid", poolKey: "pool/0", codes: ["ok"], origin: 20 },
+    { kind: "conflicting", poolKey: "pool/0", codes: ["delegated"] },
+    { kind: "failed_guard", poolKey: "pool/2", codes: ["operation_failed"] },
+  ];
+  for (const [index, request] of requests.entries()) {
+    const fields = { burst, name: `${burst}/${index}`, walletKey: `wallet/${index}` };
+    add(`burstRequest${index}`, "burst_request", 8900, { ...fields, ...request });
+  }
+  add("burstDelegation", "delegation", 11007, {
+    ...{ number: 20, origin: 20, name: `${burst}/0`, executor: "executor-4", startHeight: 1 },
+  });
+  const amounts = { "wallet/0": BURST_BALANCE - BURST_FEE, "pool/0": BURST_FEE };
+  add("burst", "burst", 8950, { burst, height: 5, amounts });
+}
+
 /** Player 1 joins an escrow's match, and its finish overtakes player 2. A private match ends with it. */
 function addEscrowAndSecret(add) {
   const [name, secretName] = ["escrow/0/0", "secret/0/0"];
@@ -216,6 +236,7 @@ function createHistory() {
   addMarket(add);
   addProgramAndRoute(add);
   addEscrowAndSecret(add);
+  addBurst(add);
   add("invalid", "invalid_request", 8900, { name: "refused/0", code: "operation_failed" });
   add("refusedRecords", "refused_records", 9000, { keys: [] });
   add("drain", "drain", 9000, { node: "executor-3", start: 8000, exitCode: 0 });
@@ -422,6 +443,16 @@ const ALTERATIONS = [
   ["refusals", "succeeded", (e) => (e.invalid.code = "ok")],
   ["refusals", "succeeded", (e) => (e.route.name = "refused/0")],
   ["refusals", "wrote a record", (e) => e.refusedRecords.keys.push("audit/refused/0")],
+  ["bursts", "one of the codes", (e) => (e.burstRequest2.kind = "valid")],
+  ["bursts", "one of the codes", (e) => (e.burstRequest0.kind = "overdraft")],
+  ["bursts", "one of the codes", (e) => (e.burstRequest1.poolKey = "pool/1")],
+  ["bursts", "overlapping", (e) => (e.route.name = "burst/0/1")],
+  ["bursts", "disagrees", (e) => (e.burstRequest0.codes = ["overloaded"])],
+  ["bursts", "disagrees", (e) => (e.burstRequest1.codes = ["ok"])],
+  ["bursts", "another name's", (e) => e.burstRequest0.origin++],
+  ["bursts", "wrong balance", (e) => (e.burst.amounts["wallet/0"] *= 2)],
+  ["bursts", "wrong balance", (e) => (e.burst.amounts["wallet/2"] = BURST_BALANCE)],
+  ["bursts", "wrong balance", (e) => (e.marketOutcome1.name = "burst/0/0")],
   ["programs", "each committed input once", (e) => e.votes.votes.push(1)],
   ["programs", "each committed input once", (e) => e.votes.votes.pop()],
   ["programs", "reordered", (e) => e.votes.votes.reverse()],
