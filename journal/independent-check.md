@@ -40,6 +40,7 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | temporary records | Every listing has the same total, and has temporary records exactly from the start to the outcome. | Keys |
 | private records | Before the outcome, no read, listing, checkpoint, block, watch or handle's state shows a private value to an anonymous reader, or to a player who may not read it. Afterwards anyone can. | Private records |
 | refusals | None of eight kinds of invalid request starts a delegation or leaves a record on any node. | Transactions, SDK errors |
+| bursts | Each of 128 concurrent `delegate` requests of one client succeeds or fails alone, and as reported. Its operations, fee and refund run once, or not at all. | Batches of new delegations |
 | programs | Each committed input is applied once, in its writer's order and with the right reply. No other is, and only a revert loses one. | Programs |
 | token scopes | None of nine kinds of request beyond a token's rules applies, also after a failover or on a successor. | Tokens |
 | name outcomes | One outcome per name, with the result of `finish`, in a feed without gaps. | Life cycle |
@@ -62,9 +63,9 @@ Matches are manual, auto-resumed, replayed with or without version guards, share
 resumed, are abandoned, or time out. Direct writes race with them, some with a 2 s timeout. `leasehold bench --profile` supplies load
 only, but P4 and P5 are checked on its delegations too.
 
-Six more workloads run beside those: markets, whose matches share wallets and items (`markets.js`); matches on the example program
+Seven more workloads run beside those: markets, whose matches share wallets and items (`markets.js`); matches on the example program
 `tally` (`programs.js`); matches on impaired routes (`routes.js`); matches with temporary pots and repeated joins (`escrows.js`); matches with
-private records (`secrets.js`); and invalid requests (`refusals.js`). Every match draws whether it has a standby, `reassign`, both or neither.
+private records (`secrets.js`); bursts of new matches (`bursts.js`); and invalid requests (`refusals.js`). Every match draws whether it has a standby, `reassign`, both or neither.
 The primaries and standbys are sampled once per block.
 
 Ledger faults and executor faults run concurrently: kills of one to five voters, two empty or old disks (also while all five are
@@ -72,7 +73,7 @@ down), one inverted bit in the log or the snapshot of two voters (likewise), pau
 an executor that is cut from the last two leaders or from the recorded clients, and dropped client connections. With at most 200 background
 matches, an executor is also cut from the other executors, or from them and the ledger, while clients still reach it, or loses all bytes to it
 or all bytes from it. Such a one-way cut acts on the byte streams, so the other direction never stalls for lack of TCP acknowledgements.
-`test/checks.test.js` alters a valid history in 129 ways, and each check must report its own.
+`test/checks.test.js` alters a valid history in over 130 ways, and each check must report its own.
 
 Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way cuts between voters, loss of large packets only, three
 damaged voters, a rollback that is learned 10 minutes late, a faulty replica, an injected divergence, regions, admission and rebalancing, a join that its executor declines,
@@ -283,3 +284,23 @@ Earlier runs with the same checks:
 - **Repeated joins at a match's end.** `docs/keys.md` promises `already_added` or `join_refunded` for a repetition after the end. Through a handle that has seen the end,
   it gets `stale_delegation`. A repetition of a successful join got `outcome_unknown` 21 times in the two runs; the three cases examined in an earlier run overlapped the finish.
   None charged twice, but a caller who has only `outcome_unknown` cannot learn the result by repeating the call once its handle has ended.
+
+## On `87bc487`
+
+A release build, with the TypeScript SDK of the earlier `7215919`. Each seed ran once, and passed all 38 checks. Every block was audited.
+Seeds 101 and 103 had `--matches 150 --tables 24`. Seed 102 had the defaults, and 800 writes in its median block. The check was not run at 40,000 matches.
+Seed 104 passed the 30 s short form with the SDK of `87bc487`.
+
+| Seed | Seconds | Median matches | Faults | Committed on executors | Reads | Listings with held credits | Keys added; released | Committed calls | Calls in bursts; batches | Longest lock (P4) |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 101 | 60 | 281 | 10 | 11,613 | 7,997 | 105 | 237; 142 | 4,000 | 1,114; 17 | 5.4 s |
+| 102 | 300 | 5,087 | 45 | 87,670 | 46,298 | 699 | 1,722; 1,041 | 30,332 | 4,365; 69 | 8.2 s |
+| 103 | 360 | 263 | 47 | 51,382 | 30,658 | 310 | 1,006; 599 | 17,820 | 4,341; 63 | 8.7 s |
+
+`bursts` is new. A batch is counted when one transaction of a block contains several of a burst's names, so at most about an eighth of the calls were in one.
+`coverage` requires a granted request of a burst, but no batch. The check fails on ten altered histories, and was not run against an injected bug.
+
+Six of about 40,000 TypeScript slot holders got `invalid` in seeds 102 and 103. None of their transactions applied.
+
+Still not covered: a handle's backlog limit, how long a request waits for a batch, admission, placement and drains by load, payments that
+are queued beyond one block, and the limit on a listing's withheld records.
