@@ -5,6 +5,7 @@
 //! signatures of what they pass to the sequencer.
 
 mod connection;
+mod disposal;
 mod first_state;
 mod handle;
 mod http;

@@ -18,6 +18,7 @@ use leasehold_replication::{
 use tokio::sync::watch;
 
 use crate::NodeHandle;
+use crate::disposal::Disposal;
 
 /// A smaller change of the wall clock is ignored, so that the differences between the blocks'
 /// timestamps are exactly those of the monotonic clock.
@@ -85,11 +86,7 @@ pub(crate) struct SequencerThread {
     input_sender: Sender<Input>,
     snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
-    /// Freeing a block takes milliseconds. This reference outlasts those of the readers, so that
-    /// none of them does it.
-    retired_view: Option<Arc<View>>,
-    /// Leads to a thread that drops views. It has no queue, so it retains at most one.
-    view_disposal: Sender<Arc<View>>,
+    view_disposal: Disposal<Arc<View>>,
     /// When the last block was proposed or executed, until it is published.
     execution_time: Option<Time>,
     /// The wall clock at `Time::ZERO`.
@@ -98,19 +95,13 @@ pub(crate) struct SequencerThread {
 
 impl SequencerThread {
     pub fn new(node: NodeHandle, sequencer: Sequencer, input_sender: Sender<Input>) -> Self {
-        let (view_disposal, retired_views) = crossbeam_channel::bounded(0);
-        thread::spawn(move || {
-            leasehold_os::mark_batch();
-            retired_views.into_iter().for_each(drop);
-        });
         Self {
             node,
             sequencer,
             input_sender,
             snapshot_thread: None,
             written_snapshot: None,
-            retired_view: None,
-            view_disposal,
+            view_disposal: Disposal::start(),
             execution_time: None,
             wall_clock_offset: Duration::ZERO,
         }
@@ -195,7 +186,8 @@ impl SequencerThread {
     fn release_state(&mut self) {
         self.sequencer.release_state();
         self.dispatch_outputs();
-        (self.retired_view, self.written_snapshot) = (None, None);
+        self.view_disposal.wait_until_empty();
+        self.written_snapshot = None;
         // That thread holds a version of the state. The input queue has room for its result.
         if let Some(thread) = self.snapshot_thread.take() {
             thread.join().expect("the snapshot thread does not panic");
@@ -217,7 +209,7 @@ impl SequencerThread {
         let mut retired_views = Vec::new();
         while let Some(output) = self.sequencer.poll_output() {
             match output {
-                Output::Publish(view) => retired_views.extend(self.publish_view(view)),
+                Output::Publish(view) => retired_views.push(self.publish_view(view)),
                 Output::Respond { connection, response } => {
                     self.node.send_response(connection, response)
                 }
@@ -233,12 +225,11 @@ impl SequencerThread {
                 }
             }
         }
-        // While the other thread is busy, this one drops the view.
-        retired_views.into_iter().for_each(|view| drop(self.view_disposal.try_send(view)));
+        retired_views.into_iter().for_each(|view| self.view_disposal.retire_value(view));
     }
 
-    /// Returns a view that no reader uses any longer.
-    fn publish_view(&mut self, view: Arc<View>) -> Option<Arc<View>> {
+    /// Returns the previous view.
+    fn publish_view(&mut self, view: Arc<View>) -> Arc<View> {
         let height = view.get_height();
         let has_undecoded_models = view.state.has_undecoded_models();
         let previous = self.node.0.view.send_replace(view);
@@ -253,7 +244,7 @@ impl SequencerThread {
             let gauges = &self.node.0.metrics.queued_writes;
             gauges.get_or_create(&[("class", class.get_name())]).set(queued_writes[class].into());
         }
-        self.retired_view.replace(previous)
+        previous
     }
 
     fn spawn_snapshot(&mut self, position: LogPosition, state: Box<State>) {
