@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use leasehold_protocol::prefetch::{prefetch_range, prefetch_shared};
 use leasehold_protocol::{Height, RecordIndex, RecordSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -16,6 +17,8 @@ use crate::records::{PackedVersion, get_version_height};
 /// 8 KiB of another delegation's values per write of its cost.
 const MAX_PACKED_BYTES: usize = 8 * 1024;
 const MAX_PACKED_MEAN_BYTES: usize = 128;
+/// Per buffer. More prefetches at once would stall on the limit of outstanding misses.
+const MAX_PREFETCH_BYTES: usize = 512;
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -113,6 +116,26 @@ impl Contents {
     ) -> Self {
         let checksums = [checksum, xxh3_64(versions.as_flattened())];
         Self { values, versions, value_bytes: value_bytes as u32, transferred_bytes: 0, checksums }
+    }
+
+    /// Prefetches what `prefetch_values` reads, and the versions.
+    pub fn prefetch_headers(&self) {
+        if let Values::Packed(records) = &self.values {
+            prefetch_shared(records);
+            prefetch_range(
+                self.versions.as_ptr().cast(),
+                size_of_val(&*self.versions).min(MAX_PREFETCH_BYTES),
+            );
+        }
+    }
+
+    /// Prefetches the start of the values and of their positions.
+    pub fn prefetch_values(&self) {
+        if let Values::Packed(records) = &self.values {
+            let (spans, data) = records.get_buffers();
+            prefetch_range(spans.as_ptr().cast(), size_of_val(spans).min(MAX_PREFETCH_BYTES));
+            prefetch_range(data.as_ptr(), data.len().min(MAX_PREFETCH_BYTES));
+        }
     }
 
     pub fn get_values(&self) -> &Values {

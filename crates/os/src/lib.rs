@@ -10,4 +10,4 @@ pub use cores::{find_core, pin_to_core, reserve_cores};
 pub use process::{
     block_output_signals, create_node_command, exit_with_parent, raise_open_file_limit,
 };
-pub use scheduling::{mark_background, mark_batch, mark_interactive};
+pub use scheduling::{mark_background, mark_interactive};

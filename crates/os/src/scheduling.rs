@@ -11,12 +11,7 @@ pub fn mark_interactive() {
     request_scheduling(Duration::from_micros(200), 0);
 }
 
-/// For bursts of work on many threads, which keep their share of the cores but let others go first.
-pub fn mark_batch() {
-    request_scheduling(Duration::from_millis(10), 0);
-}
-
-/// For long work that no client waits for.
+/// For work that takes many milliseconds, and should let short work go first.
 pub fn mark_background() {
     request_scheduling(Duration::from_millis(10), 10);
 }

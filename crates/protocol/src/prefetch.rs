@@ -1,11 +1,21 @@
 //! Cache prefetching.
 
+use std::sync::Arc;
+
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts loading the memory of `value` into the cache, and does not wait for it.
 #[inline(always)]
 pub fn prefetch_memory<T: ?Sized>(value: &T) {
     prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for a shared value and the reference counts that precede it.
+#[inline(always)]
+pub fn prefetch_shared<T: ?Sized>(value: &Arc<T>) {
+    const COUNT_BYTES: usize = 2 * size_of::<usize>();
+    let start = Arc::as_ptr(value).cast::<u8>().wrapping_sub(COUNT_BYTES);
+    prefetch_range(start, COUNT_BYTES + size_of_val::<T>(value));
 }
 
 /// The same for `length` bytes from `start`.

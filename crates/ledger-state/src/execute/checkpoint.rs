@@ -9,6 +9,7 @@ use std::sync::Arc;
 use leasehold_protocol::limits::{
     MAX_PROGRAM_ERROR_BYTES, MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS,
 };
+use leasehold_protocol::prefetch::prefetch_shared;
 use leasehold_protocol::{
     BlockVersion, Body, Checkpoint, CheckpointResult, Commit, Ending, Error, Height, LeaseId,
     PrincipalId, RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits,
@@ -21,7 +22,7 @@ use crate::State;
 use crate::contents::Contents;
 use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
-use crate::parallel::{PARALLEL_MIN_BYTES, map_inputs, run_concurrently};
+use crate::parallel::map_inputs;
 use crate::records::{PackedVersion, get_version_height, pack_version};
 use crate::store::{Row, SharedRow, Table};
 use crate::tables::models::SlotModels;
@@ -73,7 +74,7 @@ pub(super) struct PreparedCheckpoint {
 impl PendingBlock {
     /// Prepares each commit, on the assumption that all of `transactions` will be included.
     pub(super) fn prepare_commits(
-        &mut self,
+        &self,
         transactions: &[&SignedTransaction],
     ) -> Vec<Option<PreparedCommit>> {
         let (mut commits, mut byte_count) = (Vec::new(), 0);
@@ -90,22 +91,12 @@ impl PendingBlock {
         }
         let inputs = (commits.iter().flatten())
             .flat_map(|(context, checkpoints)| checkpoints.iter().map(move |each| (context, each)));
-        let inputs: Vec<_> = inputs.collect();
-        let prepare_all = |rows: &Table<Delegation>| {
-            map_inputs(&inputs, byte_count, |&(context, checkpoint)| {
-                prepare_checkpoint(context, rows.get_row(checkpoint.delegation.0), checkpoint).ok()
-            })
-        };
-        let table = &mut self.state.delegations;
-        let prepared = if byte_count < PARALLEL_MIN_BYTES {
-            prepare_all(table)
-        } else {
-            // Copying the table's nodes is most of the sequential work, and needs no result.
-            let base = table.clone();
-            let unshare_all =
-                || inputs.iter().for_each(|input| table.unshare_slot(input.1.delegation.0));
-            run_concurrently(|| prepare_all(&base), unshare_all).0
-        };
+        let inputs: Vec<_> = inputs.enumerate().collect();
+        let rows = &self.state.delegations;
+        let prepared = map_inputs(&inputs, byte_count, |&(index, (context, checkpoint))| {
+            prefetch_bases(rows, inputs[index + 1..].iter().map(|(_, (_, next))| *next));
+            prepare_checkpoint(context, rows.get_row(checkpoint.delegation.0), checkpoint).ok()
+        });
         let mut prepared = prepared.into_iter();
         let mut take_prepared = |(context, checkpoints): (_, &Vec<Checkpoint>)| PreparedCommit {
             context,
@@ -133,6 +124,23 @@ impl PendingBlock {
                 _ => prepare_checkpoint(&context, row, checkpoint),
             }
         })
+    }
+}
+
+/// A base was last used a block ago, so no cache has it. It is three pointers deep, and each of the
+/// `next` three checkpoints gets one level, whose address the previous call has loaded.
+fn prefetch_bases<'a>(rows: &Table<Delegation>, next: impl Iterator<Item = &'a Checkpoint>) {
+    let mut bases = next.map(|checkpoint| rows.get_row(checkpoint.delegation.0));
+    if let Some(base) = bases.next().flatten() {
+        base.contents.prefetch_values();
+    }
+    if let Some(base) = bases.next().flatten() {
+        base.contents.prefetch_headers();
+        prefetch_shared(&base.lineage);
+        prefetch_shared(&base.slots);
+    }
+    if let Some(base) = bases.next().flatten() {
+        prefetch_shared(base);
     }
 }
 

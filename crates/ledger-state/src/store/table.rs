@@ -133,13 +133,6 @@ impl<R: Row> Table<R> {
         self.update_slot(id, Option::take)
     }
 
-    /// Copies the nodes that a change of `id` would copy. The contents stay the same.
-    pub fn unshare_slot(&mut self, id: u64) {
-        if self.spans_id(id) {
-            update_subtree(&mut self.root, self.root_shift, id, |_| ());
-        }
-    }
-
     fn spans_id(&self, id: u64) -> bool {
         id >> self.root_shift < FANOUT as u64
     }
