@@ -35,7 +35,7 @@ The host withheld more in the first run (132 s against 9 s, mostly in its first 
 Kept: at most a third of the cores for generators, because each adds a packet per pulse to every node; and short slices for a ledger
 node's read path, with long ones for snapshots and checkers (`crates/threads`), which is the one use of `unsafe` here. Not kept:
 
-- Pinning. It gains nothing with 11 threads, and two benchmarks on one machine would choose the same cores.
+- Pinning. It gains nothing with 11 threads, and two benchmarks on one machine would choose the same cores. [Dedicated cores](#dedicated-cores) came later.
 - `SCHED_IDLE` for the checkers, which any other load could starve. Block execution at `SCHED_IDLE` took the read p99 to 180-420 ms.
 - Short slices for executors and generators: the ack was no better.
 - A pulse of 1 ms instead of 0.5 ms. It saved about 2 cores of kernel time, and uses half of the allowed delay.
@@ -63,3 +63,23 @@ passed three of three: 4.8, 3.2 and 2.7 ms, with a generator delay of 1.6, 1.0 a
 `soak.toml` ran on `718255c` beside builds and tests, so it was invalid for its millisecond limits: a generator delay of 4.1 ms, a p99 ack
 of 10.3 ms and a p99 read of 20.2 ms. It had no violation in 137 million reads. The p99 lag stayed between 3.37 and 3.43 s, a ledger node's
 memory grew by at most 70 MiB after the fifth minute, and its disk stayed below 1,802 MiB.
+## Dedicated cores
+
+`failover` missed its 5 ms and `trace-struct` was invalid, with 22 to 25 of 32 cores busy. In `failover`, the proxy threads ran for 4.7 s of each second and
+waited in a run queue for 1.8 s, and the executors for 4.9 and 1.4 s. The earlier trials had pinned threads, but let the others run on the same cores.
+Affinities were changed every 4 s of one run of `91b53fd`. Each cell is the range of the p99 of single seconds over two turns, in ms.
+
+| Pinned | Other threads | `failover`: ack | Generator's delay | `trace-struct`: ack | Generator's delay |
+|---|---|---|---|---|---|
+| Nothing | | 5.3 to 7.4 | 1.0 to 1.5 | 7.6 to 11.6 | 3.5 to 5.2 |
+| Generators and executors | Anywhere | 6.0 to 8.7 | 1.4 to 3.3 | 8.0 to 10.1 | 3.9 to 4.7 |
+| Executors | On the other cores | 4.2 to 6.1 | 1.0 to 2.0 | 7.9 to 9.6 (one turn) | 4.3 to 4.8 |
+| Generators and executors | On the other cores | 3.3 to 5.0 | 0.5 to 0.6 | 2.0 to 2.7 | 0.5 to 0.6 |
+| **Also the proxies** | **On the other cores** | 2.2 to 4.5 | 0.5 to 0.6 | No proxies | |
+
+So the tails belonged to the shared machine, and the harness now dedicates cores. The whole of `failover` then had an ack of 2.7 ms, with six proxy threads instead of eight.
+This is no gain of the product: figures in milliseconds from before and after it cannot be compared. It has a price. With 15 cores left, the ledger nodes of
+`trace-struct` had a lag of 1.2 to 1.4 s against 0.85 to 1.3 s, and reads of 13 to 19 ms against 11 to 19 ms.
+
+Considered for the proxies: dropping packets with a socket filter, through `pidfd_getfd`. It would remove them from the path, but a container's default seccomp profile
+refuses that call, and delays and bandwidth limits would still need the proxies.

@@ -18,7 +18,6 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 
 ## Targets that are missed
 
-- `failover` has a p99 ack of 5.8 ms on `37cdef5`, and 2.4 ms without its faults and their proxies ([standby](standby.md#the-p99-ack-of-failover)).
 - `trace-struct` has a lag of 1.22 s and direct writes of 0.77 s on `87bc487`, in an invalid run. The postponed seal probably causes the latter ([block pipeline](block-pipeline.md)).
 - `trace-json`, `rebalance`, `restart` and `failover-players` have passed one run each on `87bc487`, not three.
 - `live-game` had a lag of 1.32 s and a leave of 1.24 s in its last full run, on `621fd21`.

@@ -101,6 +101,10 @@ impl Drop for PendingWork<'_> {
 }
 
 /// A panic ends the run anyway, so poisoning needs no handling.
+pub fn format_generator_name(shard: u32) -> String {
+    format!("generator-{shard}")
+}
+
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -191,7 +195,7 @@ impl Run {
                     meter.consume_batches(receiver);
                     Ok(())
                 }));
-                threads.push(self.spawn_thread(scope, format!("generator-{shard}"), move || {
+                threads.push(self.spawn_thread(scope, format_generator_name(shard), move || {
                     run_generator(self, shard, sender, pending_work)
                 }));
             }

@@ -37,6 +37,9 @@ pub struct BenchArguments {
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     #[arg(conflicts_with = "profile", help_heading = "Local cluster")]
     executor_cores: Vec<usize>,
+    /// Give no other thread a dedicated core. Use it on a machine that has other load.
+    #[arg(long, conflicts_with = "profile", help_heading = "Local cluster")]
+    share_cores: bool,
 
     /// Run against the cluster of this profile instead of starting one.
     #[arg(long, value_name = "FILE", help_heading = "Existing cluster")]
@@ -100,6 +103,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<()> {
             directory: arguments.dir,
             use_tls: arguments.tls,
             executor_cores: arguments.executor_cores,
+            shares_cores: arguments.share_cores,
         };
         return publish_report(&run_on_local_cluster(scenario, &cluster, &options)?, report_path);
     };

@@ -164,6 +164,11 @@ impl Cluster {
         self.lock_process(node).get_pid()
     }
 
+    /// The threads of this process that forward the proxied links.
+    pub fn list_proxy_thread_names(&self) -> impl Iterator<Item = String> + use<> {
+        self.network.threads.list_names()
+    }
+
     /// A paused node counts as running.
     pub fn is_running(&self, node: NodeId) -> bool {
         self.lock_process(node).is_running()

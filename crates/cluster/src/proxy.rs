@@ -129,7 +129,7 @@ impl LinkFaults {
 }
 
 pub struct ProxyNetwork {
-    threads: ProxyThreads,
+    pub(crate) threads: ProxyThreads,
     /// Applies to the proxies that are added later.
     pub delays: Arc<HashMap<Direction, Arc<LinkDelay>>>,
     proxied_directions: Mutex<HashMap<Direction, Arc<LinkFaults>>>,

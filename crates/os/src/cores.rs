@@ -3,52 +3,49 @@
 use std::io;
 use std::num::NonZeroU16;
 
-/// Returns the `number`th core that this process may use, if it has that many.
+/// Returns the cores that the calling thread may use. Empty where affinity is not supported.
 #[cfg(target_os = "linux")]
-pub fn find_core(number: NonZeroU16) -> Option<usize> {
-    let allowed = rustix::thread::sched_getaffinity(None).ok()?;
-    let mut cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
-    cores.nth(usize::from(number.get() - 1))
+pub fn list_cores() -> Vec<usize> {
+    let Ok(allowed) = rustix::thread::sched_getaffinity(None) else { return Vec::new() };
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn find_core(_number: NonZeroU16) -> Option<usize> {
-    None
+pub fn list_cores() -> Vec<usize> {
+    Vec::new()
+}
+
+/// Restricts a thread to `cores`. `thread_id` 0 is the calling thread.
+/// Threads and processes that it starts later inherit the affinity.
+#[cfg(target_os = "linux")]
+pub fn set_affinity(thread_id: u32, cores: &[usize]) -> io::Result<()> {
+    use rustix::thread::{CpuSet, Pid, sched_setaffinity};
+
+    let mut allowed = CpuSet::new();
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| allowed.set(core));
+    Ok(sched_setaffinity(Pid::from_raw(thread_id as i32), &allowed)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn set_affinity(_thread_id: u32, _cores: &[usize]) -> io::Result<()> {
+    Err(io::Error::other("only Linux supports pinning"))
+}
+
+/// Returns the `number`th core that this process may use, if it has that many.
+pub fn find_core(number: NonZeroU16) -> Option<usize> {
+    list_cores().get(usize::from(number.get() - 1)).copied()
 }
 
 /// Threads that start later inherit the affinity.
-#[cfg(target_os = "linux")]
 pub fn pin_to_core(core: usize) -> io::Result<()> {
-    use rustix::thread::{CpuSet, sched_setaffinity};
-
-    let mut cores = CpuSet::new();
-    if core < CpuSet::MAX_CPU {
-        cores.set(core);
-    }
-    sched_setaffinity(None, &cores)
+    set_affinity(0, &[core])
         .map_err(|error| io::Error::other(format!("cannot pin to core {core}: {error}")))
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn pin_to_core(core: usize) -> io::Result<()> {
-    Err(io::Error::other(format!("cannot pin to core {core}: only Linux supports pinning")))
 }
 
 /// Keeps this thread, and the threads and unpinned processes that it starts later, off `cores`.
 /// Does nothing if no other core is available.
-#[cfg(target_os = "linux")]
 pub fn reserve_cores(cores: &[usize]) -> io::Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-    let mut remaining = sched_getaffinity(None)?;
-    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| remaining.unset(core));
-    if remaining.count() > 0 {
-        sched_setaffinity(None, &remaining)?;
-    }
-    Ok(())
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn reserve_cores(_cores: &[usize]) -> io::Result<()> {
-    Ok(())
+    let mut remaining = list_cores();
+    remaining.retain(|core| !cores.contains(core));
+    if remaining.is_empty() { Ok(()) } else { set_affinity(0, &remaining) }
 }

@@ -6,7 +6,7 @@ mod process;
 mod scheduling;
 
 pub use clock::{read_clock, read_thread_clock};
-pub use cores::{find_core, pin_to_core, reserve_cores};
+pub use cores::{find_core, list_cores, pin_to_core, reserve_cores, set_affinity};
 pub use process::{
     block_output_signals, create_node_command, exit_with_parent, raise_open_file_limit,
 };

@@ -1,5 +1,6 @@
 //! Runs a scenario on a cluster that it starts on this machine.
 
+mod dedicated_cores;
 mod injector;
 mod usage;
 
@@ -10,16 +11,17 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_cluster::{Cluster, ClusterOptions, Proxies};
-use leasehold_os::reserve_cores;
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId, Proxies};
+use leasehold_os::{list_cores, reserve_cores};
 use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Permission, SigningKey};
 
+use self::dedicated_cores::{CoreAssignment, Thread};
 use crate::clock::{Clock, SECOND};
 use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::Report;
-use crate::run::{Environment, Run, RunOptions, Signers, lock};
+use crate::run::{Environment, Run, RunOptions, Signers, format_generator_name, lock};
 use crate::scenario::{Action, Scenario};
 
 const KEY_PREFIX: &str = "bench/";
@@ -34,6 +36,8 @@ pub struct LocalCluster {
     pub use_tls: bool,
     /// Executor `i` is pinned to core `executor_cores[i]`, if there is one.
     pub executor_cores: Vec<usize>,
+    /// Gives no other thread its own core, for a machine that has other load.
+    pub shares_cores: bool,
 }
 
 pub fn run_on_local_cluster(
@@ -75,7 +79,7 @@ pub fn run_on_local_cluster(
         announces_faults: true,
     };
     let run = Run::new(plan, environment, Clock::start_soon(), options)?;
-    let result = execute_run(&run, &cluster, options);
+    let result = execute_run(&run, &cluster, local, options);
     let (mut partial, exits) = (run.take_partial(), cluster.list_unexpected_exits());
     if let Err(error) = result {
         if exits.is_empty() {
@@ -90,7 +94,21 @@ pub fn run_on_local_cluster(
     Ok(Report::new(&run.plan.scenario, partial, &lock(&run.faults)))
 }
 
-fn execute_run(run: &Run, cluster: &Cluster, options: &RunOptions) -> Result<()> {
+fn execute_run(
+    run: &Run,
+    cluster: &Cluster,
+    local: &LocalCluster,
+    options: &RunOptions,
+) -> Result<()> {
+    let unpinned_executors: Vec<_> =
+        cluster.list_executors().skip(local.executor_cores.len()).collect();
+    let assignment =
+        assign_cores(run, cluster, &unpinned_executors).filter(|_| !local.shares_cores);
+    if let Some(assignment) = &assignment
+        && options.shows_progress
+    {
+        eprintln!("{} threads have a dedicated core", assignment.count_dedicated_cores());
+    }
     run.is_injecting.store(true, Ordering::SeqCst);
     let pending_work = run.add_pending_work();
     thread::scope(|scope| {
@@ -104,9 +122,28 @@ fn execute_run(run: &Run, cluster: &Cluster, options: &RunOptions) -> Result<()>
             Ok(())
         });
         let monitor = run.spawn_thread(scope, "exits".into(), || monitor_exits(run, cluster));
+        let affinity = run.spawn_thread(scope, "affinity".into(), || {
+            let nodes: Vec<_> = cluster.list_ledgers().chain(unpinned_executors).collect();
+            if let Some(assignment) = assignment {
+                assignment.enforce(run, cluster, &nodes);
+            }
+            Ok(())
+        });
         let result = run.execute_shards(options);
-        run.join_threads(vec![injector, usage, monitor]).and(result)
+        run.join_threads(vec![injector, usage, monitor, affinity]).and(result)
     })
+}
+
+fn assign_cores(run: &Run, cluster: &Cluster, executors: &[NodeId]) -> Option<CoreAssignment> {
+    let generators = run.environment.shards.clone().map(format_generator_name);
+    let mut groups = vec![
+        generators.map(Thread::Named).collect(),
+        executors.iter().copied().map(Thread::EventLoop).collect(),
+    ];
+    if select_proxies(&run.plan.scenario).client_to_executor {
+        groups.push(cluster.list_proxy_thread_names().map(Thread::Named).collect());
+    }
+    CoreAssignment::new(groups, list_cores())
 }
 
 /// Fails as soon as a node exits by itself, because the rest of the run would test another cluster.
