@@ -27,7 +27,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`.
 - On one machine with 960 executors, the lag of 100,000 matches is 17% above its floor, with full blocks ([start rate](start-rate.md)).
 - Acks and reads in `fleet` became slower with [bundles](bundles.md). The cause is unknown; half of the leader's processor time is in the kernel.
-- A client that alternates between signing keys gets no batches of new delegations. The simulator's workload has no step that submits one.
+- A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
 
@@ -36,7 +36,6 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 | Check | Strict form |
 |---|---|
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
-| The simulator's P1, for a successor's snapshot between two checkpoints | `is_inside_checkpoint` compares only the marked transfers. Compare every record and key, and accept only a state that came from an executor. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
 

@@ -369,3 +369,20 @@ in its sequence and in its transfers. The reverted delegation's own checkpoint m
 
 Without P6's exemption for random delays, 1,000 runs with `--faults connection_delay,client_kill,client_pause,leadership_transfer` passed. The exemption stays, because nothing
 prevents that case: an executor cannot know that its later renewals will be delayed.
+
+## Every record of a snapshot
+
+That replacement compared only the marked transfers, and would have accepted a state from any source. Now a rollback that equals no checkpoint must equal, with its versions,
+the snapshot in the executor's frame that caused it. That also holds for a rollback to uncommitted state, of which only the marks were checked.
+
+Equality with the frame clears the SDK, but not the executor. So the checker also computes each key and value from the preceding checkpoint, the additions that the state
+counts, and the puts, releases and transfers of the transactions that it marks. A rollback between two checkpoints occurred once in 100,000 runs, which would leave
+such a model untested until the sweep that it fails. It therefore runs on every snapshot that an owner gets. Its first form failed 19 of 100 runs, and its second 1 of 200, both by
+its own error: the ledger's answer for a checkpoint includes the pending additions, and their deposits unless the target has been released.
+
+Not checked exactly: which of several marked puts to one key was last, and which tick numbers an executor skipped. Any possible choice passes.
+
+## Batches of new delegations
+
+The SDK forms a batch only behind 64 unanswered requests or a slow reply, and the workload has at most 7 handles. A step now submits `DelegateBatch` itself, and then opens a handle for each match
+that started. 100 runs had about 370 batches that committed, 300 of them with a refused member, and 460 that were refused whole. The SDK's own queue still has only scripted tests.

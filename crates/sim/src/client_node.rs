@@ -48,7 +48,7 @@ impl ClientNode {
 
     pub fn handle_timeout(&mut self, context: &mut Context, now: Time) {
         self.workload.core.handle_timeout(now);
-        self.workload.handle_results(context, None);
+        self.workload.handle_results(context, None, &[]);
         self.workload.take_step(context, now);
     }
 
@@ -61,7 +61,7 @@ impl ClientNode {
     ) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         let (id, server) = (link.id, link.server);
-        let mut input = Vec::new();
+        let (mut input, mut frame) = (Vec::new(), Vec::new());
         match payload {
             Payload::Accept(nonce) => append_frame(&mut input, |output| {
                 output.extend(Hello { chain_id: CHAIN_ID, nonce }.encode());
@@ -70,7 +70,10 @@ impl ClientNode {
                 context.write_trace(self.process, format_args!("<- c{connection} {response:?}"));
                 append_frame(&mut input, |output| append_value(output, &response));
             }
-            Payload::Frame(frame) => append_frame(&mut input, |output| output.extend(frame)),
+            Payload::Frame(bytes) => {
+                append_frame(&mut input, |output| output.extend(&bytes));
+                frame = bytes;
+            }
             Payload::Segment(segment) => {
                 link.received_bytes += segment.len();
                 return self.workload.core.handle_input(now, id, &segment);
@@ -85,11 +88,11 @@ impl ClientNode {
         let (first, second) = input.split_at(context.rng.random_range(0..input.len()));
         self.workload.core.handle_input(now, id, first);
         self.workload.core.handle_input(now, id, second);
-        self.workload.handle_results(context, Some(server));
+        self.workload.handle_results(context, Some(server), &frame);
     }
 
     pub fn flush_outputs(&mut self, context: &mut Context) {
-        self.workload.handle_results(context, None);
+        self.workload.handle_results(context, None, &[]);
         while let Some(action) = self.workload.core.poll_action() {
             match action {
                 Action::Connect(id, peer) => {

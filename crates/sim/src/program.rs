@@ -67,6 +67,32 @@ impl TimerRecord {
             std::array::from_fn(|index| u64::from_le_bytes(value.as_chunks().0[index]));
         Self { period_sum, last_tick, first_trap, growth_bytes }
     }
+
+    /// Whether 1 to `max_count` ticks can turn the value `earlier` into `later`.
+    pub fn is_reachable(earlier: &[u8], later: &[u8], max_count: u64) -> bool {
+        let (record, last_tick) = (Self::decode(earlier), Self::decode(later).last_tick);
+        let header = Self { period_sum: last_tick, last_tick, ..record }.encode();
+        let Some(tail) = later.strip_prefix(&header[..]) else { return false };
+        let growth_bytes = record.growth_bytes.max(1) as usize;
+        // Each tick appends the low byte of its number. An executor may skip numbers.
+        let is_appended = |bytes: &[u8], min_count: usize| {
+            let mut numbers = record.last_tick + 1..=last_tick;
+            let is_tick =
+                |chunk: &[u8]| numbers.any(|number| chunk.iter().all(|&byte| byte == number as u8));
+            (min_count + bytes.len() / growth_bytes) as u64 <= max_count
+                && bytes.len().is_multiple_of(growth_bytes)
+                && bytes.last().is_none_or(|&byte| byte == last_tick as u8)
+                && bytes.chunks(growth_bytes).all(is_tick)
+        };
+        let ticks_until_reset = (MAX_TIMER_BYTES as usize - earlier.len()) / growth_bytes + 1;
+        last_tick > record.last_tick
+            && max_count > 0
+            && match (record.growth_bytes, tail.strip_prefix(&earlier[header.len()..])) {
+                (0, _) => tail.is_empty(),
+                (_, Some(bytes)) if !bytes.is_empty() && is_appended(bytes, 0) => true,
+                _ => is_appended(tail, ticks_until_reset),
+            }
+    }
 }
 
 /// Returns the input of a call: three integers, and two keys of 10 bytes.

@@ -14,6 +14,9 @@ use crate::{RunOptions, run_simulation};
 const RARE_PATHS: &[&str] = &[
     "client.addition_repeated",
     "client.applied_without_ack",
+    "client.batch_member_refused",
+    "client.batch_member_repeated",
+    "client.batch_refused",
     "client.buffer_full",
     "client.bulk_burst",
     "client.displaced",

@@ -7,22 +7,32 @@ use std::ops::RangeInclusive;
 use leasehold_ledger_state::State;
 use leasehold_protocol::{
     AddKeys, Answer, Body, Checkpoint, Continuation, Delegate, DelegationInfo, DelegationNumber,
-    Effect, KeyList, KeyTable, Operation, Query, decode_operations,
+    Effect, Height, KeyList, KeyTable, Operation, Query, RecordSet, decode_operations,
 };
 
 use super::find_delegation;
 use super::model::read_records;
 
+#[derive(Clone)]
 pub struct Deposit {
     pub source: String,
     pub target: String,
     pub amount: u64,
 }
 
+pub struct Addition {
+    pub keys: KeyList,
+    /// In the order of `keys`, after the addition's operations.
+    pub values: RecordSet,
+    pub deposits: Vec<Deposit>,
+    /// The height of the checkpoint that covers it, and whether that accepts it.
+    pub result: Option<(Height, bool)>,
+}
+
 #[derive(Default)]
 pub struct KeyHistory {
-    /// The keys that each addition adds or pays to, by its delegation's origin and its number.
-    additions: BTreeMap<(DelegationNumber, u32), Vec<String>>,
+    /// By their delegation's origin and their number.
+    additions: BTreeMap<(DelegationNumber, u32), Addition>,
     /// The keys of those that no checkpoint covers yet.
     pending_additions: BTreeMap<(DelegationNumber, u32), KeyList>,
     /// The transfers of those additions to keys that their delegation held already.
@@ -75,11 +85,13 @@ impl KeyHistory {
                     let is_unpaid = |key: &&str| deposits.iter().all(|it| it.target != *key);
                     unpaid_keys = KeyList::new(request.unlocked_keys.iter().filter(is_unpaid))
                         .expect("the keys are valid");
-                    let paid_keys = deposits.iter().map(|deposit| deposit.target.clone());
-                    self.additions.insert(
-                        id,
-                        request.keys.iter().map(str::to_owned).chain(paid_keys).collect(),
-                    );
+                    let addition = Addition {
+                        keys: request.keys.clone(),
+                        values: read_records(state, &Query::Records(request.keys.clone())).values,
+                        deposits: deposits.clone(),
+                        result: None,
+                    };
+                    self.additions.insert(id, addition);
                     self.pending_deposits.insert(id, deposits);
                     self.pending_additions.insert(id, request.keys.clone());
                     vec![&request.keys, &unpaid_keys]
@@ -112,10 +124,21 @@ impl KeyHistory {
         numbers: RangeInclusive<u32>,
         key: &str,
     ) -> bool {
-        numbers
-            .filter_map(|number| self.additions.get(&(origin, number)))
-            .flatten()
-            .any(|it| it == key)
+        numbers.filter_map(|number| self.additions.get(&(origin, number))).any(|addition| {
+            addition.keys.iter().any(|it| it == key)
+                || addition.deposits.iter().any(|it| it.target == key)
+        })
+    }
+
+    /// Returns how many additions of `origin` the checkpoints up to `height` cover.
+    pub fn count_covered_additions(&self, origin: DelegationNumber, height: Height) -> u32 {
+        let additions = self.additions.range((origin, 0)..(origin, u32::MAX));
+        additions.filter(|(_, it)| it.result.is_some_and(|result| result.0 <= height)).count()
+            as u32
+    }
+
+    pub fn get_addition(&self, origin: DelegationNumber, number: u32) -> &Addition {
+        self.additions.get(&(origin, number)).expect("snapshots: an addition has not committed")
     }
 
     pub fn has_pending_deposit(&self, key: &str) -> bool {
@@ -167,7 +190,10 @@ impl KeyHistory {
         for (id, keys) in self.pending_additions.extract_if(covered, |_, _| true) {
             let mut deposits = self.pending_deposits.remove(&id);
             for key in keys.iter().map(str::to_owned) {
-                if inserted.contains(&key) || unlocked.contains(&key) {
+                let is_accepted = inserted.contains(&key) || unlocked.contains(&key);
+                let result = Some((previous_state.get_height() + 1, is_accepted));
+                self.additions.entry(id).and_modify(|it| it.result = result);
+                if is_accepted {
                     self.accepted_keys.insert(key);
                 } else {
                     self.returned_deposits.extend(deposits.take().into_iter().flatten());

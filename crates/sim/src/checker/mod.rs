@@ -13,6 +13,7 @@ mod reservations;
 mod revokes;
 mod rollbacks;
 mod scratch;
+mod snapshots;
 mod standbys;
 mod timers;
 
@@ -43,6 +44,7 @@ pub struct Checker {
     outputs: standbys::OutputHistory,
     pub failovers: failovers::FailoverHistory,
     pub timers: timers::TimerHistory,
+    pub submissions: snapshots::SubmissionHistory,
     pub model: Model,
 }
 
@@ -65,6 +67,7 @@ impl Checker {
             outputs: Default::default(),
             failovers: Default::default(),
             timers: Default::default(),
+            submissions: Default::default(),
             model: Model::new(),
         }
     }

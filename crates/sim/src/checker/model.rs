@@ -137,6 +137,10 @@ impl Model {
         self.transfers[id].is_included
     }
 
+    pub fn get_transfer(&self, id: TransferId) -> Transfer {
+        self.transfers[id].transfer
+    }
+
     pub fn get_transfer_count(&self) -> usize {
         self.transfers.len()
     }
@@ -172,6 +176,17 @@ impl Model {
         let transfers = self.marks.get(marks_key).map_or(&[][..], |marks| &marks.transfers);
         let marked = transfers.iter().enumerate().filter(|(index, _)| read_mark(value, *index) > 0);
         marked.map(|(_, id)| *id).collect()
+    }
+
+    /// Returns the value of a match's record `marks_key` that includes each of `marked` once.
+    pub fn encode_marks(&self, marks_key: &str, marked: &[TransferId]) -> Vec<u8> {
+        let mut value = vec![0; MARKS_BYTES];
+        for id in marked {
+            let mark_index = self.marks[marks_key].transfers.binary_search(id);
+            let index = get_counter_index(mark_index.expect("the transfer is of this record"));
+            value[index / MARKS_PER_BYTE] |= 1 << (index % MARKS_PER_BYTE * 2);
+        }
+        value
     }
 
     pub(super) fn check_block(

@@ -1,5 +1,6 @@
 //! What a client does: it plays matches, joins those of others, writes directly, reads and watches.
 
+mod batches;
 mod bulk;
 mod handles;
 mod keys;
@@ -14,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_client_core::{Core, HandleId, Reply, Submitted};
+use leasehold_client_core::{Core, HandleId, Reply, Submitted, Target};
 use leasehold_client_core::{Error, ReadOptions, RequestOptions, Transaction};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
@@ -53,6 +54,7 @@ enum Request {
         min_height: Height,
     },
     DirectWrite(TransferId),
+    Batch(Vec<batches::Member>),
     Invalid(TransactionKind),
     Watch {
         filter: WatchFilter,
@@ -71,6 +73,10 @@ pub struct Workload {
     requests: BTreeMap<RequestId, Request>,
     /// Every addition that this client has requested, with its trade.
     additions: Vec<(TransferId, AddKeys)>,
+    /// The members of batches that started a delegation.
+    batched_requests: Vec<Delegate>,
+    /// Those of them that get a handle in the next step.
+    unopened_matches: Vec<(Match, Target)>,
     max_handles: usize,
     is_watching: bool,
     /// Whether a match that began after the faults stopped has finished.
@@ -137,6 +143,8 @@ impl Workload {
             handles: BTreeMap::new(),
             requests: BTreeMap::new(),
             additions: Vec::new(),
+            batched_requests: Vec::new(),
+            unopened_matches: Vec::new(),
             max_handles: context.rng.random_range(1..=5),
             is_watching: false,
             has_finished_last_match: false,
@@ -145,6 +153,9 @@ impl Workload {
 
     /// Runs on each tick of the SDK.
     pub fn take_step(&mut self, context: &mut Context, now: Time) {
+        for target in std::mem::take(&mut self.unopened_matches) {
+            self.open_owner_handle(context, now, target);
+        }
         self.play_matches(context, now);
         if context.phase != Phase::Faults && context.rng.random_ratio(1, 40) {
             self.restore_quotas(context, now);
@@ -169,6 +180,7 @@ impl Workload {
             }
             66 if context.rng.random_ratio(1, 2) => self.start_bulk_burst(context, now),
             900.. if context.bulk_target.is_some() => self.start_bulk_burst(context, now),
+            245..250 if self.handles.len() < self.max_handles => self.submit_batch(context, now),
             70..200 if self.requests.len() < 50 => self.start_read(context, now),
             203 if context.cluster.has_tight_quotas => self.tighten_quota(context, now),
             210..230 if context.cluster.program_probability > 0.0 => {
@@ -242,11 +254,17 @@ impl Workload {
         self.is_watching = true;
     }
 
-    /// Passes everything that the SDK reports to the checker. `sender` has caused it, if present.
-    pub fn handle_results(&mut self, context: &mut Context, sender: Option<ProcessIndex>) {
+    /// Passes everything that the SDK reports to the checker. `sender` has caused it, if present,
+    /// with `frame`, which is empty unless it is from an executor.
+    pub fn handle_results(
+        &mut self,
+        context: &mut Context,
+        sender: Option<ProcessIndex>,
+        frame: &[u8],
+    ) {
         for (id, event) in self.core.drain_events().collect::<Vec<_>>() {
             context.checker.check_output((self.process, id), &event, sender);
-            self.handle_event(context, id, event);
+            self.handle_event(context, id, event, frame);
         }
         while let Some((id, reply)) = self.core.poll_reply() {
             let request = self.requests.remove(&id).expect("a request has one result");
@@ -279,6 +297,7 @@ impl Workload {
                 context.serving_nodes.insert(node);
                 "client.read"
             }
+            (Request::Batch(members), reply) => self.handle_batch_reply(context, members, reply),
             (Request::Invalid(kind), Ok(Reply::Submitted(Submitted { effect, .. }))) => {
                 assert!(
                     refusals::is_refusal(&effect),

@@ -37,7 +37,7 @@ fn draw_overdraft(context: &mut Context) -> Transaction {
     Transaction::new().add(&wallet, 1).transfer(&wallet, "refused/pool", EXCESSIVE_AMOUNT)
 }
 
-fn draw_invalid_delegate(context: &mut Context) -> Delegate {
+pub fn draw_invalid_delegate(context: &mut Context) -> Delegate {
     let keys = KeyList::new(["refused/pool"]).expect("the key is valid");
     let request = create_delegate(format!("refused/{}", context.event_count), keys);
     match context.rng.random_range(0..8) {

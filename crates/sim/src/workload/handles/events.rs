@@ -31,7 +31,13 @@ impl Handle {
         transfers
     }
 
-    fn check_rollback(&self, context: &Context, rollback: &Rollback, lost: &[TransferId]) {
+    fn check_rollback(
+        &self,
+        context: &Context,
+        rollback: &Rollback,
+        lost: &[TransferId],
+        frame: &[u8],
+    ) {
         let (name, state) = (self.get_name(), &rollback.state);
         let kept =
             context.checker.model.list_marked(name, state.get_value(name).unwrap_or_default());
@@ -40,10 +46,7 @@ impl Handle {
                 && !lost.iter().any(|id| kept.contains(id)),
             "P1: the state after a rollback of {name} contradicts the outcomes"
         );
-        // A rollback on a successor that has advanced has the executor's state, not a checkpoint.
-        if state.is_committed {
-            context.checker.check_rollback_state(rollback, self.token.as_ref());
-        }
+        context.checker.check_rollback_state(rollback, self.token.as_ref(), frame);
     }
 }
 
@@ -53,9 +56,14 @@ impl Workload {
         context: &mut Context,
         id: HandleId,
         event: Event,
+        frame: &[u8],
     ) {
         context.write_trace(self.process, format_args!("{id:?} {event:?}"));
         let handle = self.handles.get_mut(&id).expect("P1: a handle has an event after `Closed`");
+        // The holder of a token may get no private records.
+        if let (Event::Opened(state) | Event::Snapshot(state), true) = (&event, handle.is_owner) {
+            context.checker.check_snapshot(state);
+        }
         let counter = match event {
             Event::Opened(state) => {
                 if handle.is_writer {
@@ -87,7 +95,7 @@ impl Workload {
             }
             Event::RolledBack { first, last, rollback } => {
                 let lost = handle.resolve_transactions(context, first..=last, false);
-                handle.check_rollback(context, &rollback, &lost);
+                handle.check_rollback(context, &rollback, &lost, frame);
                 if rollback.state.is_committed {
                     "client.rolled_back"
                 } else {

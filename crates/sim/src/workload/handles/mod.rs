@@ -61,11 +61,19 @@ impl Handle {
     }
 }
 
+/// A match that the ledger does not have yet.
+pub struct NewMatch {
+    pub target: Match,
+    pub request: Delegate,
+    /// It runs with the delegation.
+    pub opening_transfer: Option<TransferId>,
+}
+
 fn get_padding_key(name: &str) -> String {
     format!("padding/{name}")
 }
 
-fn find_latest_delegation(context: &Context, target: &Match) -> Option<DelegationInfo> {
+pub fn find_latest_delegation(context: &Context, target: &Match) -> Option<DelegationInfo> {
     let state = context.checker.get_state();
     let owner = crate::genesis::get_principal_id(target.owner);
     match state.answer_query(&Query::DelegationByName { owner, name: target.name.clone() }) {
@@ -123,6 +131,20 @@ impl Workload {
     pub(super) fn start_match(&mut self, context: &mut Context, now: Time) {
         let count = context.rng.random_range(2..=3);
         let accounts = (0..ACCOUNT_COUNT).choose_multiple(&mut context.rng, count);
+        let NewMatch { target, request, .. } = self.draw_match(context, accounts);
+        self.open_owner_handle(context, now, (target, Target::New(Box::new(request))));
+    }
+
+    pub(super) fn open_owner_handle(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        target: (Match, Target),
+    ) {
+        self.open_handle(context, now, target, Credential::Owner(self.key.clone()), Some(0));
+    }
+
+    pub(super) fn draw_match(&self, context: &mut Context, accounts: Vec<usize>) -> NewMatch {
         let name = format!("marks/match-{}", context.matches.len());
         draw_scratch(context, self.process, &name);
         let prefixes = draw_item_prefixes(context, &accounts);
@@ -136,9 +158,11 @@ impl Workload {
         if let Some(timer) = timer {
             opening = opening.put(get_timer_key(&name), timer.encode());
         }
+        let mut opening_transfer = None;
         if prefixes.is_empty() {
-            (_, opening) =
+            let (id, transaction) =
                 draw_transfer(context, &name, &accounts, opening).expect("the marks record is new");
+            (opening_transfer, opening) = (Some(id), transaction);
         }
         let Admission { keys, unlocked_keys, operations, refunds } =
             draw_admission(context, (&name, false), keys, opening);
@@ -166,7 +190,7 @@ impl Workload {
             program,
             ..create_delegate(name.clone(), keys.clone())
         };
-        let delegate = declare_scratch(context, delegate);
+        let request = declare_scratch(context, delegate);
         let has_padding = context.rng.random_ratio(1, 6);
         let target = Match {
             owner: self.process,
@@ -177,14 +201,7 @@ impl Workload {
             has_program: program.is_some(),
         };
         context.matches.push(target.clone());
-        let credential = Credential::Owner(self.key.clone());
-        self.open_handle(
-            context,
-            now,
-            (target, Target::New(Box::new(delegate))),
-            credential,
-            Some(0),
-        );
+        NewMatch { target, request, opening_transfer }
     }
 
     /// An owner attaches, which displaces its own holder of slot 0. Others use a token.
@@ -309,6 +326,7 @@ impl Workload {
             self.add_account(context, now, (&target, number), byte_count);
             let growth = Transaction::new().put(get_padding_key(&target.name), vec![0; byte_count]);
             let buffer = growth.resolve_for_executor(&target.keys).expect("the keys match");
+            context.checker.submissions.record_transaction(None, &target.keys, buffer.as_bytes());
             self.submit_buffer(context, id, (None, &buffer), false);
         }
     }
@@ -345,6 +363,7 @@ impl Workload {
         let (transfer, transaction) = drawn.flatten().unzip();
         let buffer =
             transaction.unwrap_or_default().resolve_for_executor(keys).expect("the keys match");
+        context.checker.submissions.record_transaction(transfer, keys, buffer.as_bytes());
         self.submit_buffer(context, id, (transfer, &buffer), is_finish);
     }
 
