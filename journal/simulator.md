@@ -386,3 +386,17 @@ Not checked exactly: which of several marked puts to one key was last, and which
 
 The SDK forms a batch only behind 64 unanswered requests or a slow reply, and the workload has at most 7 handles. A step now submits `DelegateBatch` itself, and then opens a handle for each match
 that started. 100 runs had about 370 batches that committed, 300 of them with a refused member, and 460 that were refused whole. The SDK's own queue still has only scripted tests.
+
+## The cost of a run, again
+
+The guesses were compilations, signatures and checkers that rescan. All runs already share one compilation. In 16 runs, executing blocks took 20%, signatures 8%, the state hash 5%,
+page faults 6%, the executor's status 3% and the checks of blocks 3%. No function has more than 5%, so no change of the code would halve the cost, and none was made.
+
+| Seeds 100 to 111 on 3 threads, all at once on a busy machine, with equal event counts | Core-seconds per run |
+|---|---|
+| Incremental, without LTO, as `scripts/check-injected-bugs` builds | 1.70 |
+| `--profile simulation` | 1.22 |
+| With a profile from seeds 0 to 5 of an earlier commit | 1.00 |
+| And with mimalloc keeping freed memory: `scripts/sweep-simulator` | 0.90 |
+
+Each row is one measurement. Turning off the debug assertions was not tried, because they are checks.
