@@ -7,13 +7,13 @@
 use leasehold_protocol::{
     Access, Body, CommittedState, Continuation, DelegationInfo, DelegationNumber, End, Error,
     KeyIdentity, KeyList, KeySet, KeyTable, Permission, Principal, PrincipalId, RecordIndex,
-    RecordSet, Records, Token, decode_operations,
+    RecordSet, Records, Token, decode_operations, iterate_credits,
 };
 
 use crate::State;
 use crate::delegation::Delegation;
 use crate::prefixes::encode_prefix;
-use crate::records::{RecordView, collect_records};
+use crate::records::{RecordReader, RecordView, collect_records};
 use crate::store::{ByteMap, define_map_set};
 
 define_map_set! {
@@ -60,6 +60,71 @@ impl PrivatePrefixes {
             start = encode_prefix(&key.as_bytes()[..length]);
         }
         false
+    }
+}
+
+/// What a transaction and its receipt can show.
+#[derive(Default)]
+struct Exposure<'a> {
+    /// Every key or prefix in any field.
+    keys: Vec<&'a str>,
+    /// Those of which it can show any record or key.
+    delegations: Vec<DelegationNumber>,
+}
+
+impl<'a> Exposure<'a> {
+    /// Returns `None` if that can be any record.
+    fn new(body: &'a Body) -> Option<Self> {
+        let mut exposure = Self::default();
+        match body {
+            Body::Write { keys, operations } => exposure.add_keys(&[keys], &[operations]),
+            Body::Delegate(_) | Body::DelegateBatch(_) => {
+                for it in body.get_delegates() {
+                    let lists = [&it.keys, &it.prefixes, &it.unlocked_keys];
+                    exposure.add_keys(&lists, &[&it.operations, &it.refunds]);
+                    exposure.keys.extend(it.temporary.remainders.iter().map(|it| &*it.target));
+                }
+            }
+            Body::AddKeys(it) => {
+                exposure.add_keys(&[&it.keys, &it.unlocked_keys], &[&it.operations, &it.refunds]);
+                exposure.delegations.push(it.delegation);
+            }
+            Body::Commit(commit) => {
+                for checkpoint in &commit.checkpoints {
+                    exposure.add_keys(&[], &[checkpoint.get_credits()]);
+                    exposure.delegations.push(checkpoint.delegation);
+                }
+            }
+            // Their receipts name a key that the owner may no longer write.
+            Body::Extend(extensions) => {
+                exposure.delegations.extend(extensions.iter().map(|it| it.0))
+            }
+            Body::Resume { delegations, .. } => exposure.delegations.extend(delegations),
+            // Its samples may come from any delegation that its executor has had.
+            Body::PublishModel { .. } => return None,
+            Body::Revoke(_)
+            | Body::RevokeLease(_)
+            | Body::ReportUnreachable(_)
+            | Body::RevokeUnreachable(_)
+            | Body::Close(_)
+            | Body::CloseSlots { .. }
+            | Body::Register { .. }
+            | Body::Expire(_)
+            | Body::Administer { .. }
+            | Body::Cordon { .. }
+            | Body::SetQuota(_)
+            | Body::RetireNames { .. }
+            | Body::Reconfigure { .. }
+            | Body::DeployProgram(_)
+            | Body::RemoveProgram(_) => {}
+        }
+        Some(exposure)
+    }
+
+    /// A credit among `operations` names its target itself.
+    fn add_keys(&mut self, lists: &[&'a KeyList], operations: &[&'a [u8]]) {
+        self.keys.extend(lists.iter().flat_map(|list| list.iter()));
+        self.keys.extend(operations.iter().flat_map(|it| iterate_credits(it)).map(|it| it.target));
     }
 }
 
@@ -222,38 +287,28 @@ impl State {
         }
     }
 
-    /// Returns whether the encoding of a transaction could show `viewer` a private record. This is
-    /// the state after the transaction's block.
+    /// Returns whether a transaction's encoding, or the receipt that its ID finds, could show
+    /// `viewer` a private record. Its result does not matter, since a failed one can be in a block.
+    /// This is the state after that block.
     pub fn hides_transaction(&self, body: &Body, viewer: Viewer<'_>) -> bool {
+        if matches!(viewer, Viewer::Unrestricted) {
+            return false;
+        }
+        // Also one that failed, since its owner will repeat it.
+        if body.get_delegates().iter().any(|it| !it.private_prefixes.is_empty()) {
+            return true;
+        }
+        if !self.has_private_records() {
+            return false;
+        }
+        let Some(Exposure { keys, delegations }) = Exposure::new(body) else { return true };
         let hides_delegation = |number| {
             let latest = self.find_latest_number(self.find_origin(number));
             self.find_delegation(latest).is_some_and(|row| self.is_restricted(row, viewer))
         };
-        let hides_any_key = |keys: &KeyList| {
-            let views = self.read_views(keys.iter());
-            keys.iter().zip(&views).any(|(key, view)| self.hides_record(key, view, viewer))
-        };
-        match body {
-            _ if matches!(viewer, Viewer::Unrestricted) => false,
-            // Also one that failed, since its owner will repeat it.
-            _ if body.get_delegates().iter().any(|it| !it.private_prefixes.is_empty()) => true,
-            _ if !self.has_private_records() => false,
-            Body::Write { keys, .. } => hides_any_key(keys),
-            Body::Delegate(request) => hides_any_key(&request.unlocked_keys),
-            // A request that failed may have operations on the keys of a private delegation.
-            Body::DelegateBatch(requests) => {
-                requests.iter().flat_map(|it| [&it.keys, &it.unlocked_keys]).any(hides_any_key)
-            }
-            Body::AddKeys(request) => {
-                hides_delegation(request.delegation) || hides_any_key(&request.unlocked_keys)
-            }
-            Body::Commit(commit) => {
-                commit.checkpoints.iter().any(|it| hides_delegation(it.delegation))
-            }
-            // Its samples may come from any delegation that its executor has had.
-            Body::PublishModel { .. } => true,
-            _ => false,
-        }
+        let mut reader = RecordReader::new(self);
+        delegations.into_iter().any(hides_delegation)
+            || keys.into_iter().any(|key| self.hides_record(key, &reader.read_record(key), viewer))
     }
 
     /// Refuses operations whose success or error would tell `signer` something about a record that
@@ -261,14 +316,14 @@ impl State {
     pub(crate) fn check_private_operations(
         &self,
         signer: PrincipalId,
-        (keys, views): (&KeyList, &[RecordView<'_>]),
+        keys: &KeyList,
         operations: &[u8],
     ) -> Result<(), Error> {
         use leasehold_protocol::Operation::{Delete, Put, Transfer};
         if !self.has_private_records() {
             return Ok(());
         }
-        let viewer = self.get_principal_viewer(signer);
+        let (viewer, views) = (self.get_principal_viewer(signer), self.read_views(keys.iter()));
         let is_hidden = |&index: &RecordIndex| {
             let view = views.get(usize::from(index));
             view.is_some_and(|view| self.hides_record(keys.get_key(index), view, viewer))

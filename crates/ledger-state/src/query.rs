@@ -1,20 +1,14 @@
 //! Answers queries from one state, so that every answer is as of one height.
 
-use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
+use leasehold_protocol::limits::MAX_BATCH_DELEGATIONS;
 use leasehold_protocol::{
     Answer, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::records::{RecordReader, RecordView, collect_records};
-use crate::{State, Viewer};
+use crate::{Listing, State, Viewer};
 
 /// The delegations or outcomes of one page.
 const MAX_PAGE_ENTRIES: usize = 1024;
-/// A listing ends with the record that brings its values to this size.
-const MAX_LISTING_BYTES: usize = 4 * 1024 * 1024;
-/// A page passes between this many withheld records and twice as many.
-const MIN_WITHHELD_RECORDS: u64 = 1 << 16;
 /// At most 64 MiB, as the largest read of records is. A full batch of 64-key delegations fits.
 const MAX_ANSWER_KEYS: usize = 64 * MAX_BATCH_DELEGATIONS;
 
@@ -24,6 +18,7 @@ impl State {
         self.answer_viewer(query, Viewer::Unrestricted)
     }
 
+    /// A listing can take long, so a server uses [`Listing`].
     pub fn answer_viewer(&self, query: &Query, viewer: Viewer<'_>) -> Result<Answer, Error> {
         let mut answer = self.compute_answer(query, viewer)?;
         match &mut answer {
@@ -41,12 +36,14 @@ impl State {
     fn compute_answer(&self, query: &Query, viewer: Viewer<'_>) -> Result<Answer, Error> {
         Ok(match query {
             Query::Records(keys) => Answer::Records(self.read_records(keys, viewer)),
-            Query::ListRecords { prefix, after, limit } => self.list_records(
-                prefix,
-                after.as_deref(),
-                clamp_limit(*limit, MAX_RECORDS)?,
-                viewer,
-            )?,
+            Query::ListRecords { prefix, after, limit } => {
+                let mut listing = Listing::new(prefix, after.as_deref(), *limit)?;
+                loop {
+                    if let Some(page) = listing.scan_slice(self, viewer)? {
+                        break page;
+                    }
+                }
+            }
             Query::Delegations { numbers, with_keys } => {
                 self.find_delegations(numbers, *with_keys)?
             }
@@ -104,57 +101,6 @@ impl State {
         Ok(Answer::Delegations(infos))
     }
 
-    fn list_records(
-        &self,
-        prefix: &str,
-        after: Option<&str>,
-        limit: usize,
-        viewer: Viewer<'_>,
-    ) -> Result<Answer, Error> {
-        let mut reader = RecordReader::new(self);
-        let start = after.unwrap_or_default().max(prefix);
-        let mut entries = (self.maps.records.iterate_from(start.as_bytes()))
-            .map(|(key, entry)| (str::from_utf8(key).expect("a key is text"), entry))
-            .peekable();
-        let mut held_keys = self.iterate_held_keys(start).peekable();
-        // An absent key under an owned prefix can have a held credit, and no entry.
-        let read_next = || {
-            let entry_key = entries.peek().map(|&(key, _)| key);
-            match held_keys.next_if(|&key| entry_key.is_none_or(|entry_key| key <= entry_key)) {
-                Some(key) if Some(key) != entry_key => Some((key, reader.read_record(key))),
-                _ => entries.next().map(|(key, it)| (key, reader.read_entry(key.as_bytes(), it))),
-            }
-        };
-        let present = std::iter::from_fn(read_next)
-            .skip_while(|&(key, _)| Some(key) == after)
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .filter(|(_, view)| view.value.is_some() || view.get_held_amount() > 0);
-        let (mut keys, mut views, mut value_bytes) = (Vec::new(), Vec::new(), 0);
-        let (mut withheld, mut has_more) = (WithheldRecords::default(), false);
-        for (key, view) in present {
-            let is_withheld = self.hides_record(key, &view, viewer);
-            if is_withheld && withheld.try_pass(key) {
-                continue;
-            }
-            // The next page starts after the last key, and a withheld one must not serve as that.
-            if is_withheld && keys.is_empty() {
-                return Err(create_withheld_error(key, &view));
-            }
-            if is_withheld || keys.len() == limit || value_bytes >= MAX_LISTING_BYTES {
-                has_more = true;
-                break;
-            }
-            keys.push(key);
-            value_bytes += view.value.map_or(0, <[u8]>::len);
-            views.push(view);
-        }
-        Ok(Answer::Listing {
-            keys: KeyList::new(keys)?,
-            records: collect_records(self, &views),
-            has_more,
-        })
-    }
-
     fn list_delegations(
         &self,
         owner: PrincipalId,
@@ -188,34 +134,7 @@ impl State {
     }
 }
 
-/// Limits the withheld records that one page passes. The limit depends on their keys, because a
-/// binary search over `after` for the point at which a fixed limit is reached would reveal a key.
-#[derive(Default)]
-struct WithheldRecords {
-    count: u64,
-    key_hash: u64,
-}
-
-impl WithheldRecords {
-    fn try_pass(&mut self, key: &str) -> bool {
-        self.count += 1;
-        if self.count <= MIN_WITHHELD_RECORDS {
-            self.key_hash = xxh3_64_with_seed(key.as_bytes(), self.key_hash);
-        }
-        self.count <= MIN_WITHHELD_RECORDS + self.key_hash % MIN_WITHHELD_RECORDS
-    }
-}
-
-fn create_withheld_error(key: &str, view: &RecordView<'_>) -> Error {
-    let mut prefixes = view.holder.iter().flat_map(|row| row.lineage.private_prefixes.iter());
-    let prefix = prefixes.find(|prefix| key.starts_with(prefix)).unwrap_or_default();
-    Error::Invalid(format!(
-        "the page starts with more than {MIN_WITHHELD_RECORDS} private records: pass a longer \
-         `prefix`, or an `after` beyond the private prefix {prefix:?}"
-    ))
-}
-
-fn clamp_limit(limit: u32, max: usize) -> Result<usize, Error> {
+pub(crate) fn clamp_limit(limit: u32, max: usize) -> Result<usize, Error> {
     match limit {
         0 => Err(Error::Invalid("limit must not be 0".to_owned())),
         _ => Ok(max.min(limit as usize)),

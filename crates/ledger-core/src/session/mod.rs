@@ -3,6 +3,7 @@
 //! Responses are produced only when the driver asks for them, from the view of that moment. A
 //! client that does not read therefore holds no buffered blocks or answers, only its requests.
 
+mod answers;
 mod reads;
 mod streams;
 mod tokens;
@@ -201,8 +202,8 @@ impl Session {
 
     fn poll_reads(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
         Some(match self.reads.poll_result(now, view, &mut self.tokens)? {
-            ReadResult::Query(id, Ok(answer)) => {
-                LedgerResponse::Answer { id, height: view.get_height(), answer }
+            ReadResult::Query(id, Ok((height, answer))) => {
+                LedgerResponse::Answer { id, height, answer }
             }
             ReadResult::Query(id, Err(error)) => LedgerResponse::Refused { id, error },
             ReadResult::WatchFailure(id, error) => {

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use leasehold_consensus::LogIndex;
 use leasehold_protocol::limits::{MAX_REQUEST_FRAME_BYTES, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::RequestId;
-use leasehold_protocol::{Answer, Consistency, Counter, Error, Height, Query, Time};
+use leasehold_protocol::{Consistency, Counter, Error, Height, Query, Time};
 
+use super::answers::{AnswerResult, Answers};
 use super::{Tokens, refuse_overload};
 use crate::View;
 
@@ -25,18 +26,26 @@ const MAX_POLL_BLOCKS: u64 = MAX_VALIDITY_BLOCKS + 1;
 /// Increases with each batch of one session.
 pub type ReadBatchId = u64;
 
-struct Read {
+pub(super) struct Read {
     id: RequestId,
     /// `None` only checks that the chain has reached `min_height`, after which a watch starts.
-    query: Option<Query>,
-    token: Option<Bytes>,
+    pub query: Option<Query>,
+    pub token: Option<Bytes>,
     min_height: Height,
     byte_count: usize,
-    deadline: Time,
+    pub deadline: Time,
+}
+
+impl Read {
+    /// A restore can have released the state since the read arrived.
+    pub fn check_view(&self, view: &View) -> Result<(), Error> {
+        view.check_recovered()?;
+        view.state.check_position(Counter::Height, self.min_height.0)
+    }
 }
 
 pub(super) enum ReadResult {
-    Query(RequestId, Result<Answer, Error>),
+    Query(RequestId, AnswerResult),
     WatchFailure(RequestId, Error),
 }
 
@@ -52,6 +61,7 @@ pub(super) struct Reads {
     poll_heights: BTreeMap<u64, Height>,
     poll_count: u64,
     open_batch: ReadBatchId,
+    answers: Answers,
     pending_bytes: usize,
 }
 
@@ -132,6 +142,9 @@ impl Reads {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
+        if self.answers.has_work() {
+            return Some(Time::ZERO);
+        }
         let poll = self.find_oldest_poll().map(|key| &self.polls[&key]);
         let linearizable = (self.confirmed.front().map(|(_, read)| read))
             .or_else(|| self.unconfirmed.front().map(|(_, read)| read));
@@ -145,37 +158,37 @@ impl Reads {
         view: &View,
         tokens: &mut Tokens,
     ) -> Option<ReadResult> {
-        loop {
-            let (read, readiness) =
-                self.pop_linearizable(now, view).or_else(|| self.pop_poll(now, view))?;
+        while let Some((read, readiness)) =
+            self.pop_linearizable(now, view).or_else(|| self.pop_poll(now, view))
+        {
             let block_count = read.min_height.count_since(view.get_height());
-            if readiness.is_ok()
-                && read.query.is_some()
-                && (1..=MAX_POLL_BLOCKS).contains(&block_count)
-            {
-                self.add_poll(view, Read { deadline: now + READ_TIMEOUT, ..read });
-                continue;
-            }
-            self.pending_bytes -= read.byte_count;
-            // A restore can have released the state since the read arrived.
-            let readiness = (readiness.and_then(|()| view.check_recovered()))
-                .and_then(|()| view.state.check_position(Counter::Height, read.min_height.0));
-            match (read.query, readiness) {
-                (Some(query), readiness) => {
-                    let result = readiness.and_then(|()| {
-                        let state = &view.state;
-                        let token = read.token.as_ref().filter(|_| state.has_private_records());
-                        let token = tokens.verify_token(token, state)?;
-                        state.answer_viewer(&query, state.find_viewer(token.as_deref()))
-                    });
-                    return Some(ReadResult::Query(read.id, result));
+            match (&read.query, readiness) {
+                (Some(_), Ok(())) if (1..=MAX_POLL_BLOCKS).contains(&block_count) => {
+                    self.add_poll(view, Read { deadline: now + READ_TIMEOUT, ..read });
                 }
-                (None, Err(error)) if block_count > 0 => {
-                    return Some(ReadResult::WatchFailure(read.id, error));
+                (Some(_), Ok(())) => {
+                    if let Some((read, result)) = self.answers.start_read(view, read, tokens) {
+                        return Some(self.complete_query(&read, result));
+                    }
                 }
-                (None, _) => {}
+                (Some(_), Err(error)) => return Some(self.complete_query(&read, Err(error))),
+                (None, readiness) => {
+                    self.pending_bytes -= read.byte_count;
+                    if let Err(error) = readiness.and_then(|()| read.check_view(view))
+                        && block_count > 0
+                    {
+                        return Some(ReadResult::WatchFailure(read.id, error));
+                    }
+                }
             }
         }
+        let (read, result) = self.answers.poll_listing(now, view, tokens)?;
+        Some(self.complete_query(&read, result))
+    }
+
+    fn complete_query(&mut self, read: &Read, result: AnswerResult) -> ReadResult {
+        self.pending_bytes -= read.byte_count;
+        ReadResult::Query(read.id, result)
     }
 
     fn pop_linearizable(&mut self, now: Time, view: &View) -> Option<(Read, Result<(), Error>)> {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use leasehold_ledger_core::Validation;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Body, Consistency, Height, ModelSlot, Query, WatchFilter};
+use leasehold_protocol::{
+    Answer, Body, Consistency, Delegate, Height, KeyList, ModelSlot, Query, WatchFilter,
+};
 
 use crate::fixture::*;
 
@@ -36,6 +38,44 @@ fn a_read_waits_until_a_read_index_requested_after_it_is_published() {
     let batch = node.sessions[ALICE].take_read_batch().unwrap();
     node.sessions[ALICE].handle_read_index(batch, None);
     assert_eq!(node.take_kinds(ALICE), ["unavailable"]);
+}
+
+#[test]
+fn a_listing_over_many_absent_keys_yields_to_other_reads_and_keeps_its_height() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    node.submit_body(ALICE, create_write("a", b"1"));
+    node.submit_body(ALICE, create_write("z", b"1"));
+    for index in 0..72 {
+        let Body::Delegate(request) = create_delegate(&index.to_string()) else { unreachable!() };
+        let keys = KeyList::new((0..1024).map(|key| format!("m/{index}/{key}"))).unwrap();
+        node.submit_body(ALICE, Body::Delegate(Delegate { keys, ..request }));
+        if index % 2 == 1 {
+            node.send_renewal(lease);
+            node.run_block();
+        }
+    }
+    assert_eq!(node.take_kinds(ALICE), ["receipt"; 74]);
+
+    let (height, consistency) = (node.get_view().get_height(), Consistency::MinHeight(Height(0)));
+    for id in [2, 3] {
+        let query = Query::ListRecords { prefix: String::new(), after: None, limit: 9 };
+        node.send_request(ALICE, LedgerRequest::Query { id, consistency, query });
+    }
+    send_query(&mut node, consistency);
+    assert!(matches!(node.take_responses(ALICE)[..], [LedgerResponse::Answer { id: 1, .. }]));
+    node.submit_body(BOB, create_write("b", b"1"));
+    node.run_block();
+    let mut pages = Vec::new();
+    while node.sessions[ALICE].get_deadline().is_some_and(|deadline| deadline <= node.now) {
+        pages.extend(node.take_responses(ALICE).into_iter().map(|response| match response {
+            LedgerResponse::Answer { id, height, answer: Answer::Listing { keys, .. } } => {
+                (id, height, String::from_iter(keys.iter()))
+            }
+            response => panic!("{response:?}"),
+        }));
+    }
+    assert_eq!(pages, [(2, height, "az".to_owned()), (3, height + 1, "abz".to_owned())]);
 }
 
 #[test]

@@ -55,6 +55,8 @@ impl<'a> Change<'a> {
         let mut written_keys = change.list_unlocked_writes().iter().map(|&i| keys.get_key(i));
         check_permission(principal, written_keys.find(|key| !principal.may_write(key)))?;
         check_credits(operations, |key| principal.may_write(key))?;
+        // This precedes any trial, on which an abandonment would make private records public.
+        state.check_private_operations(signer, keys, operations)?;
         Ok(change)
     }
 
@@ -98,7 +100,6 @@ impl<'a> Change<'a> {
         state: &State,
         views: &[RecordView<'_>],
     ) -> Result<Evaluation, Error> {
-        state.check_private_operations(self.signer, (self.keys, views), self.operations)?;
         state.check_credit_targets(self.operations)?;
         let mut values = collect_values(views);
         let has_version = |index: RecordIndex, expected| {

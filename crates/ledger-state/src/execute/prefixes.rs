@@ -63,8 +63,14 @@ impl State {
                     break;
                 }
                 let view = reader.read_entry(key.as_bytes(), entry);
+                // An error goes to the requester, so it names the prefix of a private key.
+                let private_holder = view.holder.filter(|holder| {
+                    (holder.is_active() || holder.is_resumable())
+                        && holder.lineage.private_prefixes.has_prefix_of(key)
+                });
                 if let Some(holder) = view.holder {
-                    add_conflict(conflicts, holder, key)?;
+                    let is_refused = private_holder.is_some_and(Delegation::is_locking);
+                    add_conflict(conflicts, holder, if is_refused { prefix } else { key })?;
                 }
                 if is_original(key) {
                     continue;
@@ -77,6 +83,11 @@ impl State {
                     unsettled_keys.push(key.to_owned());
                 }
                 if is_live {
+                    if private_holder.is_some() && request.temporary.find_prefix(key).is_some() {
+                        return Err(Error::Invalid(format!(
+                            "a temporary prefix under {prefix:?} has a record, which is private"
+                        )));
+                    }
                     existing.push(KeyIdentity::Named(key));
                     check_limit(&subject, original_keys.len() + existing.len(), MAX_RECORDS)?;
                 }

@@ -17,6 +17,7 @@ mod model;
 mod models;
 mod permissions;
 mod placement;
+mod privacy;
 mod programs;
 mod queries;
 mod quotas;

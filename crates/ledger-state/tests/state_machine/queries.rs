@@ -9,7 +9,7 @@ fn watch_keys(ledger: &Ledger, filter: &WatchFilter) -> (Vec<String>, Vec<Delega
 }
 
 #[test]
-fn record_listing_passes_a_bounded_number_of_withheld_records() {
+fn record_listing_skips_a_long_run_of_withheld_records() {
     let mut ledger = Ledger::new();
     ledger.register_lease("first");
     ledger.submit_all(["a", "z"].map(|key| (OWNER, create_put(key, key))).to_vec());
@@ -35,8 +35,8 @@ fn record_listing_passes_a_bounded_number_of_withheld_records() {
         let Answer::Listing { keys, has_more, .. } = answer else { panic!("{answer:?}") };
         Ok((keys.iter().collect::<String>(), has_more))
     };
-    assert_eq!(list_keys(""), Ok(("a".to_owned(), true)));
-    assert_matches!(list_keys("a"), Err(Error::Invalid(text)) if text.ends_with("\"h/\""));
+    assert_eq!(list_keys(""), Ok::<_, Error>(("az".to_owned(), false)));
+    assert_eq!(list_keys("a"), Ok(("z".to_owned(), false)));
     assert_eq!(list_keys("h/5"), Ok(("z".to_owned(), false)));
 }
 

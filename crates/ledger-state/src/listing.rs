@@ -1,0 +1,92 @@
+//! One page of a listing of records.
+//!
+//! Any number of withheld records and of locks of absent keys can lie between two records of a
+//! page. A client's cursor cannot name a withheld key, so the node scans past them, in slices.
+
+use leasehold_protocol::limits::MAX_RECORDS;
+use leasehold_protocol::{Answer, Error, KeyList};
+
+use crate::query::clamp_limit;
+use crate::records::{RecordReader, RecordView, collect_records};
+use crate::{State, Viewer};
+
+/// A page ends with the record that brings its values to this size.
+const MAX_PAGE_BYTES: usize = 4 * 1024 * 1024;
+/// The keys that one slice visits, in about a millisecond.
+const SLICE_KEYS: usize = 16 * 1024;
+
+pub struct Listing {
+    prefix: String,
+    /// The last key that was visited, which may be a withheld one.
+    after: Option<String>,
+    limit: usize,
+    /// The page's records from earlier slices.
+    keys: KeyList,
+}
+
+impl Listing {
+    pub fn new(prefix: &str, after: Option<&str>, limit: u32) -> Result<Self, Error> {
+        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
+        let limit = clamp_limit(limit, MAX_RECORDS)?;
+        Ok(Self { prefix, after, limit, keys: KeyList::default() })
+    }
+
+    /// Returns the page once it is complete. Every call must pass the same `state` and `viewer`.
+    pub fn scan_slice(
+        &mut self,
+        state: &State,
+        viewer: Viewer<'_>,
+    ) -> Result<Option<Answer>, Error> {
+        let mut keys = Vec::from_iter(self.keys.iter());
+        let mut views = state.read_views(self.keys.iter());
+        let count_bytes = |view: &RecordView<'_>| view.value.map_or(0, <[u8]>::len);
+        let mut value_bytes: usize = views.iter().map(count_bytes).sum();
+        let (mut has_more, mut last_key) = (false, None);
+        for (key_count, (key, view)) in (1..).zip(self.iterate_records(state)) {
+            let is_present = view.value.is_some() || view.get_held_amount() > 0;
+            if is_present && !state.hides_record(key, &view, viewer) {
+                has_more = keys.len() == self.limit || value_bytes >= MAX_PAGE_BYTES;
+                if has_more {
+                    break;
+                }
+                keys.push(key);
+                value_bytes += count_bytes(&view);
+                views.push(view);
+            }
+            if key_count == SLICE_KEYS {
+                last_key = Some(key.to_owned());
+                break;
+            }
+        }
+        let keys = KeyList::new(keys)?;
+        if last_key.is_some() {
+            (self.after, self.keys) = (last_key, keys);
+            return Ok(None);
+        }
+        Ok(Some(Answer::Listing { keys, records: collect_records(state, &views), has_more }))
+    }
+
+    /// Yields the remaining keys that have a value, a lock or a held credit.
+    fn iterate_records<'a>(
+        &'a self,
+        state: &'a State,
+    ) -> impl Iterator<Item = (&'a str, RecordView<'a>)> {
+        let (mut reader, after) = (RecordReader::new(state), self.after.as_deref());
+        let start = after.unwrap_or_default().max(&self.prefix);
+        let mut entries = (state.maps.records.iterate_from(start.as_bytes()))
+            .map(|(key, entry)| (str::from_utf8(key).expect("a key is text"), entry))
+            .peekable();
+        let mut held_keys = state.iterate_held_keys(start).peekable();
+        // An absent key under an owned prefix can have a held credit, and no entry.
+        let read_next = move || {
+            let entry_key = entries.peek().map(|&(key, _)| key);
+            match held_keys.next_if(|&key| entry_key.is_none_or(|entry_key| key <= entry_key)) {
+                Some(key) if Some(key) != entry_key => Some((key, reader.read_record(key))),
+                _ => entries.next().map(|(key, it)| (key, reader.read_entry(key.as_bytes(), it))),
+            }
+        };
+        std::iter::from_fn(read_next)
+            .skip_while(move |&(key, _)| Some(key) == after)
+            .take_while(|(key, _)| key.starts_with(&self.prefix))
+    }
+}
