@@ -47,10 +47,16 @@ Blocks of versions 2 and 3 record no hash. Holding them until the last is confir
 A chain was forked with the released binary (24 reassigned delegations, a paused executor, refused placements), and left running until the leader's snapshot had the fork. After the
 upgrade that node reported the divergence and had the others' state 0.1 s later. With its snapshot copied to two followers, the other two were repaired to its state instead.
 
-## What it does not cover
+## The last block before a restart
 
-Reports are not stored. If all voters restart between a block and its successor, and three then compute another result for it, only clients could tell. For every earlier block the
-successor's parent hash stops them. Storing the agreed hash before publishing would close that, for a second sync per block.
+Only its successor records a block's result, so after every stop of all voters one published result was in no log. Three voters with a new binary could then agree on another, and only clients could tell.
+
+| Option | Result |
+|---|---|
+| Sync the agreed hash before publishing | Closes the gap, but adds a sync to every direct write, and makes a leader wait for its own disk. Not built. |
+| **Sync it just after publishing, on another thread** | Chosen. The gap shrinks from a block to one sync. A replay with another result is a divergence, so the node reports no digest. |
+
+Its test kills all voters after a block, and injects the same divergence into that block's replay on each. Without the record the chain continued on the wrong state.
 
 ## A replica that stayed behind after a paused quorum
 

@@ -33,6 +33,8 @@ pub struct Sequencer {
     prefix: Option<BlockPrefix>,
     /// The latest one, which may be of an entry that this node has yet to execute.
     agreed: Option<AgreedDigest>,
+    /// What this node had published before its restart.
+    published: Option<AgreedDigest>,
     is_disputed: bool,
     /// The height at which this node diverged, until it has published that height.
     diverged_height: Option<Height>,
@@ -58,6 +60,7 @@ impl Sequencer {
             unpublished: Some(Unpublished::default()),
             prefix: None,
             agreed: None,
+            published: None,
             is_disputed: false,
             diverged_height: None,
             won_term: None,
@@ -69,6 +72,12 @@ impl Sequencer {
             corruption: None,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// `published` is the last result that this node published before its restart. If the replay has
+    /// another, the node has diverged, and reports no digest that other voters could agree with.
+    pub fn expect_digest(&mut self, published: Option<AgreedDigest>) {
+        self.published = published;
     }
 
     /// Returns the argument of `Consensus::handle_delivered`.
@@ -239,8 +248,8 @@ impl Sequencer {
 
     fn publish_entries(&mut self, now: Time) {
         let Some(unpublished) = &mut self.unpublished else { return };
-        if let Some(agreed) = self.agreed
-            && let Err(divergence) = unpublished.check_agreed(&self.view, agreed)
+        let mut digests = [self.published, self.agreed].into_iter().flatten();
+        if let Err(divergence) = digests.try_for_each(|it| unpublished.check_agreed(&self.view, it))
         {
             return self.handle_divergence(&divergence);
         }

@@ -25,6 +25,7 @@ use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
+use crate::published_digest::DigestRecorder;
 use crate::runtimes::Runtimes;
 use crate::sequencer_thread::{SequencerHandle, SequencerThread};
 use crate::start_marker::create_marker;
@@ -55,7 +56,9 @@ pub fn run_ledger(
     if has_chain_started {
         storage.expect_entries();
     }
-    let sequencer = Sequencer::new(&config.name, config.index, position, state);
+    let mut sequencer = Sequencer::new(&config.name, config.index, position, state);
+    let recorder = DigestRecorder::open(&config.data_dir, first_state_hash, !storage.is_empty())?;
+    sequencer.expect_digest(recorder.get_record());
 
     let core_count = thread::available_parallelism()?.get();
     let client_thread_count = (core_count / 4).clamp(2, 8);
@@ -100,7 +103,7 @@ pub fn run_ledger(
     }));
 
     let (failure_sender, failure) = oneshot::channel();
-    let sequencer_thread = SequencerThread::new(node.clone(), sequencer, input_sender);
+    let sequencer_thread = SequencerThread::new(node.clone(), sequencer, recorder, input_sender);
     thread::Builder::new()
         .name("sequencer".to_owned())
         .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;

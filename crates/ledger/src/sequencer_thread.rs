@@ -19,6 +19,7 @@ use tokio::sync::watch;
 
 use crate::NodeHandle;
 use crate::disposal::Disposal;
+use crate::published_digest::DigestRecorder;
 
 /// A smaller change of the wall clock is ignored, so that the differences between the blocks'
 /// timestamps are exactly those of the monotonic clock.
@@ -83,6 +84,7 @@ impl Application for SequencerHandle {
 pub(crate) struct SequencerThread {
     node: NodeHandle,
     sequencer: Sequencer,
+    recorder: DigestRecorder,
     input_sender: Sender<Input>,
     snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
@@ -94,10 +96,16 @@ pub(crate) struct SequencerThread {
 }
 
 impl SequencerThread {
-    pub fn new(node: NodeHandle, sequencer: Sequencer, input_sender: Sender<Input>) -> Self {
+    pub fn new(
+        node: NodeHandle,
+        sequencer: Sequencer,
+        recorder: DigestRecorder,
+        input_sender: Sender<Input>,
+    ) -> Self {
         Self {
             node,
             sequencer,
+            recorder,
             input_sender,
             snapshot_thread: None,
             written_snapshot: None,
@@ -145,8 +153,11 @@ impl SequencerThread {
                 let is_block = matches!(&event, Event::Appended(entry) if !entry.data.is_empty());
                 let is_preview = matches!(event, Event::Preview(_));
                 #[cfg(feature = "fault-injection")]
-                if is_block {
-                    self.inject_requested_divergence();
+                if let Event::Appended(entry) = &event
+                    && let Ok(block) = leasehold_protocol::Block::decode(&entry.data)
+                {
+                    self.inject_requested_divergence("inject-divergence");
+                    self.inject_requested_divergence(&format!("inject-at-{}", block.height));
                 }
                 let now = read_clock();
                 self.sequencer.handle_event(now, event).context("cannot execute a block")?;
@@ -171,10 +182,10 @@ impl SequencerThread {
         Ok(())
     }
 
-    /// A test writes `KEY=VALUE` to this file. Only the builds of tests have the feature.
+    /// A test writes `KEY=VALUE` to `file_name`. Only the builds of tests have the feature.
     #[cfg(feature = "fault-injection")]
-    fn inject_requested_divergence(&mut self) {
-        let path = self.node.get_config().data_dir.join("inject-divergence");
+    fn inject_requested_divergence(&mut self, file_name: &str) {
+        let path = self.node.get_config().data_dir.join(file_name);
         if let Ok(request) = std::fs::read_to_string(&path)
             && let Some((key, value)) = request.split_once('=')
             && std::fs::remove_file(&path).is_ok()
@@ -232,6 +243,7 @@ impl SequencerThread {
     fn publish_view(&mut self, view: Arc<View>) -> Arc<View> {
         let height = view.get_height();
         let has_undecoded_models = view.state.has_undecoded_models();
+        self.recorder.record_view(&view);
         let previous = self.node.0.view.send_replace(view);
         if has_undecoded_models {
             self.node.0.validator.request_model_decoding();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use leasehold_client::{ReadOptions, Transaction};
 use leasehold_cluster::NodeId;
-use leasehold_protocol::{Agreement, Consistency, Height, KeyList};
+use leasehold_protocol::{Agreement, Consistency, Height, KeyList, Version};
 use serde_json::Value;
 
 use crate::command_line::Cli;
@@ -137,6 +137,49 @@ fn chain_waits_and_alerts_without_three_equal_states_and_reverts_nothing() {
         wait_for_repair(system, *divergent).await?;
         system.wait_for_blocks(20).await?;
         matches.stop_without_reverts().await
+    });
+}
+
+#[test]
+fn voters_that_restart_before_the_next_block_keep_the_result_that_they_published() {
+    run_system(keep_defaults, async |system| {
+        let voters = Vec::from_iter(system.list_ledgers());
+        system.client.write(Transaction::new().put("canary", "right")).await?;
+        let version = system.client.write(Transaction::new().put("other", "1")).await?;
+        let Version::Ledger { height, .. } = version else { unreachable!() };
+        let get_path =
+            |node, name: &str| system.get_node(node).data_dir.as_ref().unwrap().join(name);
+        for &node in &voters {
+            let probe = async || {
+                let (status, path) = (system.get_status(node)?, get_path(node, "published-digest"));
+                let is_recorded =
+                    std::fs::read_to_string(path)?.contains(&status.state_hash.to_string());
+                Ok((status.height >= height && is_recorded).then_some(()))
+            };
+            wait_until("the record of the block's hash", probe).await?;
+        }
+        system.kill_nodes(&voters)?;
+        let request_name = format!("inject-at-{height}");
+        for &node in &voters {
+            std::fs::write(get_path(node, &request_name), "canary=wrong")?;
+            system.restart_node(node)?;
+        }
+        let probe = async || {
+            let statuses = voters.iter().filter_map(|&node| system.get_status(node).ok());
+            let statuses = Vec::from_iter(statuses);
+            assert!(statuses.iter().all(|status| status.height <= height), "{statuses:?}");
+            Ok(statuses.iter().any(|status| status.agreement == Agreement::Diverged).then_some(()))
+        };
+        wait_until("the divergence", probe).await?;
+
+        // As an operator would with the previous binary.
+        system.kill_nodes(&voters)?;
+        for &node in &voters {
+            _ = std::fs::remove_file(get_path(node, &request_name));
+            system.restart_node(node)?;
+        }
+        assert_eq!(system.client.read(["canary"]).await?.get_value("canary"), Some(&b"right"[..]));
+        Ok(())
     });
 }
 
