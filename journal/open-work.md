@@ -5,10 +5,8 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 ## Defects and limits
 
 - P6 does not hold if one executor's messages are delayed at random: its ping can be answered and its later renewals late. With only two executors, a symmetric cut between them is a race.
-- If all voters restart between a block and its successor, and three compute another result for it, nothing notices ([agreement](agreement.md)).
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
-- A listing fails at a long run of withheld records instead of skipping it, and passes the locks of absent keys without a bound.
-- The check of a token's `readable` misses keys that another handle adds, or that a transaction later creates under a partly private prefix ([private records](private-records.md#keys-that-join-later)).
+- The check of a token's `readable` misses keys that another client adds, or that a transaction later creates under a partly private prefix ([private records](private-records.md#keys-that-join-later)).
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.

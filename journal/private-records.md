@@ -30,9 +30,24 @@ One page scanned any number of withheld records.
 | An encrypted cursor | The nodes share no secret, and existing clients pass the last listed key. |
 | Skip the whole private prefix | It also has public records: those of ended matches. |
 | Fail after a fixed number | A binary search over `after` for the point at which the error stops would reveal a key. |
-| Fail after 65,536 to 131,071, by a hash of the withheld keys | Chosen. A page that has a record just ends. The first 65,536 keys of the run still have a small influence on the result. |
+| Fail after 65,536 to 131,071, by a hash of the withheld keys | Built first. A public record behind the hands of 2,000 matches could not be listed, and locks of absent keys were not counted. |
+| **Continue on the node, in slices of 16,384 keys** | Chosen. No cursor leaves the node. A connection has one such scan, which keeps the state of its first slice, and its other reads pass it. |
+
+## Leaks beside the records
+
+The rule for blocks had one arm per kind of transaction, and a default that showed the rest. A review of every field found these, each with a test in `state_machine/privacy.rs` that failed first.
+
+| Leak | Fix |
+|---|---|
+| A credit's target is in its operation and not in `keys`, so a block showed a private key and the amount. So did refunds, remainders, a finish's credits, and the `keys` of a failed `Delegate` or `AddKeys`. | One list of all keys that a transaction names, from a match without a default |
+| The receipt of an `Extend` named a key that its owner could no longer write. | It is withheld, as is a `Resume`, which has the same check. |
+| A refused prefix named the first private key under it. | The error names the prefix. |
+| A writer of a resumable match's keys read a private balance from `insufficient_balance`. Its request had been tried again on a copy in which the match was abandoned. | The right to read is checked before any trial. |
 
 ## Keys that join later
 
 The check of `readable` used the keys at the handle's last open. It now uses the last snapshot, and `add_keys` checks the latest token of each slot.
 Requiring that each owned prefix be wholly private or wholly readable would also cover keys that transactions create, but would refuse every match that owns one prefix with a private part inside it.
+
+The handles of one client now share their tokens and additions. Only the executor sees the keys of other clients and of programs. It could refuse the token at each open, but a key that appears during
+the match would then lock a player out at the next reload or failover, and the key would still be public. So those two cases remain a documented limit.

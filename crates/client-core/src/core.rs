@@ -32,6 +32,15 @@ slotmap::new_key_type! {
     pub struct HandleId;
 }
 
+/// The result of a call on a handle that no [`Event`] reports.
+#[derive(Clone, Debug)]
+pub enum CallResult {
+    /// The oldest pending [read](Core::request_read) gets no snapshot.
+    ReadFailed(Error),
+    /// `Ok` once the records are writable after [`Core::request_revoke`].
+    Revoked(Result<()>),
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct CoreConfig {
     pub chain_id: ChainId,
@@ -55,8 +64,7 @@ pub(crate) struct Context {
 /// A driver calls it with commands, with the bytes of its connections, and with
 /// [`handle_timeout`](Self::handle_timeout) at [`get_deadline`](Self::get_deadline). After each
 /// call it drains [`poll_action`](Self::poll_action), [`drain_events`](Self::drain_events),
-/// [`poll_reply`](Self::poll_reply), [`poll_failed_read`](Self::poll_failed_read) and
-/// [`poll_revoke_result`](Self::poll_revoke_result).
+/// [`poll_reply`](Self::poll_reply) and [`poll_call_result`](Self::poll_call_result).
 ///
 /// `now` never decreases. Equal seeds and inputs give equal outputs. A method that takes a
 /// [`HandleId`] ignores or refuses a released handle.
@@ -150,14 +158,8 @@ impl Core {
         self.replies.pop_front()
     }
 
-    /// Returns a handle whose oldest pending [read](Self::request_read) has failed.
-    pub fn poll_failed_read(&mut self) -> Option<(HandleId, Error)> {
-        self.context.environment.failed_reads.pop()
-    }
-
-    /// Returns a handle whose records are writable after [`request_revoke`](Self::request_revoke).
-    pub fn poll_revoke_result(&mut self) -> Option<(HandleId, Result<()>)> {
-        self.context.environment.revoke_results.pop()
+    pub fn poll_call_result(&mut self) -> Option<(HandleId, CallResult)> {
+        self.context.environment.call_results.pop_front()
     }
 
     /// Without a `credential`, the answer lacks all private records.
@@ -262,7 +264,7 @@ impl Core {
     }
 
     /// Requests one `Snapshot` event, which `Closed` may preempt. The read
-    /// [fails](Self::poll_failed_read) if the handle starts to wait for a call that resumes it.
+    /// [fails](CallResult::ReadFailed) if the handle starts to wait for a call that resumes it.
     pub fn request_read(&mut self, id: HandleId) -> Result<()> {
         let handle = self.handles.get_mut(id).ok_or_else(|| Error::not_found("the handle"))?;
         handle.request_read(&mut self.context)

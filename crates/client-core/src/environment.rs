@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 
 use crate::network::Network;
 use crate::owner_tokens::OwnerTokens;
-use crate::{Credential, Error, Event, HandleId, Reply, Result};
+use crate::{CallResult, Credential, Event, HandleId, Reply, Result};
 
 /// The ID of health probes and leader discovery. No other request has it.
 pub(crate) const PROBE_ID: RequestId = 0;
@@ -24,9 +24,7 @@ pub(crate) struct Environment {
     /// The results of ledger requests, the core's own included.
     pub replies: VecDeque<(RequestId, Result<Reply>)>,
     pub events: Vec<(HandleId, Event)>,
-    pub revoke_results: Vec<(HandleId, Result<()>)>,
-    /// One entry for each read that gets no snapshot.
-    pub failed_reads: Vec<(HandleId, Error)>,
+    pub call_results: VecDeque<(HandleId, CallResult)>,
     /// The handles to advance before the current call returns.
     pub ready: Vec<HandleId>,
     last_request_id: RequestId,
@@ -41,8 +39,7 @@ impl Environment {
             owner_tokens: OwnerTokens::default(),
             replies: VecDeque::new(),
             events: Vec::new(),
-            revoke_results: Vec::new(),
-            failed_reads: Vec::new(),
+            call_results: VecDeque::new(),
             ready: Vec::new(),
             last_request_id: PROBE_ID,
         }

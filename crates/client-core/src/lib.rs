@@ -30,4 +30,4 @@ pub use options::*;
 pub use state::*;
 pub use transaction::*;
 
-pub use self::core::{Core, CoreConfig, HandleId};
+pub use self::core::{CallResult, Core, CoreConfig, HandleId};

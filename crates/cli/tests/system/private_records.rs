@@ -283,6 +283,24 @@ fn check_of_readable_covers_keys_that_are_added_before_and_after_a_token() {
 }
 
 #[test]
+fn check_of_readable_covers_keys_that_another_handle_adds() {
+    run_system_for(Duration::from_secs(60), add_rival, async |system| {
+        let game = start_match(&system.client, false).await?;
+        let other = system.client.attach("match").slot(5).await?;
+        game.issue_token(1, &create_player_options())?;
+        let error = other.add_keys(["m/late"]).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
+
+        game.issue_token(1, &TokenOptions { is_filter_only: true, ..create_player_options() })?;
+        other.add_keys(["m/late"]).await?;
+        drop(other);
+        let error = game.issue_token(2, &create_player_options()).unwrap_err();
+        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
+        Ok(())
+    });
+}
+
+#[test]
 fn model_of_private_records_is_private() {
     let configure = |options: &mut _| {
         add_rival(options);

@@ -1,12 +1,8 @@
-//! A handle's phases: what is due in each, and how it starts and closes.
+//! How a handle starts, changes its delegation or its primary, and closes.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use leasehold_protocol::wire::{ExecutorRequest, Open};
 use leasehold_protocol::{
     self as protocol, AbandonCause, Assignment, Continuation, DelegationInfo, DelegationNumber,
-    GroupEpoch, GroupId, LeaseId, Outcome, Query, UNREACHABLE_REPORT_INTERVAL,
+    GroupEpoch, GroupId, LeaseId, Outcome, Query,
 };
 use rand::Rng;
 
@@ -17,11 +13,10 @@ use super::pipeline::Pipeline;
 use super::reads::Reads;
 use super::requests::{Request, Requests};
 use super::slot::SlotHolder;
-use super::{Admission, Credential, Handle, Intent, Phase, Startup, Target, create_release_error};
+use super::{Admission, Credential, Handle, Intent, Phase, Startup, Target};
 use crate::batches::Member;
 use crate::core::Context;
 use crate::delegate_queue::DelegateRequest;
-use crate::executors::{Condition, Reachability};
 use crate::{ConnectionState, Error, Event, HandleId, HandleOptions};
 
 pub(super) fn get_continuation(info: &DelegationInfo) -> Option<&Continuation> {
@@ -82,57 +77,6 @@ impl Handle {
         handle
     }
 
-    /// Does whatever is due. Returns whether the handle needs this call again on the next tick.
-    pub fn advance_phase(&mut self, context: &mut Context) -> bool {
-        let now = context.environment.now;
-        if matches!(self.phase, Phase::Delegating | Phase::Closed(_)) {
-            return false;
-        }
-        if matches!(self.startup, Startup::Pending { deadline, .. } if now >= deadline) {
-            self.close(context, self.describe_open_timeout(context));
-        }
-        if matches!(self.outcomes.recovery, Recovery::Replay { deadline } if now >= deadline) {
-            self.outcomes.recovery = Recovery::RollbackToCheckpoint;
-        }
-        let is_answered = self.outcomes.pipeline.get_in_flight_count() == 0
-            && (!self.outcomes.is_recovering() || matches!(self.phase, Phase::Ended(_)));
-        if matches!(self.admission, Admission::Draining) && is_answered {
-            self.admission.start_closing(create_release_error());
-            self.release_channel(context);
-        }
-        let mut needs_tick = true;
-        match &self.phase {
-            Phase::Delegating | Phase::Closed(_) => return false,
-            Phase::Locating { .. } => self.start_poll(context),
-            &Phase::Active { assignment, .. } => {
-                needs_tick = self.advance_active(context, assignment)
-            }
-            Phase::Ended(info) => self.advance_ended(context, info.clone()),
-        }
-        self.report_connection_state(context);
-        needs_tick
-    }
-
-    /// Returns whether what the handle waits for is behind a download that makes progress.
-    pub fn is_downloading(&self, context: &Context) -> bool {
-        let Context { environment, ledger, .. } = context;
-        match &self.phase {
-            Phase::Active { channel, .. } if let Some(address) = channel.get_address() => {
-                environment.network.is_downloading(address.connection, environment.now)
-            }
-            _ => ledger.nodes.is_downloading(environment),
-        }
-    }
-
-    pub fn extend_timeouts(&mut self, duration: Duration) {
-        if let Startup::Pending { deadline, .. } = &mut self.startup {
-            *deadline += duration;
-        }
-        if let Recovery::Replay { deadline } = &mut self.outcomes.recovery {
-            *deadline += duration;
-        }
-    }
-
     /// Closes the handle because the ledger has another chain or protocol version.
     pub fn abort(&mut self, context: &mut Context, cause: &protocol::Error) {
         if self.outcomes.has_undecided() || self.outcomes.is_recovering() {
@@ -140,56 +84,6 @@ impl Handle {
         } else if !matches!(self.phase, Phase::Delegating | Phase::Closed(_)) {
             self.close(context, cause.clone().into());
         }
-    }
-
-    fn advance_active(&mut self, context: &mut Context, assignment: Assignment) -> bool {
-        let (now, member) = (context.environment.now, self.get_member());
-        let is_revoking = self.continue_revoke(context);
-        let Phase::Active { channel, .. } = &mut self.phase else { return false };
-        let condition = channel.get_condition(&context.executors);
-        let is_reopen_due = matches!(*channel, Channel::Closed { reopen_at } if now >= reopen_at);
-        if let Channel::Open(channel) = channel {
-            let is_limited = channel.advance_flow(context, &mut self.outcomes.pipeline);
-            if condition == Some(Condition::Healthy) {
-                return is_limited
-                    || is_revoking
-                    || !matches!(self.admission, Admission::Accepting);
-            }
-        }
-        let is_closing = self.admission.get_close_reason().is_some();
-        if is_closing && !self.outcomes.has_undecided() {
-            self.advance_closing(context);
-            return true;
-        }
-        if self.outcomes.recovery == Recovery::RollbackToCheckpoint {
-            self.start_fetch(context, Query::Checkpoint(assignment.number));
-        }
-        let Assignment { lease: lease_id, start_height, .. } = assignment;
-        // The lease of a promoted standby may be younger than the delegation.
-        let height = start_height.max(context.ledger.nodes.get_height());
-        context.executors.await_promotions(&mut context.environment, lease_id);
-        let lease = context.executors.use_lease(now, lease_id, height, member.0);
-        let reachability = lease.get_reachability();
-        if let Some(executor) = lease.get_executor().map(str::to_owned) {
-            self.report_start(context, assignment, executor);
-        }
-        if is_reopen_due && (!is_closing || self.outcomes.pipeline.get_in_flight_count() > 0) {
-            self.open_channel(context, assignment);
-        }
-        if reachability == Reachability::Unreachable
-            && self.options.revokes_automatically
-            && !is_closing
-            && now >= self.requests.report_at
-            && let Some(key) = self.credential.get_owner_key()
-        {
-            self.requests.report_at = now + UNREACHABLE_REPORT_INTERVAL;
-            context.batches.queue_report(member, key, lease_id);
-        }
-        let is_suspect = condition.is_some_and(|condition| condition != Condition::Healthy);
-        if is_suspect || reachability == Reachability::Ended || now >= self.requests.poll_at {
-            self.start_poll(context);
-        }
-        true
     }
 
     /// Reconnects to `lease` if it is the primary of a later term. The delegation's number, its
@@ -209,91 +103,6 @@ impl Handle {
             self.reopen_channel(context);
         }
         self.set_standby(context, None);
-    }
-
-    fn open_channel(&mut self, context: &mut Context, assignment: Assignment) {
-        let Context { environment, executors, ledger, .. } = context;
-        let Phase::Active { channel, .. } = &mut self.phase else { return };
-        let (id, is_dedicated) = (self.outcomes.handle, self.options.has_dedicated_connection);
-        let Some(address) = executors.bind_channel(environment, assignment.lease, id, is_dedicated)
-        else {
-            return;
-        };
-        *channel = Channel::Opening(address);
-        let height = ledger.nodes.get_height().max(assignment.start_height);
-        let token = environment.get_token(&self.credential, Some(assignment.lease), height);
-        let is_closing = self.admission.get_close_reason().is_some();
-        let open = Box::new(Open {
-            channel: address.channel,
-            assignment,
-            token,
-            writer: self.slot.start_attempt().filter(|_| !is_closing),
-            is_subscribed: self.options.is_subscribed,
-            replays: self.options.replays,
-        });
-        let request = match self.slot.requires_vacancy(environment.now) {
-            true => ExecutorRequest::OpenIfVacant(open),
-            false => ExecutorRequest::Open(open),
-        };
-        executors.links[address.connection].send_request(&mut environment.network, &request);
-    }
-
-    fn advance_ended(&mut self, context: &mut Context, info: Arc<DelegationInfo>) {
-        let continuation = get_continuation(&info).expect("the delegation has ended");
-        let is_closing = self.admission.get_close_reason().is_some();
-        // The resume does not wait for the kept state, so that one block's reverts share a batch.
-        if info.is_reserved {
-            // The ledger starts the successor itself, unless a revoke cancels the reservation.
-            self.continue_revoke(context);
-        } else if *continuation == Continuation::Resumable && !is_closing && self.will_resume() {
-            self.start_resume(context);
-        }
-        let can_replay = !matches!(continuation, Continuation::Terminal(_)) && self.can_replay();
-        if self.outcomes.recovery != Recovery::None && !can_replay {
-            self.outcomes.recovery = Recovery::RollbackToCheckpoint;
-        }
-        if self.outcomes.recovery == Recovery::RollbackToCheckpoint {
-            return self.start_fetch(context, Query::Checkpoint(self.outcomes.delegation));
-        }
-        match (continuation, &self.startup) {
-            _ if is_closing => self.advance_closing(context),
-            (Continuation::Successor(assignment), _) => self.start_delegation(context, *assignment),
-            (_, Startup::Complete(keys)) if get_changed_keys(&info).is_some() => {
-                self.start_fetch(context, Query::Records(keys.get_keys().clone()));
-            }
-            (Continuation::Terminal(_), _) => self.close(context, Error::Ended(info)),
-            (Continuation::Resumable, _) if self.requests.resume == Request::Pending => {}
-            (Continuation::Resumable, Startup::Pending { .. }) if self.get_idle_end().is_some() => {
-                self.close(context, Error::Ended(info));
-            }
-            (Continuation::Resumable, _) => {
-                if self.get_idle_end().is_some() {
-                    self.reject_waiting_calls(context, &Error::Ended(info.clone()));
-                }
-                if !self.requests.is_resuming() && !info.is_reserved {
-                    self.complete_revoke(context);
-                }
-                self.start_poll(context);
-            }
-        }
-    }
-
-    /// Their caller may be the one that has to resume the delegation.
-    fn reject_waiting_calls(&mut self, context: &mut Context, error: &Error) {
-        self.outcomes.reject_unapplied(&mut context.environment, error);
-        for _ in 0..self.reads.take_all() {
-            context.environment.failed_reads.push((self.outcomes.handle, error.clone()));
-        }
-    }
-
-    /// Closes a handle none of whose transactions may still commit.
-    fn advance_closing(&mut self, context: &mut Context) {
-        if self.outcomes.is_recovering() {
-            self.outcomes.recovery = Recovery::RollbackToCheckpoint;
-            self.start_fetch(context, Query::Checkpoint(self.outcomes.delegation));
-        } else if let Some(reason) = self.admission.get_close_reason() {
-            self.close(context, reason.clone());
-        }
     }
 
     pub(super) fn get_member(&self) -> Member {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::pipeline::Pipeline;
 use crate::environment::Environment;
-use crate::{Committed, Error, Event, HandleId, Rollback, State};
+use crate::{CallResult, Committed, Error, Event, HandleId, Rollback, State};
 
 /// The recovery that is pending after a revert.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +59,10 @@ impl Outcomes {
     }
 
     #[inline]
+    pub fn emit_result(&self, environment: &mut Environment, result: CallResult) {
+        environment.call_results.push_back((self.handle, result));
+    }
+
     pub fn emit_event(&self, environment: &mut Environment, event: Event) {
         environment.events.push((self.handle, event));
     }

@@ -8,7 +8,7 @@ use super::lifecycle::get_continuation;
 use super::outcomes::Recovery;
 use super::{Admission, Credential, Handle, Intent, Phase, Startup};
 use crate::core::Context;
-use crate::{Error, Result};
+use crate::{CallResult, Error, Result};
 
 impl Credential {
     pub(super) fn get_owner_key(&self) -> Option<&Arc<SigningKey>> {
@@ -87,7 +87,7 @@ impl Handle {
                 None | Some(Error::Ended(_) | Error::Conflict(_)) => Ok(()),
                 Some(reason) => Err(reason.clone()),
             };
-            context.environment.revoke_results.push((self.outcomes.handle, result));
+            self.outcomes.emit_result(&mut context.environment, CallResult::Revoked(result));
         }
     }
 
@@ -114,7 +114,7 @@ impl Handle {
         if matches!(error, Error::Refused(protocol::Error::Unauthorized(_)))
             && std::mem::replace(&mut self.intent, Intent::Default) == Intent::Revoke
         {
-            context.environment.revoke_results.push((self.outcomes.handle, Err(error)));
+            self.outcomes.emit_result(&mut context.environment, CallResult::Revoked(Err(error)));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_client_core::{Event, TransactionBuffer};
+use leasehold_client_core::{CallResult, Event, TransactionBuffer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{CloseReason, ExecutorRequest, ExecutorResponse, StandbyAddress};
 use leasehold_protocol::{
@@ -192,10 +192,10 @@ fn completes_a_revoke_only_after_the_reservation_is_cancelled() {
     fixture.core.request_revoke(fixture.now, handles[0]);
     fixture.advance_time(2 * BLOCK_TIME);
     assert_eq!(take_bodies(&mut fixture), [Body::Revoke(vec![DelegationNumber(1)])]);
-    assert!(fixture.core.poll_revoke_result().is_none());
+    assert!(fixture.core.poll_call_result().is_none());
     fixture.delegations.get_mut(&1).unwrap().is_reserved = false;
     fixture.advance_time(2 * BLOCK_TIME);
-    assert!(matches!(fixture.core.poll_revoke_result(), Some((_, Ok(())))));
+    assert!(matches!(fixture.core.poll_call_result(), Some((_, CallResult::Revoked(Ok(()))))));
 }
 
 fn take_failovers(fixture: &mut Fixture) -> Vec<[String; 2]> {

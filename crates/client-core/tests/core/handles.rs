@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_client_core::{ConnectionState, Credential, Target};
+use leasehold_client_core::{CallResult, ConnectionState, Credential, Target};
 use leasehold_client_core::{Event, HandleOptions, TransactionBuffer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{
@@ -56,6 +56,18 @@ fn reports_a_displacement_that_follows_the_detach_of_a_handle() {
 }
 
 #[test]
+fn says_why_a_detached_handle_rejects_a_transaction_that_waits_to_be_sent() {
+    let (mut fixture, handles) = open_handles(1, 1, false);
+    let error = Box::new(Error::Suspended);
+    fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 1, error });
+    fixture.core.detach_handle(fixture.now, handles[0]);
+    fixture.advance_time(BLOCK_TIME);
+    let events = format!("{:?}", Vec::from_iter(fixture.core.drain_events()));
+    let rejection = events.split_once("Rejected").and_then(|(_, rest)| rest.split_once("Closed"));
+    assert!(rejection.is_some_and(|(it, _)| it.contains("repeat it on a new handle")), "{events}");
+}
+
+#[test]
 fn fails_pending_reads_only_if_the_handle_waits_for_a_resume() {
     let (mut fixture, handles) = open_handles(2, 0, false);
     fixture.core.set_auto_resume(fixture.now, handles[0], false);
@@ -64,9 +76,10 @@ fn fails_pending_reads_only_if_the_handle_waits_for_a_resume() {
     }
     revert_delegations(&mut fixture, Continuation::Resumable);
     fixture.advance_time(2 * BLOCK_TIME);
-    let failures = std::iter::from_fn(|| fixture.core.poll_failed_read());
-    let failures =
-        failures.map(|(id, error)| (id, matches!(error, leasehold_client_core::Error::Ended(_))));
+    let failures = std::iter::from_fn(|| fixture.core.poll_call_result());
+    let failures = failures.map(|(id, it)| {
+        (id, matches!(it, CallResult::ReadFailed(leasehold_client_core::Error::Ended(_))))
+    });
     assert_eq!(Vec::from_iter(failures), [(handles[0], true); 2]);
 }
 
@@ -251,17 +264,17 @@ fn completes_a_revoke_only_after_the_successor_of_a_pending_resume_has_ended() {
     let resume = fixture.submissions.pop_front().unwrap();
     fixture.core.request_revoke(fixture.now, handles[0]);
     fixture.advance_time(3 * BLOCK_TIME);
-    assert!(fixture.core.poll_revoke_result().is_none());
+    assert!(fixture.core.poll_call_result().is_none());
 
     let successor = create_delegation(&mut fixture, 2, 2);
     send_receipt(&mut fixture, &resume, Effect::Resumed(vec![Ok(successor)]));
     fixture.advance_time(3 * BLOCK_TIME);
     assert_eq!(take_bodies(&mut fixture), [Body::Revoke(vec![successor.number])]);
-    assert!(fixture.core.poll_revoke_result().is_none());
+    assert!(fixture.core.poll_call_result().is_none());
 
     revert_delegations(&mut fixture, Continuation::Resumable);
     fixture.advance_time(5 * BLOCK_TIME);
-    assert!(matches!(fixture.core.poll_revoke_result(), Some((_, Ok(())))));
+    assert!(matches!(fixture.core.poll_call_result(), Some((_, CallResult::Revoked(Ok(()))))));
     assert_eq!(take_bodies(&mut fixture), []);
 }
 

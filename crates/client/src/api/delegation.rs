@@ -2,17 +2,18 @@
 
 use std::future::Future;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_SLOTS;
 use leasehold_protocol::{
-    self as protocol, Access, Body, DelegationNumber, KeyList, KeySet, Placement, RecordIndex,
+    self as protocol, Access, Body, DelegationNumber, KeyList, KeyTable, Placement, RecordIndex,
     Sequence, SlotIndex, TokenOptions, check_limit,
 };
 use tokio::sync::oneshot;
 
+use super::readable::ReadableCheck;
 use crate::driver::{Driver, StreamId, receive_result};
 use crate::{
     Client, Committed, ConnectionState, Error, HandleOptions, Result, Rollback, Started, State,
@@ -40,13 +41,16 @@ pub struct Delegation {
 struct Registration {
     client: Client,
     id: HandleId,
-    /// For each slot, the [`TokenOptions::get_checked_readable`] of its latest token.
-    readable_sets: Mutex<Vec<(SlotIndex, KeySet)>>,
+    /// Set once the handle has opened, and then counted in the driver's `ReadableChecks`.
+    origin: Option<DelegationNumber>,
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
         self.client.driver.release_handle(self.id);
+        self.origin
+            .into_iter()
+            .for_each(|it| self.client.driver.lock_readable_checks().remove_handle(it));
     }
 }
 
@@ -79,8 +83,13 @@ impl Delegation {
     ) -> Result<Self> {
         let (id, opened) = client.driver.open_handle(target, credential, options, stream);
         let driver = client.driver.clone();
-        let registration = Arc::new(Registration { client, id, readable_sets: Mutex::default() });
-        Ok(Self { driver, id, snapshot: receive_result(opened).await?, registration })
+        let mut registration = Registration { client, id, origin: None };
+        let snapshot = receive_result(opened).await?;
+        let started = driver.update_core(|core, _| core.get_started(id));
+        let origin = started.expect("an opened handle has started").assignment.origin;
+        driver.lock_readable_checks().add_handle(origin);
+        registration.origin = Some(origin);
+        Ok(Self { driver, id, snapshot, registration: Arc::new(registration) })
     }
 
     /// Returns the state at the time that the handle opened.
@@ -250,13 +259,7 @@ impl Delegation {
             return Err(Error::invalid("a handle with replay must be the only writer"));
         }
         let scope = options.to_scope()?;
-        self.get_driver().update_core(|core, _| {
-            let keys = core.get_key_table(self.get_id());
-            keys.map_or(Ok(()), |(table, private)| options.check_hidden_keys(table, private))
-        })?;
-        let mut readable_sets = self.lock_readable_sets();
-        readable_sets.retain(|&(other, _)| other != slot);
-        readable_sets.extend(options.get_checked_readable().map(|set| (slot, set.clone())));
+        self.use_readable_check(|check, keys| check.add_token(slot, options, keys))?;
         let origin = self.get_placement().assignment.origin;
         self.get_client().sign_token(Access::Writer { origin, slot, scope }, options.validity)
     }
@@ -335,19 +338,17 @@ impl Delegation {
         }
     }
 
-    /// Refuses added `keys` that an issued token only seems to keep from its holder.
-    pub(super) fn check_hidden_keys(&self, keys: &KeyList) -> Result<()> {
-        let readable_sets = self.lock_readable_sets();
-        Ok(self.get_driver().update_core(|core, _| {
-            let Some((_, private)) = core.get_key_table(self.get_id()) else { return Ok(()) };
-            readable_sets.iter().try_for_each(|(_, set)| {
-                keys.iter().try_for_each(|key| set.check_hidden_key(key, private))
-            })
-        })?)
-    }
-
-    fn lock_readable_sets(&self) -> MutexGuard<'_, Vec<(SlotIndex, KeySet)>> {
-        self.registration.readable_sets.lock().expect("no holder panics")
+    /// `action` also gets the keys of the last snapshot, and the private prefixes.
+    pub(super) fn use_readable_check(
+        &self,
+        action: impl FnOnce(&mut ReadableCheck, (&KeyTable, &KeyList)) -> Result<()>,
+    ) -> Result<()> {
+        let origin = self.get_placement().assignment.origin;
+        let mut checks = self.driver.lock_readable_checks();
+        self.driver.update_core(|core, _| {
+            let keys = core.get_key_table(self.id);
+            keys.map_or(Ok(()), |keys| action(checks.get_check(origin), keys))
+        })
     }
 
     pub(super) fn get_client(&self) -> &Client {

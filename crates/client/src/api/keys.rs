@@ -142,14 +142,19 @@ impl AdditionBuilder {
         let Self { delegation: handle, keys, terms, request_id } = self;
         let EncodedLock { keys, unlocked_keys, operations, refunds } =
             terms.encode(&keys?, &KeyList::default())?;
-        handle.check_hidden_keys(&keys)?;
+        handle.use_readable_check(|check, (_, private)| check.check_added_keys(&keys, private))?;
         let (delegation, added_keys) = (handle.get_number(), keys.clone());
         let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds, request_id };
         let submitted = handle.get_client().submit(Body::AddKeys(request)).await?;
         let Effect::KeysAdded { delegation, addition_count } = submitted.effect else {
             return Err(Error::unexpected_response());
         };
-        wait_for_addition(&handle, (delegation, addition_count), &added_keys).await
+        let state = wait_for_addition(&handle, (delegation, addition_count), &added_keys).await?;
+        handle.use_readable_check(|check, (table, _)| {
+            check.added_table = Some(table.clone());
+            Ok(())
+        })?;
+        Ok(state)
     }
 }
 

@@ -8,6 +8,7 @@ mod keys;
 mod programs;
 mod quota;
 mod read;
+mod readable;
 mod stream;
 
 pub use builder::*;
@@ -16,4 +17,5 @@ pub use delegation::*;
 pub use feed::*;
 pub use keys::AdditionBuilder;
 pub use read::*;
+pub(crate) use readable::ReadableChecks;
 pub use stream::*;

@@ -28,16 +28,21 @@ use tokio::sync::{mpsc, oneshot};
 use waiters::{Stream, Waiters};
 pub(crate) use waiters::{StreamId, Ticket};
 
+use crate::api::ReadableChecks;
 use crate::{
     Error, HandleOptions, ReadOptions, RequestOptions, Result, TaggedEvent, TransactionBuffer,
     TransactionNumber,
 };
-use leasehold_client_core::{Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target};
+use leasehold_client_core::{
+    CallResult, Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target,
+};
 
 const WATCH_QUEUE_BLOCKS: usize = 64;
 
 pub(crate) struct Driver {
     shared: Mutex<Shared>,
+    /// It is locked before `shared`.
+    readable_checks: Mutex<ReadableChecks>,
     node_count: usize,
 }
 
@@ -86,11 +91,15 @@ impl Driver {
             streams: SlotMap::default(),
             full_stream_count: 0,
         });
-        Self { shared, node_count: config.node_count }
+        Self { shared, readable_checks: Mutex::default(), node_count: config.node_count }
     }
 
     pub fn get_node_count(&self) -> usize {
         self.node_count
+    }
+
+    pub fn lock_readable_checks(&self) -> MutexGuard<'_, ReadableChecks> {
+        self.readable_checks.lock().expect("no holder panics")
     }
 
     pub fn read_clock(&self) -> Time {
@@ -327,17 +336,17 @@ impl Shared {
                 waiters.deliver_event(event, &mut self.streams, &mut self.full_stream_count);
             }
         }
-        while let Some((id, error)) = self.core.poll_failed_read() {
-            let sender = self.waiters.get_mut(id).and_then(|it| it.get_futures().reads.pop_front());
-            waiters::send_result(sender, Err(error));
-        }
-        while let Some((id, result)) = self.core.poll_revoke_result() {
-            if let Some(waiters) = self.waiters.get_mut(id) {
-                waiters
-                    .get_futures()
-                    .revokes
-                    .drain(..)
-                    .for_each(|sender| drop(sender.send(result.clone())));
+        while let Some((id, result)) = self.core.poll_call_result() {
+            let Some(futures) = self.waiters.get_mut(id).map(Waiters::get_futures) else {
+                continue;
+            };
+            match result {
+                CallResult::ReadFailed(error) => {
+                    waiters::send_result(futures.reads.pop_front(), Err(error));
+                }
+                CallResult::Revoked(result) => {
+                    futures.revokes.drain(..).for_each(|sender| drop(sender.send(result.clone())));
+                }
             }
         }
         while let Some((id, reply)) = self.core.poll_reply() {

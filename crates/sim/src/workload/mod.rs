@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_client_core::{Core, HandleId, Reply, Submitted, Target};
+use leasehold_client_core::{CallResult, Core, HandleId, Reply, Submitted, Target};
 use leasehold_client_core::{Error, ReadOptions, RequestOptions, Transaction};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
@@ -270,12 +270,16 @@ impl Workload {
             let request = self.requests.remove(&id).expect("a request has one result");
             self.handle_reply(context, id, request, reply);
         }
-        while let Some((id, _)) = self.core.poll_failed_read() {
-            context.checker.record_failed_read((self.process, id));
-            context.increment_counter("client.read_failed");
-        }
-        while self.core.poll_revoke_result().is_some() {
-            context.increment_counter("client.revoke_completed");
+        while let Some((id, result)) = self.core.poll_call_result() {
+            match result {
+                CallResult::ReadFailed(_) => {
+                    context.checker.record_failed_read((self.process, id));
+                    context.increment_counter("client.read_failed");
+                }
+                CallResult::Revoked(_) => {
+                    context.increment_counter("client.revoke_completed");
+                }
+            }
         }
     }
 

@@ -1,0 +1,65 @@
+//! Refuses a token whose `readable` only seems to keep a public record from its holder.
+//!
+//! A token and the addition of a key can come in either order, and from different handles. So the
+//! handles of one client share what they have done to a name.
+
+use std::collections::BTreeMap;
+
+use leasehold_protocol::{DelegationNumber, KeyList, KeySet, KeyTable, SlotIndex, TokenOptions};
+
+use crate::Result;
+
+/// Has an entry for each origin with an open handle.
+#[derive(Default)]
+pub(crate) struct ReadableChecks(BTreeMap<DelegationNumber, Box<ReadableCheck>>);
+
+#[derive(Default)]
+pub(super) struct ReadableCheck {
+    handle_count: usize,
+    /// For each slot, the [`TokenOptions::get_checked_readable`] of its latest token.
+    readable_sets: Vec<(SlotIndex, KeySet)>,
+    /// The keys after the last addition.
+    pub added_table: Option<KeyTable>,
+}
+
+impl ReadableChecks {
+    pub(super) fn get_check(&mut self, origin: DelegationNumber) -> &mut ReadableCheck {
+        self.0.entry(origin).or_default()
+    }
+
+    pub(super) fn add_handle(&mut self, origin: DelegationNumber) {
+        self.get_check(origin).handle_count += 1;
+    }
+
+    pub(super) fn remove_handle(&mut self, origin: DelegationNumber) {
+        let check = self.get_check(origin);
+        check.handle_count -= 1;
+        if check.handle_count == 0 {
+            self.0.remove(&origin);
+        }
+    }
+}
+
+impl ReadableCheck {
+    /// `table` is that of the issuing handle's last snapshot.
+    pub fn add_token(
+        &mut self,
+        slot: SlotIndex,
+        options: &TokenOptions,
+        (table, private_prefixes): (&KeyTable, &KeyList),
+    ) -> Result<()> {
+        let added_table = self.added_table.as_ref();
+        let newer = added_table.filter(|it| it.get_addition_count() > table.get_addition_count());
+        options.check_hidden_keys(newer.unwrap_or(table), private_prefixes)?;
+        self.readable_sets.retain(|&(other, _)| other != slot);
+        self.readable_sets.extend(options.get_checked_readable().map(|set| (slot, set.clone())));
+        Ok(())
+    }
+
+    pub fn check_added_keys(&self, keys: &KeyList, private_prefixes: &KeyList) -> Result<()> {
+        for (_, set) in &self.readable_sets {
+            keys.iter().try_for_each(|key| set.check_hidden_key(key, private_prefixes))?;
+        }
+        Ok(())
+    }
+}
