@@ -29,6 +29,7 @@ use leasehold_protocol::{
     WatchFilter,
 };
 pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
+pub use rollbacks::has_snapshot;
 pub use scratch::{Scratch, get_scratch_prefix};
 
 use crate::context::Counters;

@@ -8,7 +8,7 @@ use leasehold_protocol::{Answer, CommittedState, Height, Query, Token};
 use super::Checker;
 
 /// Whether `frame` opens a channel with exactly `state`.
-fn has_snapshot(frame: &[u8], state: &State) -> bool {
+pub fn has_snapshot(frame: &[u8], state: &State) -> bool {
     let State { sequence, key_table: keys, values: records, versions, .. } = state.clone();
     let snapshot = Snapshot { sequence, keys, records, versions };
     *snapshot.keys.get_keys() == state.keys

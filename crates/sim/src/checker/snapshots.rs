@@ -94,8 +94,8 @@ impl Checker {
         }
     }
 
-    /// `state` is from an executor, and has the private records too. Returns the last height whose
-    /// checkpoint is not ahead of it.
+    /// `state` is from an executor, and has the private records too. Returns the last height at which
+    /// its delegation was active with a checkpoint that is not ahead of it.
     pub fn check_snapshot(&self, state: &State) -> Height {
         let (number, sequence) = (state.delegation, state.sequence);
         let info = self.find_delegation(number).expect("it is retained");
@@ -107,7 +107,9 @@ impl Checker {
                 && addition_count <= state.key_table.get_addition_count())
             .then_some((height, checkpoint, addition_count))
         };
-        let mut heights = (info.assignment.start_height.0..=self.get_height().0).rev().map(Height);
+        // Later blocks have the successor's results of additions, which may differ.
+        let end_height = info.end.as_ref().map_or(self.get_height() + 1, |end| end.height);
+        let mut heights = (info.assignment.start_height.0..end_height.0).rev().map(Height);
         let Some((height, checkpoint, addition_count)) = heights.find_map(find_earlier) else {
             panic!("snapshots: sequence {sequence} of delegation {number} precedes its start");
         };
@@ -128,7 +130,13 @@ impl Checker {
         let additions = (addition_count + 1..=state.key_table.get_addition_count())
             .map(|number| self.model.keys.get_addition(origin, number));
         let sequence_count = sequence.0 - checkpoint.sequence.0;
-        self.advance_records(&mut expected, &info.name, additions, sequence_count, &actual);
+        self.advance_records(
+            &mut expected,
+            &info.name,
+            (additions, end_height),
+            sequence_count,
+            &actual,
+        );
         remove_absent_records(&mut actual, &state.key_table);
         remove_absent_records(&mut expected, &checkpoint.keys);
         for key in expected.keys().chain(actual.keys()) {
@@ -144,12 +152,12 @@ impl Checker {
 
     /// Applies `additions` and `sequence_count` transactions to the `records` of the match `name`.
     /// `actual` only chooses among the possible histories: the transfers, the order of their puts,
-    /// the ticks that ran, and the results of additions that no checkpoint covers.
+    /// the ticks that ran, and the results of additions that are uncovered at `end_height`.
     fn advance_records<'a>(
         &self,
         records: &mut Records,
         name: &str,
-        additions: impl Iterator<Item = &'a Addition>,
+        (additions, end_height): (impl Iterator<Item = &'a Addition>, Height),
         sequence_count: u64,
         actual: &Records,
     ) {
@@ -168,10 +176,8 @@ impl Checker {
         for addition in additions {
             let is_visible =
                 |key: &str| actual.contains_key(key) || released_keys.iter().any(|it| *it == key);
-            if addition
-                .result
-                .map_or_else(|| addition.keys.iter().all(is_visible), |result| result.1)
-            {
+            let result = addition.result.filter(|result| result.0 <= end_height);
+            if result.map_or_else(|| addition.keys.iter().all(is_visible), |result| result.1) {
                 records.extend(collect_records(&addition.keys, addition.values.iter()));
                 for deposit in &addition.deposits {
                     add_integer(records, &deposit.target, deposit.amount as i64);

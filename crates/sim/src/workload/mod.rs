@@ -346,6 +346,8 @@ impl Workload {
         let mut requests = self.requests.iter();
         if let Some(handle) = self.handles.values().next() {
             Some(format!("client {process} has an open handle of {}", handle.get_name()))
+        } else if let Some((target, _)) = self.unopened_matches.first() {
+            Some(format!("client {process} has not opened {}", target.name))
         } else if let Some((id, _)) = requests.find(|it| !matches!(it.1, Request::Watch { .. })) {
             Some(format!("request {id} of client {process} has no result"))
         } else {

@@ -7,7 +7,7 @@ use leasehold_client_core::HandleId;
 use leasehold_client_core::{ConnectionState, Error, Event, Rollback, TransactionNumber};
 use leasehold_protocol::EndReason;
 
-use crate::checker::TransferId;
+use crate::checker::{TransferId, has_snapshot};
 use crate::context::Context;
 use crate::workload::Workload;
 
@@ -66,6 +66,7 @@ impl Workload {
         }
         let counter = match event {
             Event::Opened(state) => {
+                assert!(has_snapshot(frame, &state), "snapshots: the SDK alters one on an open");
                 if handle.is_writer {
                     context.checker.record_writer(self.process, id, state.delegation);
                 }

@@ -92,7 +92,7 @@ impl Workload {
         slot: Option<u8>,
     ) {
         let is_owner = matches!(credential, Credential::Owner(_));
-        let is_last_match = context.phase == Phase::Completion;
+        let is_last_match = context.phase == Phase::Completion && matches!(subject, Target::New(_));
         let replays = is_owner && slot.is_some() && !target.has_program && context.rng.random();
         let options = HandleOptions {
             slot,
