@@ -200,3 +200,56 @@ It also read each fix. [Open work](open-work.md) has the checks that are still w
 | `tests/independent`, joins | An overtaken join must be refunded. After `outcome_unknown`, either balance is accepted. | Follows the new rule. The amounts must still add up. |
 | `tests/independent`, P6 and the budget | Any revert that the owner did not ask for counts, and the parts of a bundle are checked. | Stricter |
 | `examples/arena` | Rewritten for a lobby that charges nothing. The test of a cancelled match's refund is gone with that fee. | Follows the new rules, and keeps the failover, the rollback and the single payment. |
+
+## The known faults of `a5ade5c`, and their tests
+
+Each test failed in the way that its row names, in one run unless stated.
+
+- *Copied*: the test was added to `a5ade5c`. *Adapted* means that it lost the lines that use a later interface or message.
+- A patch: the test ran on `be94ead` with that file of `crates/sim/injected-bugs`. Up to ten patches were applied together, and those of A1 and A3 also alone.
+
+| Row | Test | Evidence |
+|---|---|---|
+| A1 | `determinism::refusals_and_batching_change_no_result` | `ended-lease-in-affinity-order` |
+| A2 | `agreement::divergent_leader_releases_no_result_and_its_followers_continue` | `publication-without-agreement` |
+| A3 | As A1 | `checkpoint-prepared-with-replaced-model` |
+| A4 | `every_replica_serves_default_reads_after_a_quorum_was_paused` | Copied: **failed in only 1 of 5 runs**. The simulator detects `abandoned-connection-replaces-route` ([earlier run](simulator.md)). |
+| A5 | `seals_blocks_while_it_refuses_modules_that_are_slow_to_validate` | Adapted: no block in 45 s |
+| A6 | `credits_under_a_prefix_are_applied_over_several_blocks_*` | Adapted: 40,000 records changed in one block |
+| A7 | `restores_nothing_that_the_backup_has_withdrawn` | Adapted: the withdrawn right wrote |
+| A8 | `prefix_counts_only_live_records` | Copied |
+| A9 | `protocol/tests/guard_pages.rs`, in a release build | Copied: SIGSEGV |
+| B1 | `keeps_the_group_from_an_executor_that_sends_but_does_not_receive` | `standby-request-without-ping` |
+| B2 | `keeps_the_group_from_an_executor_that_has_lost_all_its_peers` | `standby-isolated-does-not-yield` |
+| B3 | `renews_through_another_voter_while_bulk_data_blocks_the_link_to_the_leader` | `renewal-without-bypass`. The seed itself now draws another run. |
+| B4 | `keeps_a_match_growing_after_a_failover_beyond_the_capacity` | `full-executor-ends-match` |
+| B5 | `serves_200_programs_after_a_failover_without_compiling_one` | Copied |
+| B6 | `runs_programs_in_a_limited_address_space` | Copied: the match ended |
+| B7 | `keeps_the_schedule_on_a_standby_that_was_attached_between_two_ticks` | Copied: a period of 9.6 s instead of 15 s |
+| B8 | `drains_after_a_failover_during_the_load_of_an_addition` | `load-outlives-delegation` |
+| B9 | `fails_over_from_a_primary_that_is_cut_off_from_its_clients` | Copied: the matches moved. See below. |
+| C1 | `continues_a_match_once_its_owner_is_below_the_quota_again` | `full-quota-ends-match` |
+| C2 | `idle_matches_and_leases_leave_any_match_its_whole_size_limit` | Adapted: an allowance of 107,897 bytes |
+| C3 | `join_that_the_end_precedes_is_refunded`, `declined_join_is_refunded_once_*` | `missed-join-keeps-fee`, `declined-join-keeps-fee` |
+| C4 | `late_fee_is_held_until_a_checkpoint_includes_it_*` | Adapted: the join was refused |
+| C5 | `repeated_purchase_is_charged_once` | `repeated-join-charged-twice` |
+| C6 | `delegate_whose_executor_dies_before_the_open_resumes_or_refunds` | Copied |
+| C7 | `repeated_name_with_any_other_term_is_a_conflict` | Copied |
+| C8 | `random_numbers_follow_from_the_ledger_only_with_a_public_seed` | Adapted: two clusters drew the same seed |
+| C9 | `shows_the_error_of_ticks_in_the_delegation_until_one_is_applied` | The report of a failed tick in `timers.rs` was disabled. |
+| C10 | `tokens.test.js`: "no error, rollback or conflict shows …" | Copied. Without its first assertion, it failed on the rollback too. |
+| D1 | `fails_only_the_program_whose_compilation_needs_gigabytes` | Adapted: no limit ended the match in 45 s |
+| D2 | `cancels_the_compilations_of_a_match_that_has_ended` | Adapted: both executors kept the program |
+| D3 | `charges_fuel_for_the_values_that_a_branch_or_a_call_moves` | Copied: 2,215 units, not 50,000 |
+| D4 | `model/tests/training_memory.rs` | Copied: 652 MB for 3 MB of samples |
+| E1 | `net/tests/signals.rs` | Copied: SIGPIPE |
+| E2 | `clients/c/tests/host.c`, `free` | Copied: no return in 10 s. C# was not run. |
+| E3 | `host.test.js`: both tests of timers | Copied: revoked, and no stall in 10 s |
+| E4 | `frees_rejected_transactions`; `host.c`, `null` | Copied: a log of 2 MiB; SIGSEGV |
+| E5 | `names_the_cause_the_location_and_the_remedy_of_a_trap` | Copied: it stops at the fuel's message. Those of an allocation and of a debug build were not seen to fail. |
+| E6 | `keeps_a_period_with_a_fraction_of_a_millisecond`; `loads_pem_files_with_byte_order_marks` | Copied: 625 ticks; no certificate |
+| E7 | "allows `add` at every offset …"; "accepts limits that are infinite …" | Copied |
+
+**B9** cuts the primary off from all clients, and `hands_a_group_to_its_standby_when_no_writer_reaches_the_primary` bounds that decision by 750 ms of simulated time. If only one match's writers are cut off,
+it still waits 4.6 s for a move. Only a whole group can change its primary in less, and reports need no token. One player with a bad connection would then make thousands of others reconnect, and
+pause those that cannot reach the standby. So that was not built.

@@ -43,7 +43,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 - An exception on the C# event thread, and a hidden tab in a real browser.
 - Private records: the renewal of an expired reader token, an executor as the reader, and the audit without an administrator's key.
 - On real processes: growth beside another owner's idle matches.
-- The tests of payments, of agreement on real processes and of the limits on programs were not seen to fail on `a5ade5c`.
+- The process test of a replica after a paused quorum fails on `a5ade5c` in only 1 of 5 runs ([evidence](fault-suite.md#the-known-faults-of-a5ade5c-and-their-tests)).
 - The [independent check](independent-check.md#method) lists what it does not cover. None of its checks of standbys, payments, keys and programs has run against an injected bug.
   It also has no test of a revoke by number, of `RevokeLease` under a lower budget, of certificates at a wall clock of 1970, or of a TLS close_notify.
 

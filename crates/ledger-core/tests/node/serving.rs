@@ -76,6 +76,13 @@ fn a_listing_over_many_absent_keys_yields_to_other_reads_and_keeps_its_height() 
         }));
     }
     assert_eq!(pages, [(2, height, "az".to_owned()), (3, height + 1, "abz".to_owned())]);
+
+    let query = Query::ListRecords { prefix: String::new(), after: None, limit: 9 };
+    node.send_request(ALICE, LedgerRequest::Query { id: 4, consistency, query });
+    assert_eq!(node.take_responses(ALICE), []);
+    node.now += Duration::from_secs(5);
+    assert_eq!(node.take_kinds(ALICE), ["unavailable"]);
+    assert_eq!(node.sessions[ALICE].get_deadline(), None);
 }
 
 #[test]
