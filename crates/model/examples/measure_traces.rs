@@ -22,9 +22,12 @@ struct Arguments {
     /// The ticks between a base and its checkpoint.
     #[arg(long, default_value_t = 30)]
     ticks: usize,
-    /// The same for the training samples [default: --ticks]
+    /// The same for the training samples, which take these values in turn [default: --ticks]
+    #[arg(long, value_delimiter = ',')]
+    training_ticks: Vec<usize>,
+    /// Lets a checkpoint span the end of a match and its start, as in a scenario.
     #[arg(long)]
-    training_ticks: Option<usize>,
+    wrap: bool,
     /// The training samples' ticks vary by up to this fraction, as the commit lag does.
     #[arg(long, default_value_t = 0.2)]
     spread: f64,
@@ -71,24 +74,32 @@ fn load_trace(path: &Path) -> Result<Vec<Vec<RecordSet>>> {
     matches.values().map(replay_match).collect()
 }
 
-fn draw_sample(matches: &[Vec<RecordSet>], tick_count: usize, rng: &mut StdRng) -> Sample {
+fn draw_sample(
+    matches: &[Vec<RecordSet>],
+    tick_count: usize,
+    wrap: bool,
+    rng: &mut StdRng,
+) -> Sample {
     let states = matches.choose(rng).expect("the trace has a match");
-    let start = rng.random_range(0..states.len() - tick_count);
-    let (base, current) = (states[start].clone(), states[start + tick_count].clone());
+    let start = rng.random_range(0..states.len() - if wrap { 0 } else { tick_count });
+    let [base, current] =
+        [start, start + tick_count].map(|tick| states[tick % states.len()].clone());
     Sample { base, current, transaction_count: tick_count as u64 }
 }
 
 fn main() -> Result<()> {
     const TEST_COUNT: usize = 2000;
-    let Arguments { training, test, ticks, training_ticks, spread, seed, sample_bytes, pass_count } =
-        Arguments::parse();
-    let (training, test) = (load_trace(&training)?, load_trace(&test)?);
-    let mean = training_ticks.unwrap_or(ticks);
-    let (mut rng, margin) = (StdRng::seed_from_u64(seed), (mean as f64 * spread) as usize);
+    let arguments = Arguments::parse();
+    let Arguments { ticks, wrap, spread, seed, sample_bytes, pass_count, .. } = arguments;
+    let (training, test) = (load_trace(&arguments.training)?, load_trace(&arguments.test)?);
+    let (mut rng, mut means) =
+        (StdRng::seed_from_u64(seed), arguments.training_ticks.iter().cycle());
     let (mut samples, mut byte_count) = (Vec::new(), 0);
     while byte_count < sample_bytes {
+        let mean = means.next().copied().unwrap_or(ticks);
+        let margin = (mean as f64 * spread) as usize;
         let tick_count = rng.random_range(mean - margin..=mean + margin);
-        samples.push(draw_sample(&training, tick_count, &mut rng));
+        samples.push(draw_sample(&training, tick_count, wrap, &mut rng));
         byte_count += samples[samples.len() - 1].count_bytes();
     }
     let start = Instant::now();
@@ -96,7 +107,8 @@ fn main() -> Result<()> {
     println!("{model:?} from {} samples in {:.2?}", samples.len(), start.elapsed());
 
     let mut rng = StdRng::seed_from_u64(2);
-    let samples: Vec<_> = (0..TEST_COUNT).map(|_| draw_sample(&test, ticks, &mut rng)).collect();
+    let samples: Vec<_> =
+        (0..TEST_COUNT).map(|_| draw_sample(&test, ticks, wrap, &mut rng)).collect();
     let (mut plain_encoder, mut model_encoder) = (DeltaEncoder::default(), ModelEncoder::default());
     let (plain, plain_time) =
         time_each(&samples, pass_count, |Sample { base, current, .. }| {
