@@ -45,8 +45,12 @@ pub struct Sample {
 impl Sample {
     /// Returns what the sample counts toward `MAX_SAMPLE_BYTES`: its values, and a little per record.
     pub fn count_bytes(&self) -> usize {
-        let values = self.base.iter().chain(self.current.iter());
-        values.map(|value| 16 + value.map_or(0, <[u8]>::len)).sum()
+        Self::count_record_bytes(&self.base) + Self::count_record_bytes(&self.current)
+    }
+
+    /// Returns the part of `count_bytes` that is due to one of the two states.
+    pub fn count_record_bytes(records: &RecordSet) -> usize {
+        16 * records.len() + records.get_value_bytes()
     }
 
     pub fn as_change(&self) -> Change<'_> {

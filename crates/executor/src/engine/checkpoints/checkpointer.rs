@@ -252,9 +252,8 @@ impl Checkpointer {
     /// lost, the present model stays until the next training.
     pub fn maintain_model(&mut self, context: &mut CommitContext<'_>) {
         let &mut CommitContext { lease, height, config, .. } = context;
-        let budget = context.delegations.get_budget();
         let Some((slot, encoding)) = (config.training_bytes).and_then(|training_bytes| {
-            self.modeler.complete_block(height, training_bytes, &budget)
+            self.modeler.complete_block(height, training_bytes, context.delegations)
         }) else {
             return;
         };

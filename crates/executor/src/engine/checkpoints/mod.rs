@@ -5,4 +5,5 @@ pub(super) mod commits;
 pub(super) mod modeler;
 mod pacer;
 pub(super) mod packer;
+mod sampler;
 pub(super) mod upload;

@@ -6,22 +6,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_model::{Change, MAX_SAMPLE_BYTES, Model, ModelEncoder, Sample, improve_model};
+use leasehold_model::{Change, Model, ModelEncoder, Sample, improve_model};
 use leasehold_protocol::limits::ITEMS_PER_WRITE;
 use leasehold_protocol::{Budget, DeltaEncoder, Height, ModelSlot};
 
+use super::sampler::{MAX_MODELED_BYTES, Sampler};
+use crate::engine::state::delegations::Delegations;
+
 /// Sixteen times the largest model, so models take at most about 6% of what deltas do.
 pub const DEFAULT_TRAINING_BYTES: u64 = 1024 * 1024;
-/// A larger delegation would hold up the event loop for more than about a millisecond.
-const MAX_MODELED_BYTES: usize = 64 * 1024;
 /// What a checkpoint usually has besides its delta.
 const HEADER_BYTES: usize = 10;
 /// The pause before sampling quadruples while trainings find no better model. With the sampling, it
 /// outlasts both a `PublishModel` and the commits that name the model which that replaces.
 const MIN_PAUSE_BLOCKS: u64 = 8;
 const MAX_PAUSE_BLOCKS: u64 = 1500;
-/// The checkpoints of one block are all about as old. A model needs to see several ages.
-const SAMPLING_BLOCKS: u64 = 12;
 pub(in crate::engine) const PUBLICATION_VALIDITY_BLOCKS: u64 = 10;
 
 /// Work for another thread: see [`Engine::poll_training_job`](crate::engine::Engine::poll_training_job).
@@ -48,45 +47,6 @@ enum Phase {
     Ready(TrainingJob),
     Training,
     Trained(Option<Bytes>),
-}
-
-/// Keeps every `stride`th checkpoint, and doubles the stride whenever the samples grow too large.
-struct Sampler {
-    start_height: Height,
-    samples: Vec<Sample>,
-    byte_count: usize,
-    stride: u64,
-    offered_count: u64,
-}
-
-impl Sampler {
-    fn new(start_height: Height) -> Self {
-        Self { start_height, samples: Vec::new(), byte_count: 0, stride: 1, offered_count: 0 }
-    }
-
-    /// Half of the limit, which is also what remains when the stride doubles.
-    fn has_enough_samples(&self) -> bool {
-        self.stride > 1 || self.byte_count > MAX_SAMPLE_BYTES / 2
-    }
-
-    fn offer_change(&mut self, Change { base, current, transaction_count }: Change<'_>) {
-        self.offered_count += 1;
-        if !self.offered_count.is_multiple_of(self.stride) {
-            return;
-        }
-        let sample = Sample { base: base.clone(), current: current.clone(), transaction_count };
-        self.byte_count += sample.count_bytes();
-        self.samples.push(sample);
-        if self.byte_count > MAX_SAMPLE_BYTES {
-            let mut is_kept = true;
-            self.samples.retain(|_| {
-                is_kept = !is_kept;
-                is_kept
-            });
-            self.byte_count = self.samples.iter().map(Sample::count_bytes).sum();
-            self.stride *= 2;
-        }
-    }
 }
 
 /// Totals of some checkpoints.
@@ -133,7 +93,7 @@ impl Modeler {
             return (self.encode_plain(change), None);
         }
         if let Phase::Sampling(sampler) = &mut self.phase {
-            sampler.offer_change(change);
+            sampler.offer_checkpoint(change);
         }
         let (delta, slot) = self.encode_shorter(change, count_free_bytes(budget));
         for traffic in [&mut self.traffic, &mut self.recent_traffic] {
@@ -184,7 +144,7 @@ impl Modeler {
         &mut self,
         height: Height,
         training_bytes: u64,
-        budget: &Budget,
+        delegations: &Delegations,
     ) -> Option<(ModelSlot, Bytes)> {
         if self.recent_traffic.delta_bytes >= training_bytes {
             let mean_bytes = std::mem::take(&mut self.recent_traffic).get_mean_bytes();
@@ -203,15 +163,13 @@ impl Modeler {
                 self.traffic = Traffic::default();
                 self.phase = Phase::Sampling(Sampler::new(height));
             }
-            Phase::Sampling(sampler)
-                if height >= sampler.start_height + SAMPLING_BLOCKS
-                    && (has_traffic || sampler.has_enough_samples()) =>
-            {
+            Phase::Sampling(sampler) if sampler.is_complete(height, has_traffic) => {
                 let present = self.model.as_ref().map(|(_, model)| model.clone());
                 let (samples, free_bytes) =
-                    (std::mem::take(&mut sampler.samples), count_free_bytes(budget));
+                    (sampler.take_samples(), count_free_bytes(&delegations.get_budget()));
                 self.phase = Phase::Ready(TrainingJob { samples, present, free_bytes });
             }
+            Phase::Sampling(sampler) => sampler.sample_intervals(height, delegations),
             Phase::Trained(result) => {
                 let encoding = result.take();
                 self.failure_count = if encoding.is_some() { 0 } else { self.failure_count + 1 };
@@ -257,7 +215,7 @@ fn resets_the_training_backoff_when_deltas_shrink_gradually() {
     let mut modeler = Modeler { failure_count: 3, reference_mean_bytes: 200, ..Modeler::default() };
     let failure_counts = [180, 150, 120].map(|delta_bytes| {
         modeler.recent_traffic = Traffic { checkpoint_count: 1, delta_bytes };
-        modeler.complete_block(Height(1), 1, &Budget::default());
+        modeler.complete_block(Height(1), 1, &Delegations::new(0));
         modeler.failure_count
     });
     assert_eq!(failure_counts, [3, 3, 0]);

@@ -306,6 +306,17 @@ impl Schedule {
         times.min().unwrap_or(Time::MAX)
     }
 
+    /// Returns the delegations with uncommitted transactions, from `first_index` on and then the rest.
+    pub fn iterate_changed(
+        &self,
+        first_index: DelegationIndex,
+    ) -> impl Iterator<Item = DelegationIndex> {
+        (first_index..self.entries.len()).chain(0..first_index).filter(|&index| {
+            let entry = &self.entries[index];
+            entry.changed_at.min(entry.sent_changed_at) != Time::MAX
+        })
+    }
+
     /// Returns the checkpoints that are due at `time`, in no order.
     pub fn iterate_candidates(&self, time: Time) -> impl Iterator<Item = Candidate> {
         self.entries.iter().enumerate().filter_map(move |(index, entry)| {
