@@ -65,6 +65,11 @@ pub(crate) struct Choice {
 }
 
 impl Choice {
+    /// Returns the bits that follow the symbol of `token`.
+    pub fn count_value_bits(self, token: &[u8]) -> f64 {
+        if self.symbol == LITERAL { 8.0 * token.len() as f64 } else { (self.count as f64).log2() }
+    }
+
     fn from_symbol(symbol: usize) -> Self {
         Self { symbol: symbol as u8, offset: 0, count: 1 }
     }

@@ -21,7 +21,7 @@ const MAX_RATES: usize = 48;
 const MAX_RATE_BITS: f64 = 5.0;
 const MAX_CONSTANT_BYTES: usize = 64;
 /// What a symbol must save on the samples. Below it, the symbol mostly fits noise.
-const SYMBOL_BITS: f64 = 24.0;
+pub(super) const SYMBOL_BITS: f64 = 24.0;
 /// The more samples, the more differences repeat by chance. So a bin must save a bit per this many
 /// samples, from `SYMBOL_BITS` up to `MAX_BIN_BITS`.
 const SAMPLES_PER_BIN_BIT: f64 = 64.0;

@@ -1,6 +1,7 @@
 //! Learns a model from checkpoints. It takes up to a few seconds, so it runs on its own thread.
 
 mod alphabets;
+mod coders;
 mod layouts;
 mod rows;
 mod shapes;
@@ -9,14 +10,12 @@ mod trees;
 
 use leasehold_protocol::{DeltaEncoder, RecordSet};
 
-use self::alphabets::{Observation, learn_alphabet};
+use self::coders::learn_coder;
 use self::layouts::learn_layouts;
 use self::rows::{Rows, collect_rows};
 use self::trees::{learn_tree, to_weight};
-use crate::alphabet::{Alphabet, Anchor, UNCHANGED};
-use crate::features::{TRANSACTION_COUNT_INDEX, count_features, get_new_index, get_old_index};
 use crate::layout::Layout;
-use crate::model::{StoredCoder, StoredModel, StoredTemplate, status};
+use crate::model::{StoredModel, StoredTemplate, status};
 use crate::{Change, MAX_MODEL_BYTES, Model, ModelEncoder};
 
 /// More samples than this gain little, and training takes longer.
@@ -29,8 +28,6 @@ const MAX_PLAIN_FRACTION: f64 = 0.85;
 const MAX_PRESENT_FRACTION: f64 = 0.97;
 /// The general compressor must save this fraction, to be worth its time.
 const MIN_COMPRESSOR_GAIN: f64 = 0.05;
-/// The rows on which a field's possible references are compared.
-const REFERENCE_ROWS: usize = 768;
 /// While a model exceeds `MAX_MODEL_BYTES`, its trees are learned with the next of these.
 const PENALTIES: [f32; 4] = [1.0, 3.0, 12.0, 1e6];
 
@@ -158,53 +155,4 @@ fn learn_model(layouts: &[Layout], samples: &[Sample]) -> Option<StoredModel> {
         .into_iter()
         .map(learn_with_penalty)
         .find(|model| model.to_encoding().len() <= MAX_MODEL_BYTES)
-}
-
-fn learn_coder(layout: &Layout, rows: &Rows<'_>, field_index: usize, penalty: f32) -> StoredCoder {
-    let field = layout.fields[field_index];
-    let changed_rows: Vec<_> =
-        (0..rows.len()).filter(|&row| rows.get_token(row, field_index).is_some()).collect();
-    let observe_row = |row: usize, reference: Option<u16>| {
-        let token = rows.get_token(row, field_index)?;
-        let reference =
-            reference.map_or(0, |feature| rows.get_feature(row, field_index, feature.into()));
-        let transaction_count = rows.get_feature(row, field_index, TRANSACTION_COUNT_INDEX);
-        let anchor = Anchor { reference, transaction_count };
-        Some(Observation { token, value: field.syntax.parse_token(token), anchor })
-    };
-    let learn_from_rows = |selected: &[usize], reference, unchanged_count| {
-        let observations: Vec<_> =
-            selected.iter().filter_map(|&row| observe_row(row, reference)).collect();
-        learn_alphabet(field, reference, &observations, unchanged_count)
-    };
-
-    // The field's own old value, zero, its value in the previous record, or a similar field's.
-    let is_similar = |&other: &usize| {
-        layout.fields[other].syntax.get_fraction_bits() == field.syntax.get_fraction_bits()
-    };
-    let others = rows.list_nearby_fields(field_index).filter(is_similar);
-    let others =
-        others.map(
-            |other| if other <= field_index { get_new_index(other) } else { get_old_index(other) },
-        );
-    let references = [Some(get_old_index(field_index)), None].into_iter().chain(others.map(Some));
-    let probes = take_evenly(&changed_rows, REFERENCE_ROWS);
-    let reference = (references.map(|feature| feature.map(|feature| feature as u16)))
-        .min_by_key(|&reference| learn_from_rows(&probes, reference, 0).1 as u64)
-        .expect("there are at least two references");
-
-    let (stored, _) = learn_from_rows(&changed_rows, reference, rows.len() - changed_rows.len());
-    let alphabet = Alphabet::from_stored(&stored, field, count_features(layout.fields.len()))
-        .expect("training makes valid alphabets");
-    let mut buffer = Vec::new();
-    let choose_symbol = |row| {
-        observe_row(row, reference).map_or(UNCHANGED, |Observation { token, value, anchor }| {
-            alphabet.choose_symbol((token, value), anchor, &mut buffer).symbol
-        })
-    };
-    let symbols: Vec<_> = (0..rows.len()).map(choose_symbol).collect();
-    StoredCoder {
-        alphabet: stored,
-        tree: learn_tree(&rows.create_columns(field_index), &symbols, penalty),
-    }
 }

@@ -14,6 +14,9 @@ use crate::syntax::Syntax;
 const MAX_STRUCT_COST: f64 = 0.9;
 /// Fields that are not aligned words must need less than this fraction of the bits of those.
 const MAX_PACKED_COST: f64 = 0.85;
+/// An integer's exact differences repeat more on a few records than they will later. So a plausible
+/// float counts with this fraction of its estimate.
+const FLOAT_COST: f64 = 0.8;
 const SYNTAXES: [Syntax; 5] =
     [Syntax::Integer32, Syntax::Float32, Syntax::Float64, Syntax::Integer16, Syntax::Integer8];
 
@@ -54,6 +57,7 @@ fn divide_struct(
             let width = field.syntax.get_width()?;
             // Between equal costs, fewer and aligned fields are the likelier and the faster.
             let factor = if offset.is_multiple_of(width.min(4)) { 1.0 } else { 1.1 };
+            let factor = factor * if field.syntax == Syntax::Float32 { FLOAT_COST } else { 1.0 };
             let total = best[offset + width].0 + (cost + 16.0) * factor;
             if is_allowed(offset, width) && total < best[offset].0 {
                 best[offset] = (total, Some(field));

@@ -1,4 +1,6 @@
-//! Learns a context tree by greedy splitting, while a split saves more bits than it costs.
+//! Learns a context tree by greedy splitting, and prunes the subtrees that cost more than they save.
+//!
+//! A tree's cost is the bits of its rows, plus prices for its size and for the decoder's time.
 
 use std::sync::LazyLock;
 
@@ -13,8 +15,12 @@ const MAX_LEARNED_DEPTH: usize = 12;
 /// What a leaf pays for each symbol in it, and a split for itself, so that neither fits noise.
 const SYMBOL_BITS: f32 = 5.0;
 const SPLIT_BITS: f32 = 40.0;
-/// What a split must also save per row, to be worth the time of one more level.
-const LEVEL_BITS: f32 = 0.01;
+/// The price of one level for one row. Walking trees is about half of the decoder's time.
+const LEVEL_BITS: f32 = 0.05;
+/// A split is tried if it saves this fraction of its price, since its subtrees may save the rest.
+const MIN_SPLIT_GAIN: f32 = 0.2;
+/// Rows with this many bits each are expected to need one more level, and another per doubling.
+const ONE_LEVEL_BITS: f32 = 0.02;
 /// A leaf keeps at least this probability for the symbols that it has not seen.
 const MIN_ESCAPE_PROBABILITY: f64 = 1.0 / 4096.0;
 
@@ -32,6 +38,14 @@ pub(super) fn compute_entropy(counts: &[usize]) -> f64 {
     let total = counts.iter().sum::<usize>() as f64;
     let used = counts.iter().filter(|&&count| count > 0);
     used.map(|&count| count as f64 * (total / count as f64).log2()).sum()
+}
+
+/// Adds the price of the levels that `row_count` rows with `bits` in all will probably need. That
+/// favors splits which send many predictable rows to a leaf at once.
+#[inline]
+fn add_expected_levels(bits: f32, row_count: u32) -> f32 {
+    let row_bits = bits.max(0.0) / row_count.max(1) as f32;
+    bits + LEVEL_BITS * row_count as f32 * (1.0 + row_bits / ONE_LEVEL_BITS).log2()
 }
 
 /// Returns the weight for a symbol that occurred `count` times. One that never did gets a little.
@@ -84,10 +98,15 @@ struct Split {
 
 /// `symbols` has one element per row. A greater `penalty` than 1 gives a smaller tree.
 pub(super) fn learn_tree(columns: &[Column], symbols: &[u8], penalty: f32) -> Vec<Node> {
-    let mut learner =
-        Learner { columns, symbols, penalty, histogram: Vec::new(), nodes: Vec::new() };
+    let mut learner = Learner::new(columns, symbols, penalty);
     learner.append_subtree((0..symbols.len() as u32).collect(), 0);
     learner.nodes
+}
+
+/// Returns the cost of the tree that only `rows` would get.
+pub(super) fn estimate_tree_cost(columns: &[Column], symbols: &[u8], rows: &[usize]) -> f64 {
+    let rows = rows.iter().map(|&row| row as u32).collect();
+    Learner::new(columns, symbols, 1.0).append_subtree(rows, 0).into()
 }
 
 struct Learner<'a> {
@@ -98,14 +117,40 @@ struct Learner<'a> {
     nodes: Vec<Node>,
 }
 
-impl Learner<'_> {
-    fn append_subtree(&mut self, rows: Vec<u32>, depth: usize) {
+impl<'a> Learner<'a> {
+    fn new(columns: &'a [Column], symbols: &'a [u8], penalty: f32) -> Self {
+        Self { columns, symbols, penalty, histogram: Vec::new(), nodes: Vec::new() }
+    }
+
+    fn get_split_price(&self, row_count: usize) -> f32 {
+        SPLIT_BITS * self.penalty + LEVEL_BITS * row_count as f32
+    }
+
+    /// Returns the subtree's cost.
+    fn append_subtree(&mut self, rows: Vec<u32>, depth: usize) -> f32 {
         let mut counts = [0; 256];
         rows.iter().for_each(|&row| counts[usize::from(self.symbols[row as usize])] += 1);
-        let split = (depth < MAX_LEARNED_DEPTH).then(|| self.find_split(&rows, &counts)).flatten();
-        let Some(Split { column, first, last }) = split else {
-            return self.nodes.push(create_leaf(&counts));
-        };
+        let symbol_count = counts.iter().filter(|&&count| count > 0).count();
+        let leaf_cost = compute_entropy(&counts.map(|count| count as usize)) as f32
+            + SYMBOL_BITS * self.penalty * symbol_count as f32;
+        let (start, price) = (self.nodes.len(), self.get_split_price(rows.len()));
+        if depth < MAX_LEARNED_DEPTH
+            && price < leaf_cost
+            && let Some(split) = self.find_split(&rows, &counts)
+        {
+            let cost = price + self.append_branch(split, rows, depth);
+            if cost < leaf_cost {
+                return cost;
+            }
+            self.nodes.truncate(start);
+        }
+        self.nodes.push(create_leaf(&counts));
+        leaf_cost
+    }
+
+    /// Returns the cost of its two subtrees.
+    fn append_branch(&mut self, split: Split, rows: Vec<u32>, depth: usize) -> f32 {
+        let Split { column, first, last } = split;
         let Column { feature, ref bounds, ref groups } = self.columns[column];
         self.nodes.push(match first.checked_sub(1).map(|previous| bounds[previous] + 1) {
             None => Node::AtMost { feature, high: bounds[last] },
@@ -113,8 +158,7 @@ impl Learner<'_> {
         });
         let is_inside = |&row: &u32| (first..=last).contains(&groups[row as usize].into());
         let (inside, outside) = rows.into_iter().partition(is_inside);
-        self.append_subtree(inside, depth + 1);
-        self.append_subtree(outside, depth + 1);
+        self.append_subtree(inside, depth + 1) + self.append_subtree(outside, depth + 1)
     }
 
     fn find_split(&mut self, rows: &[u32], counts: &[u32; 256]) -> Option<Split> {
@@ -126,17 +170,21 @@ impl Learner<'_> {
         let width = Some(totals.len()).filter(|&width| width > 1)?;
         let (terms, symbol_bits) = (&*SMALL_TERMS, SYMBOL_BITS * self.penalty);
         let compute_cost = |inside: &[u32]| {
-            let (mut cost, mut inside_total) = (0.0, 0);
+            let (mut price, mut inside_total, mut sums) = (0.0, 0, [0.0; 2]);
             for (&count, &total) in inside.iter().zip(&totals) {
                 inside_total += count;
-                cost += symbol_bits * f32::from(u8::from(count > 0) + u8::from(count < total));
-                cost -= compute_term(terms, count) + compute_term(terms, total - count);
+                price += symbol_bits * f32::from(u8::from(count > 0) + u8::from(count < total));
+                sums[0] += compute_term(terms, count);
+                sums[1] += compute_term(terms, total - count);
             }
-            cost + compute_term(terms, inside_total)
-                + compute_term(terms, rows.len() as u32 - inside_total)
+            let compute_side =
+                |count, sum: f32| add_expected_levels(compute_term(terms, count) - sum, count);
+            price
+                + compute_side(inside_total, sums[0])
+                + compute_side(rows.len() as u32 - inside_total, sums[1])
         };
-        let split_bits = SPLIT_BITS * self.penalty + LEVEL_BITS * rows.len() as f32;
-        let mut best = (compute_cost(&totals) - split_bits, None);
+        let min_gain = MIN_SPLIT_GAIN * self.get_split_price(rows.len());
+        let mut best = (compute_cost(&totals) - min_gain, None);
         let dense: Vec<_> = rows
             .iter()
             .map(|&row| dense_indexes[usize::from(self.symbols[row as usize])])
