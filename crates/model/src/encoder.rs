@@ -49,8 +49,14 @@ pub struct ModelEncoder {
 }
 
 impl ModelEncoder {
-    /// Appends the delta that [`Model::apply_delta`] decodes.
-    pub fn encode_delta(&mut self, model: &Model, change: Change<'_>, output: &mut Vec<u8>) {
+    /// Appends the delta that [`Model::apply_delta`] decodes. Returns false if the model could not
+    /// predict most of the changed records from their bases.
+    pub fn encode_delta(
+        &mut self,
+        model: &Model,
+        change: Change<'_>,
+        output: &mut Vec<u8>,
+    ) -> bool {
         let Change { base, current, transaction_count } = change;
         assert_eq!(base.len(), current.len(), "a delta does not change the number of records");
         let Self { context, tokens, buffer, remainder_encoder } = self;
@@ -58,6 +64,7 @@ impl ModelEncoder {
         let mut encoder = RangeEncoder::new(output);
         let mut position = Position::new(transaction_count);
         let mut remainder = [RecordSet::default(), RecordSet::default()];
+        let (mut updated_count, mut other_count) = (0, 0);
         for (old, new) in base.iter().zip(current.iter()) {
             let base = context.load_base(model, position, old);
             let record_status = choose_status(model, &base, (old, new), tokens);
@@ -99,18 +106,22 @@ impl ModelEncoder {
                 }
                 _ => {}
             }
+            updated_count += u32::from(record_status == status::UPDATED);
+            other_count += u32::from(record_status > status::UPDATED);
             position.advance_record(record_status);
         }
         let [base, current] = &remainder;
         if base.is_empty() {
-            return encoder.finish_input();
+            encoder.finish_input();
+        } else {
+            let (encoding, is_compressed) =
+                remainder_encoder.encode_records(base, current, model.is_remainder_compressible);
+            encoder.encode_uniform(is_compressed.into(), 2);
+            encoder.encode_length(encoding.len());
+            encoder.finish();
+            output.extend(encoding);
         }
-        let (encoding, is_compressed) =
-            remainder_encoder.encode_records(base, current, model.is_remainder_compressible);
-        encoder.encode_uniform(is_compressed.into(), 2);
-        encoder.encode_length(encoding.len());
-        encoder.finish();
-        output.extend(encoding);
+        updated_count > other_count
     }
 }
 

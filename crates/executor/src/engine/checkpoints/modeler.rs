@@ -21,6 +21,10 @@ const HEADER_BYTES: usize = 10;
 /// outlasts both a `PublishModel` and the commits that name the model which that replaces.
 const MIN_PAUSE_BLOCKS: u64 = 8;
 const MAX_PAUSE_BLOCKS: u64 = 1500;
+/// One in this many checkpoints that seem to suit the model is also encoded without it. If that is
+/// shorter, the same is done for all of the next `FULL_AUDIT_COUNT`.
+const AUDIT_PERIOD: u32 = 32;
+const FULL_AUDIT_COUNT: u32 = 1024;
 pub(in crate::engine) const PUBLICATION_VALIDITY_BLOCKS: u64 = 10;
 
 /// Work for another thread: see [`Engine::poll_training_job`](crate::engine::Engine::poll_training_job).
@@ -62,12 +66,30 @@ impl Traffic {
     }
 }
 
+/// Finds the data for which the plain delta's tables beat a model that halves the changed bytes.
+#[derive(Default)]
+struct Audit {
+    skipped_count: u32,
+    /// The next checkpoints that are all compared.
+    full_count: u32,
+}
+
+impl Audit {
+    /// Returns whether to compare this checkpoint.
+    fn count_checkpoint(&mut self) -> bool {
+        self.skipped_count = (self.skipped_count + 1) % AUDIT_PERIOD;
+        self.full_count = self.full_count.saturating_sub(1);
+        self.full_count > 0 || self.skipped_count == 0
+    }
+}
+
 #[derive(Default)]
 pub(in crate::engine) struct Modeler {
     model: Option<(ModelSlot, Arc<Model>)>,
     plain_encoder: DeltaEncoder,
     model_encoder: ModelEncoder,
     buffer: Vec<u8>,
+    audit: Audit,
     phase: Phase,
     /// Since the last training began.
     traffic: Traffic,
@@ -115,12 +137,19 @@ impl Modeler {
             return (self.encode_plain(change), None);
         }
         self.buffer.clear();
-        self.model_encoder.encode_delta(model, change, &mut self.buffer);
+        let is_predicted = self.model_encoder.encode_delta(model, change, &mut self.buffer);
         let modeled = Bytes::copy_from_slice(&self.buffer);
-        let may_be_longer =
-            modeled.len() > free_bytes && !change.changes_more_than(2 * modeled.len() - 1);
-        match may_be_longer.then(|| self.encode_plain(change)) {
-            Some(plain) if plain.len() <= modeled.len() => (plain, None),
+        let is_charged = modeled.len() > free_bytes;
+        let is_suspect =
+            !is_predicted || is_charged && !change.changes_more_than(2 * modeled.len() - 1);
+        let is_audited = !is_suspect && is_charged && self.audit.count_checkpoint();
+        match (is_suspect || is_audited).then(|| self.encode_plain(change)) {
+            Some(plain) if plain.len() <= modeled.len() => {
+                if is_audited {
+                    self.audit.full_count = FULL_AUDIT_COUNT;
+                }
+                (plain, None)
+            }
             _ => (modeled, Some(slot)),
         }
     }
