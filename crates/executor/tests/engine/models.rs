@@ -98,7 +98,8 @@ fn create_game_record(game: usize, time: u64, index: u16) -> Vec<u8> {
     };
     let hash_word = |word| BuildHasherDefault::<DefaultHasher>::new().hash_one((time, index, word));
     match game % 5 {
-        0 => format!(r#"{{"x{game}":{},"y":{}}}"#, time * 37 * (index + 1), time * 1009).into(),
+        0 => format!(r#"{{"x{game}":{},"y":{}}}"#, time * 37 * (index * index + 1), time * 1009)
+            .into(),
         // The plain delta's tables need far fewer bytes than change here.
         1 => create_struct(&|word| index * 1000 + word + time),
         2 => create_struct(&|word| (index + 1) * (word + 3) * time * 104_729),

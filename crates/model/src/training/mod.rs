@@ -20,8 +20,9 @@ use crate::{Change, MAX_MODEL_BYTES, Model, ModelEncoder};
 
 /// More samples than this gain little, and training takes longer.
 pub const MAX_SAMPLE_BYTES: usize = 12 * 1024 * 1024;
-/// One sample in this many is not trained on, and judges the result.
-const VALIDATION_PERIOD: usize = 8;
+/// The latest samples, one in this many, are not trained on and judge the result. Samples from
+/// among the others would also pass a model that only fits the time of its training.
+const VALIDATION_DIVISOR: usize = 8;
 /// A new model must need at most this fraction of the bytes of the plain encoding, to be worth the
 /// processor time, and of those of the present model, to be worth its own bytes.
 const MAX_PLAIN_FRACTION: f64 = 0.85;
@@ -60,24 +61,23 @@ impl Sample {
 }
 
 /// Returns a model that is clearly better than `present` and than none, on samples that it was not
-/// trained on. Shortening a delta below `free_bytes` saves nothing.
+/// trained on. `samples` are in chronological order. Shortening a delta below `free_bytes` saves
+/// nothing.
 pub fn improve_model(
     samples: Vec<Sample>,
     present: Option<&Model>,
     free_bytes: usize,
 ) -> Option<Model> {
-    let (mut training, mut validation) = (Vec::new(), Vec::new());
-    for (index, sample) in samples.into_iter().enumerate() {
-        if index % VALIDATION_PERIOD == 0 { &mut validation } else { &mut training }.push(sample);
-    }
-    let count_bytes = |model| count_charged_bytes(model, &validation, free_bytes) as f64;
+    let (training, validation) =
+        samples.split_at(samples.len() * (VALIDATION_DIVISOR - 1) / VALIDATION_DIVISOR);
+    let count_bytes = |model| count_charged_bytes(model, validation, free_bytes) as f64;
     let limit =
         (MAX_PLAIN_FRACTION * count_bytes(None)).min(MAX_PRESENT_FRACTION * count_bytes(present));
     if limit <= (free_bytes * validation.len()) as f64 {
         return None;
     }
-    let model = train_model(&training);
-    (count_charged_bytes(Some(&model), &validation, free_bytes) as f64 <= limit).then_some(model)
+    let model = train_model(training);
+    (count_charged_bytes(Some(&model), validation, free_bytes) as f64 <= limit).then_some(model)
 }
 
 /// Returns the best model that training finds, however little it gains.

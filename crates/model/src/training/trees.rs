@@ -6,10 +6,14 @@ use std::sync::LazyLock;
 
 use serde_bytes::ByteBuf;
 
+use super::take_evenly;
 use crate::tree::{ESCAPE, Node, WEIGHT_STEPS};
 
 /// A feature is tested only at the bounds of this many groups of its values.
 const GROUP_COUNT: usize = 32;
+/// A feature with at most this many values, as a record's index often has, gets a group for each.
+/// Otherwise a tree would tell records apart by values that drift.
+const MAX_EXACT_GROUPS: usize = 128;
 /// Each level costs the decoder a few nanoseconds per symbol.
 const MAX_LEARNED_DEPTH: usize = 12;
 /// What a leaf pays for each symbol in it, and a split for itself, so that neither fits noise.
@@ -65,14 +69,14 @@ pub(super) struct Column {
 
 impl Column {
     /// Returns `None` if all values are equal. A frequent value gets a group of its own.
-    pub fn from_values(
-        feature: usize,
-        values: impl ExactSizeIterator<Item = i64> + Clone,
-    ) -> Option<Self> {
-        let mut sorted: Vec<_> = values.clone().step_by(values.len() / 4096 + 1).collect();
+    pub fn from_values(feature: usize, values: impl Iterator<Item = i64>) -> Option<Self> {
+        let values: Vec<_> = values.collect();
+        // A whole stride would see only a few of the records of each sample.
+        let mut sorted = take_evenly(&values, 4093);
         sorted.sort_unstable();
         let runs: Vec<_> = sorted.chunk_by(i64::eq).collect();
-        let min_count = if runs.len() <= GROUP_COUNT { 1 } else { sorted.len() / GROUP_COUNT + 1 };
+        let min_count =
+            if runs.len() <= MAX_EXACT_GROUPS { 1 } else { sorted.len() / GROUP_COUNT + 1 };
         let (mut bounds, mut count) = (Vec::new(), 0);
         for pair in runs.windows(2) {
             count += pair[0].len();
@@ -83,7 +87,7 @@ impl Column {
             }
         }
         let find_group = |value| bounds.partition_point(|&bound| bound < value) as u8;
-        let groups = values.map(find_group).collect();
+        let groups = values.into_iter().map(find_group).collect();
         (!bounds.is_empty()).then_some(Self { feature: feature as u16, bounds, groups })
     }
 }

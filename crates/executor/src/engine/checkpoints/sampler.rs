@@ -89,8 +89,15 @@ impl Sampler {
                 || self.intervals.has_enough_samples())
     }
 
+    /// Interleaves the two kinds evenly, which keeps them roughly in chronological order.
     pub fn take_samples(&mut self) -> Vec<Sample> {
-        self.checkpoints.samples.drain(..).chain(self.intervals.samples.drain(..)).collect()
+        let (checkpoints, intervals) = (&mut self.checkpoints.samples, &mut self.intervals.samples);
+        let (checkpoint_step, interval_step) = (intervals.len(), checkpoints.len());
+        let mut ranked: Vec<_> = (checkpoints.drain(..).zip((0..).map(|it| it * checkpoint_step)))
+            .chain(intervals.drain(..).zip((0..).map(|it| it * interval_step)))
+            .collect();
+        ranked.sort_by_key(|&(_, rank)| rank);
+        ranked.into_iter().map(|(sample, _)| sample).collect()
     }
 
     pub fn offer_checkpoint(&mut self, Change { base, current, transaction_count }: Change<'_>) {
