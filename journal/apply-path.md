@@ -140,3 +140,21 @@ reads across several earlier stores. Such a load waits until they have reached t
 | The lookahead skips requests of equal size without decoding them (dropped: 3% for an inexact scan) | 1.02 to 1.03 | 1.16 to 1.20 |
 
 So a transaction with a single update still costs about a fifth more than in the released build. Its profile is flat.
+
+## Random offsets against `a4b9bbc`
+
+Both builds ran at the same time, each with 10,000 matches on two executors. Their event loops used 0.400 and 0.446 cores on `91b53fd`, at the same number of wake-ups.
+The samples are from one profile of 4 s, so each is uncertain by about its square root.
+
+| Samples | `a4b9bbc` | `91b53fd` |
+|---|---|---|
+| Kernel | 2,279 | 2,300 |
+| Applying patches | 298 | 370 |
+| The rest of a transaction | 101 | 157 |
+| Lookahead | 338 | 368 |
+| The plain delta encoder | 15 | 28 |
+| Everything else in user space | 377 | 441 |
+
+There is no single cause, and the offsets are not one: the delta encoder has not changed. Three fifths are the one path with its undo log and a transaction's larger state, whose loads wait
+longer when a wake-up brings only about 13 transactions. A quarter is what each round polls: streams, the trainer, the compiler and shared writes. A training on random bytes adds 0.12 to 0.16 s on
+its own thread, with pauses that quadruple, which is 2% in a window of 20 s that contains one. Nothing was won back.

@@ -72,7 +72,7 @@ On `95a1006` and another idle 32-core machine, with a 20 s window, the lag was 1
 `a5ade5c` there had 1.40 s, with reads at 31 ms against 15 ms. All five are invalid. Whether the machine or the later changes to utilization and admission explain the
 distance from 1.04 s was not examined.
 
-With random bytes at random offsets, executors used 3.05 to 3.16 cores on `1b825f5` against 2.72 to 2.79 on `a4b9bbc`, in three alternating runs each. The cause is still unknown.
+With random bytes at random offsets, executors used 3.05 to 3.16 cores on `1b825f5` against 2.72 to 2.79 on `a4b9bbc`, in three alternating runs each. [The apply path](apply-path.md#random-offsets-against-a4b9bbc) has the causes.
 
 ## Pacing
 

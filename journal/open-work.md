@@ -22,7 +22,8 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - On a machine that is short of CPU time, `trace-struct` stays at 1.4 s: commits are late, and the executors' margin reaches its limit, which ends the pacing. The margin also grows for a commit that was in time and did not fit.
 - `program` passes two runs of three ([program speed](program-speed.md#three-full-runs)).
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
-- With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`.
+- With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`, for several small [causes](apply-path.md#random-offsets-against-a4b9bbc).
+- An executor that has a model does not get another's better one. A checkpoint that fits a template can exceed its plain delta until an audit notices ([checkpoint bytes](checkpoint-bytes.md#falling-back)).
 - On one machine with 960 executors, the lag of 100,000 matches is 17% above its floor, with full blocks ([start rate](start-rate.md)).
 - Acks and reads in `fleet` became slower with [bundles](bundles.md). The cause is unknown; half of the leader's processor time is in the kernel.
 - A client that alternates between signing keys gets no batches of new delegations.
