@@ -9,6 +9,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - The check of a token's `readable` misses keys that another client adds, or that a transaction later creates under a partly private prefix ([private records](private-records.md#keys-that-join-later)).
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
+- A kept state shows each pending addition as accepted, although the successor may decline it. It lacks a deposit whose target was released, or is absent under an owned prefix.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - Under congestion a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
 - At the full rate, a ledger node's 40 retained states take an estimated 6 GB.

@@ -380,6 +380,11 @@ counts, and the puts, releases and transfers of the transactions that it marks. 
 such a model untested until the sweep that it fails. It therefore runs on every snapshot that an owner gets. Its first form failed 19 of 100 runs, and its second 1 of 200, both by
 its own error: the ledger's answer for a checkpoint includes the pending additions, and their deposits unless the target has been released.
 
+A third failure of the model, on a tree with an injected bug, showed a bug of the product. The ledger took the deposits of a kept state from the name's pending payments. Once a successor's
+checkpoint or the outcome had settled those, the kept state still had the joiner's debited record, but not the credited one. A late client's rollback then lacked that amount, against P1.
+No balance on the ledger was wrong. The check had passed it, because it accepts the ledger's answer at any height. The row's lineage now has the deposits, so the answer depends on the row alone,
+and each rollback checks that the kept state has not changed since the end.
+
 Not checked exactly: which of several marked puts to one key was last, and which tick numbers an executor skipped. Any possible choice passes.
 
 ## Batches of new delegations

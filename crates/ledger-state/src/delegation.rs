@@ -9,12 +9,12 @@ use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionNotice, Affinity, Assignment, CommittedState, Continuation, DelegationInfo,
     DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, LeaseId, Outcome,
-    Placement, ProgramStatus, Sequence, SlotState, Terms, count_grant_bytes,
+    Placement, ProgramStatus, Sequence, SlotState, Terms, add_to_balance, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Contents;
-use crate::lineage::Lineage;
+use crate::lineage::{Deposit, Lineage};
 use crate::records::{PackedVersion, pack_version, unpack_version};
 use crate::store::{Digest, Row, compute_digest};
 
@@ -119,7 +119,7 @@ impl Delegation {
     /// Returns the row's size for its owner's quota. It is never less than what the same records
     /// are charged outside a delegation, so a hand-back is not growth.
     pub fn count_charged_bytes(&self) -> u64 {
-        let Lineage { name, table, additions, temporary, .. } = &*self.lineage;
+        let Lineage { name, table, additions, temporary, deposits, .. } = &*self.lineage;
         let key_count = self.lineage.count_keys() as u64;
         let added_text = additions.iter().map(|addition| addition.keys.get_text_bytes());
         let text_bytes = table.get_keys().get_text_bytes() + added_text.sum::<usize>();
@@ -129,6 +129,7 @@ impl Delegation {
         let own_bytes = ROW_BYTES
             + (name.len() + self.executor.len() + size_of::<u64>() * epoch_count) as u64
             + temporary.count_text_bytes() as u64
+            + deposits.iter().map(|it| RECORD_BYTES + it.target.len() as u64).sum::<u64>()
             + 2 * self.lineage.private_prefixes.get_text_bytes() as u64
             + SLOT_BYTES * self.slots.len() as u64
             + self.get_program_error().map_or(0, str::len) as u64
@@ -225,7 +226,7 @@ impl Delegation {
         }
     }
 
-    /// Returns the last checkpoint, with the additions since that fit.
+    /// Returns the last checkpoint, with the additions since that fit, and their deposits.
     pub fn to_committed_state(&self) -> CommittedState {
         let (mut keys, mut records) = (self.lineage.table.clone(), self.contents.to_record_set());
         for addition in &self.lineage.additions {
@@ -235,6 +236,13 @@ impl Delegation {
                 addition.records.iter().for_each(|value| records.push_value(value));
                 records.select_records(&sources);
                 keys = table;
+            }
+        }
+        for Deposit { target, amount, .. } in &self.lineage.deposits {
+            if let Some(index) = keys.find_key(target)
+                && let Some(value) = add_to_balance(records.get_value(index), *amount)
+            {
+                Arc::make_mut(&mut records).set_value(index, Some(&value));
             }
         }
         let keys = keys.with_addition_count(self.lineage.count_additions());

@@ -9,7 +9,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::{Digest, compute_digest};
 
-type Fields = (PrincipalId, String, KeyTable, Vec<Arc<KeyAddition>>, TemporaryRecords, KeyList);
+type Fields =
+    (PrincipalId, String, KeyTable, Vec<Arc<KeyAddition>>, TemporaryRecords, KeyList, Vec<Deposit>);
+
+/// What an addition pays to a key that its delegation held already.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deposit {
+    pub addition: u32,
+    pub target: String,
+    pub amount: u64,
+}
 
 #[derive(Deserialize)]
 #[serde(from = "Fields")]
@@ -24,6 +33,9 @@ pub struct Lineage {
     pub temporary: TemporaryRecords,
     /// See [`crate::privacy`].
     pub private_prefixes: KeyList,
+    /// Those of `additions`, whose records have paid them. An ended delegation's kept state needs
+    /// them after its successor or its outcome has settled the name's pending payments.
+    pub deposits: Vec<Deposit>,
     /// A prefix of all keys and prefixes, which often answers a question about each of them.
     pub key_prefix: Box<str>,
     /// Covers all other fields.
@@ -33,7 +45,7 @@ pub struct Lineage {
 impl From<Fields> for Lineage {
     fn from(fields: Fields) -> Self {
         let digest = compute_digest(&fields);
-        let (owner, name, table, additions, temporary, private_prefixes) = fields;
+        let (owner, name, table, additions, temporary, private_prefixes, deposits) = fields;
         let lineage = Self {
             owner,
             name,
@@ -41,6 +53,7 @@ impl From<Fields> for Lineage {
             additions,
             temporary,
             private_prefixes,
+            deposits,
             key_prefix: Box::default(),
             digest,
         };
@@ -69,6 +82,7 @@ impl Serialize for Lineage {
             &self.additions,
             &self.temporary,
             &self.private_prefixes,
+            &self.deposits,
         )
             .serialize(serializer)
     }
@@ -82,12 +96,22 @@ impl Lineage {
         temporary: TemporaryRecords,
         private_prefixes: KeyList,
     ) -> Self {
-        (owner, name, table, Vec::new(), temporary, private_prefixes).into()
+        (owner, name, table, Vec::new(), temporary, private_prefixes, Vec::new()).into()
     }
 
-    pub fn with_keys(&self, table: KeyTable, additions: Vec<Arc<KeyAddition>>) -> Arc<Self> {
+    /// Keeps the deposits of the additions that `table` does not cover, and appends `new_deposits`.
+    pub fn with_keys(
+        &self,
+        table: KeyTable,
+        additions: Vec<Arc<KeyAddition>>,
+        new_deposits: impl IntoIterator<Item = Deposit>,
+    ) -> Arc<Self> {
+        let pending = self.deposits.iter().filter(|it| it.addition > table.get_addition_count());
+        let deposits = pending.cloned().chain(new_deposits).collect();
         let (temporary, private) = (self.temporary.clone(), self.private_prefixes.clone());
-        Arc::new((self.owner, self.name.clone(), table, additions, temporary, private).into())
+        Arc::new(
+            (self.owner, self.name.clone(), table, additions, temporary, private, deposits).into(),
+        )
     }
 
     /// Yields the keys of the table, and then the added ones.

@@ -58,15 +58,10 @@ impl State {
             Query::ListDelegations { owner, after, limit } => {
                 self.list_delegations(*owner, *after, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)
             }
-            Query::Checkpoint(number) => {
-                Answer::Checkpoint(self.find_delegation(*number).map(|row| {
-                    self.filter_checkpoint(
-                        row,
-                        self.add_deposits(row, row.to_committed_state()),
-                        viewer,
-                    )
-                }))
-            }
+            Query::Checkpoint(number) => Answer::Checkpoint(
+                self.find_delegation(*number)
+                    .map(|row| self.filter_checkpoint(row, row.to_committed_state(), viewer)),
+            ),
             &Query::Addition { delegation, addition } => {
                 Answer::Addition(self.get_addition_status(delegation, addition)?)
             }

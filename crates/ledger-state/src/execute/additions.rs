@@ -13,6 +13,7 @@ use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
 use crate::effects::ChangedRecords;
+use crate::lineage::Deposit;
 use crate::payments::{AdditionRequest, LineageKey, Payment, PendingPayments};
 use crate::store::{Digest, compute_digest};
 
@@ -166,7 +167,12 @@ impl PendingBlock {
         self.created_work += count_record_work(keys.len(), value_bytes);
         self.state.store_named_locks(keys.iter(), lineage.origin);
         let additions = [&row.lineage.additions[..], &[addition.into()]].concat();
-        let new_lineage = row.lineage.with_keys(row.lineage.table.clone(), additions);
+        let deposits = pending.deposits.iter().map(|Payment { target, amount, .. }| Deposit {
+            addition: pending.addition,
+            target: target.clone(),
+            amount: *amount,
+        });
+        let new_lineage = row.lineage.with_keys(row.lineage.table.clone(), additions, deposits);
         let targets = pending.deposits.iter().map(|deposit| deposit.target.as_str());
         let changed = ChangedRecords::Keys(keys.iter().chain(targets).map(str::to_owned).collect());
         let row = self.update_delegation(number, changed, |row| row.lineage = new_lineage);

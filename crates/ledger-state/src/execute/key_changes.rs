@@ -112,7 +112,7 @@ pub(super) fn apply_keyed_checkpoint(
         shared.filter(|_| changed.binary_search(&index).is_err())
     });
     Ok(KeyedResult {
-        lineage: base.lineage.with_keys(table, pending.to_vec()),
+        lineage: base.lineage.with_keys(table, pending.to_vec(), []),
         contents,
         changed,
         locks,

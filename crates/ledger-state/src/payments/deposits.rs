@@ -4,14 +4,10 @@
 //! held, until a checkpoint either includes it or declines the addition. `Maps::deposit_totals` is
 //! the sum of these deposits by target.
 
-use std::sync::Arc;
-
-use leasehold_protocol::{CommittedState, add_to_balance};
 use serde::{Deserialize, Serialize};
 
 use super::{DEPOSIT_TOTALS, HeldCredit, LineageKey, PENDING_PAYMENTS, Payment};
 use crate::State;
-use crate::delegation::Delegation;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PendingPayments {
@@ -57,24 +53,6 @@ impl State {
         }
         taken.iter().for_each(|payments| self.update_deposit_totals(lineage, payments, -1));
         taken
-    }
-
-    /// Returns `committed`, the state of `row`, as its next executor will have it: with the pending
-    /// deposits.
-    pub(crate) fn add_deposits(
-        &self,
-        row: &Delegation,
-        mut committed: CommittedState,
-    ) -> CommittedState {
-        let pending = self.list_pending_payments(row.into()).into_iter();
-        let additions = pending.filter(|it| it.addition <= row.lineage.count_additions());
-        for Payment { target, amount, .. } in additions.flat_map(|it| it.deposits) {
-            let Some(index) = committed.keys.find_key(&target) else { continue };
-            if let Some(value) = add_to_balance(committed.records.get_value(index), amount) {
-                Arc::make_mut(&mut committed.records).set_value(index, Some(&value));
-            }
-        }
-        committed
     }
 
     fn update_deposit_totals(

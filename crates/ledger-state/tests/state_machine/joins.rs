@@ -72,6 +72,29 @@ fn late_fee_is_held_until_a_checkpoint_includes_it_and_survives_a_revert() {
 }
 
 #[test]
+fn kept_state_retains_a_late_fee_after_a_successor_or_the_outcome_settles_it() {
+    for is_resumed in [true, false] {
+        let (mut ledger, mut game) = start_match();
+        submit_join(&mut ledger, &create_join(&game, "pool")).unwrap();
+        game.load_additions(&ledger);
+        let delegation = game.assignment.number;
+        revert_delegations(&mut ledger, game.assignment.lease);
+        if is_resumed {
+            let assignment = ledger.resume_delegation(delegation).unwrap();
+            let mut successor = Match::load(&ledger, assignment);
+            successor.load_additions(&ledger);
+            successor.commit(&mut ledger, None);
+            let committed = ledger.find_checkpoint(assignment.number).unwrap();
+            assert_eq!(*committed.records, *game.machine.get_records());
+        } else {
+            ledger.submit_batch(OWNER, Body::Close(vec![delegation])).unwrap();
+        }
+        let kept = ledger.find_checkpoint(delegation).unwrap();
+        assert_eq!(*kept.records, *game.machine.get_records(), "is_resumed = {is_resumed}");
+    }
+}
+
+#[test]
 fn late_fee_creates_its_pool_under_a_prefix_and_keeps_it_from_being_released() {
     let (mut ledger, mut game) = start_match();
     submit_join(&mut ledger, &create_join(&game, "unit/pool")).unwrap();

@@ -34,6 +34,12 @@ impl Checker {
         let Rollback { delegation, state } = rollback;
         let end = self.find_delegation(*delegation).and_then(|info| info.end);
         let end_height = end.expect("P1: an active delegation is rolled back").height;
+        let [first, last] =
+            [end_height, self.get_height()].map(|it| self.find_checkpoint(*delegation, it));
+        assert!(
+            last.is_none() || first == last,
+            "P1: the kept state of delegation {delegation} changes after its end"
+        );
         let is_from_executor = state.delegation != *delegation && has_snapshot(frame, state);
         // Only an owner replays, and so rolls back on a successor's executor.
         let earlier_height = is_from_executor.then(|| self.check_snapshot(state));

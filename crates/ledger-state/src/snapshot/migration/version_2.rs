@@ -260,7 +260,8 @@ impl From<LineageFields> for Lineage {
     fn from(fields: LineageFields) -> Self {
         let digest = compute_digest(&fields);
         let (owner, name, table, additions) = fields;
-        let current = (owner, name, table, additions, Default::default(), KeyList::default());
+        let current =
+            (owner, name, table, additions, Default::default(), KeyList::default(), Vec::new());
         Self { digest, current: Arc::new(current.into()) }
     }
 }
