@@ -1,7 +1,7 @@
 //! Scheduling hints for the calling thread, which matter while every core is busy.
 //!
 //! From Linux 6.12 on, a thread that wakes up preempts one with a longer time slice. Otherwise it
-//! waits for the end of that slice, about 3 ms. Neither hint needs a privilege, and a system that
+//! waits for the end of that slice, about 3 ms. No hint needs a privilege, and a system that
 //! refuses or ignores one only loses the gain: see `journal/busy-cores.md`.
 
 use std::time::Duration;
@@ -14,6 +14,29 @@ pub fn mark_interactive() {
 /// For work that takes many milliseconds, and should let short work go first.
 pub fn mark_background() {
     request_scheduling(Duration::from_millis(10), 10);
+}
+
+/// For work that no thread waits for. Every other thread preempts it at once, and can starve it.
+pub fn mark_idle() {
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "rustix does not wrap sched_setscheduler")]
+    // SAFETY: The kernel only reads the parameter, which outlives the call.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
+    }
+}
+
+/// Whether the thread, which may be of another process, has called `mark_idle`.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "rustix does not wrap sched_getscheduler")]
+pub fn is_marked_idle(thread_id: u32) -> bool {
+    // SAFETY: The call takes no pointer.
+    unsafe { libc::sched_getscheduler(thread_id as i32) == libc::SCHED_IDLE }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn is_marked_idle(_thread_id: u32) -> bool {
+    false
 }
 
 #[cfg(target_os = "linux")]

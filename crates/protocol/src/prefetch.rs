@@ -10,12 +10,17 @@ pub fn prefetch_memory<T: ?Sized>(value: &T) {
     prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
-/// The same for a shared value and the reference counts that precede it.
+/// The same for a shared value and its reference counts.
 #[inline(always)]
 pub fn prefetch_shared<T: ?Sized>(value: &Arc<T>) {
-    const COUNT_BYTES: usize = 2 * size_of::<usize>();
-    let start = Arc::as_ptr(value).cast::<u8>().wrapping_sub(COUNT_BYTES);
-    prefetch_range(start, COUNT_BYTES + size_of_val::<T>(value));
+    prefetch_counts(value);
+    prefetch_memory::<T>(value);
+}
+
+/// The same for only the reference counts, which precede the value.
+#[inline(always)]
+pub fn prefetch_counts<T: ?Sized>(value: &Arc<T>) {
+    prefetch_address(Arc::as_ptr(value).cast::<u8>().wrapping_sub(2 * size_of::<usize>()));
 }
 
 /// The same for `length` bytes from `start`.

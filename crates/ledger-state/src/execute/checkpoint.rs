@@ -9,7 +9,7 @@ use std::sync::Arc;
 use leasehold_protocol::limits::{
     MAX_PROGRAM_ERROR_BYTES, MAX_RESULT_BYTES, MAX_SLOT_EPOCHS, MAX_SLOTS,
 };
-use leasehold_protocol::prefetch::prefetch_shared;
+use leasehold_protocol::prefetch::{prefetch_counts, prefetch_shared};
 use leasehold_protocol::{
     BlockVersion, Body, Checkpoint, CheckpointResult, Commit, Ending, Error, Height, LeaseId,
     PrincipalId, RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits,
@@ -22,9 +22,9 @@ use crate::State;
 use crate::contents::Contents;
 use crate::delegation::Delegation;
 use crate::effects::{ChangedRecords, DelegationChange};
-use crate::parallel::map_inputs;
+use crate::parallel::PendingMap;
 use crate::records::{PackedVersion, get_version_height, pack_version};
-use crate::store::{Row, SharedRow, Table};
+use crate::store::{Row, SharedRow};
 use crate::tables::models::SlotModels;
 use crate::usage::RowCharge;
 
@@ -32,7 +32,7 @@ use crate::usage::RowCharge;
 const MODELED_CHECKPOINT_BYTES: usize = 4096;
 
 /// What the checkpoints of one commit depend on, other than their rows.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct CommitContext {
     lease: LeaseId,
     /// That of the records that the commit changes.
@@ -51,6 +51,13 @@ impl CommitContext {
             models: state.maps.models.get_slot_models(lease),
         }
     }
+}
+
+/// Owns its data, because a worker thread can outlast the step.
+struct Input {
+    context_index: usize,
+    checkpoint: Checkpoint,
+    base: Option<SharedRow<Delegation>>,
 }
 
 pub(super) struct PreparedCommit {
@@ -73,9 +80,9 @@ pub(super) struct PreparedCheckpoint {
 
 impl PendingBlock {
     /// Prepares each commit, on the assumption that all of `transactions` will be included.
-    pub(super) fn prepare_commits(
+    pub(super) fn prepare_commits<'a>(
         &self,
-        transactions: &[&SignedTransaction],
+        transactions: &[&'a SignedTransaction],
     ) -> Vec<Option<PreparedCommit>> {
         let (mut commits, mut byte_count) = (Vec::new(), 0);
         for (index, signed) in (self.get_next_index()..).zip(transactions) {
@@ -89,15 +96,26 @@ impl PendingBlock {
                 _ => None,
             });
         }
-        let inputs = (commits.iter().flatten())
-            .flat_map(|(context, checkpoints)| checkpoints.iter().map(move |each| (context, each)));
-        let inputs: Vec<_> = inputs.enumerate().collect();
-        let rows = &self.state.delegations;
-        let prepared = map_inputs(&inputs, byte_count, |&(index, (context, checkpoint))| {
-            prefetch_bases(rows, inputs[index + 1..].iter().map(|(_, (_, next))| *next));
-            prepare_checkpoint(context, rows.get_row(checkpoint.delegation.0), checkpoint).ok()
+        let contexts: Vec<_> = commits.iter().flatten().map(|(it, _)| it.clone()).collect();
+        let checkpoints = (commits.iter().flatten().enumerate())
+            .flat_map(|(index, (_, checkpoints))| checkpoints.iter().map(move |it| (index, it)));
+        // Each clone of a row waits for its reference count, so those are all prefetched first.
+        let find_base = |(index, checkpoint): (_, &'a Checkpoint)| {
+            let base = self.state.delegations.get_row(checkpoint.delegation.0);
+            (index, checkpoint, base.inspect(|base| prefetch_counts(base)))
+        };
+        let inputs = checkpoints.map(find_base).collect::<Vec<_>>().into_iter();
+        let inputs = inputs.map(|(context_index, checkpoint, base)| Input {
+            context_index,
+            checkpoint: checkpoint.clone(),
+            base: base.cloned(),
         });
-        let mut prepared = prepared.into_iter();
+        let pending = PendingMap::start(inputs.collect(), byte_count, move |input, next_inputs| {
+            prefetch_bases(next_inputs);
+            let Input { context_index, checkpoint, base } = input;
+            prepare_checkpoint(&contexts[*context_index], base.as_ref(), checkpoint).ok()
+        });
+        let mut prepared = pending.finish().into_iter();
         let mut take_prepared = |(context, checkpoints): (_, &Vec<Checkpoint>)| PreparedCommit {
             context,
             checkpoints: prepared.by_ref().take(checkpoints.len()).collect(),
@@ -128,9 +146,9 @@ impl PendingBlock {
 }
 
 /// A base was last used a block ago, so no cache has it. It is three pointers deep, and each of the
-/// `next` three checkpoints gets one level, whose address the previous call has loaded.
-fn prefetch_bases<'a>(rows: &Table<Delegation>, next: impl Iterator<Item = &'a Checkpoint>) {
-    let mut bases = next.map(|checkpoint| rows.get_row(checkpoint.delegation.0));
+/// next three checkpoints gets one level, whose address the previous call has loaded.
+fn prefetch_bases(next_inputs: &[Input]) {
+    let mut bases = next_inputs.iter().map(|input| input.base.as_ref());
     if let Some(base) = bases.next().flatten() {
         base.contents.prefetch_values();
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use leasehold_protocol::{Block, BlockVersion, Error, Receipt, SignedTransaction, StateHash};
 
 use super::PendingBlock;
-use crate::parallel::map_inputs;
+use crate::parallel::PendingMap;
 use crate::{BlockEffects, State};
 
 /// The executed first transactions of a leader's block.
@@ -63,10 +63,10 @@ impl BlockPrefix {
         let pending = &mut self.pending;
         let (version, height) = (pending.block.version, pending.get_height());
         let byte_count = encodings.iter().map(Bytes::len).sum();
-        let decoded = map_inputs(encodings, byte_count, |encoding| {
+        let decoded = PendingMap::start(encodings.to_vec(), byte_count, move |encoding, _| {
             SignedTransaction::decode_logged(encoding.clone(), version)
         });
-        let decoded = decoded.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let decoded = decoded.finish().into_iter().collect::<Result<Vec<_>, _>>()?;
         let prepared = pending.prepare_commits(&decoded.iter().collect::<Vec<_>>());
         for (signed, prepared) in decoded.iter().zip(prepared) {
             let index = pending.get_next_index();

@@ -10,7 +10,7 @@ use leasehold_protocol::Error;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::to_io_error;
-use crate::parallel::{map_inputs, run_concurrently};
+use crate::parallel::PendingMap;
 
 const FRAME_HEADER_BYTES: usize = 12;
 /// A frame ends with the element that brings it to this size.
@@ -65,18 +65,19 @@ pub fn write_last_frame(output: &mut impl Write) -> io::Result<()> {
 }
 
 /// Calls `visit`, in order, with what `decode` returns for each remaining frame.
-pub fn read_frames<T: Send>(
+pub fn read_frames<T: Send + 'static>(
     input: &mut impl Read,
-    decode: impl Fn(u8, &[u8]) -> Result<T, Error> + Send + Sync,
+    decode: impl Fn(u8, &[u8]) -> Result<T, Error> + Copy + Send + Sync + 'static,
     mut visit: impl FnMut(T) -> Result<(), Error>,
 ) -> io::Result<()> {
-    let decode_frame = |frame: &Frame| {
+    let decode_frame = move |frame: &Frame| {
         frame.verify_payload().and_then(|(section, elements)| decode(section, elements))
     };
     let (mut batch, mut is_last) = read_batch(input)?;
     while !is_last {
-        let decode_batch = || map_inputs(&batch, BATCH_BYTES, decode_frame);
-        let (decoded, next) = run_concurrently(decode_batch, || read_batch(input));
+        let pending = PendingMap::start(batch, BATCH_BYTES, move |frame, _| decode_frame(frame));
+        let next = read_batch(input);
+        let decoded = pending.finish();
         decoded.into_iter().try_for_each(|elements| visit(elements?)).map_err(to_io_error)?;
         (batch, is_last) = next?;
     }

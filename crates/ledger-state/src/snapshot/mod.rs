@@ -114,11 +114,10 @@ fn read_state(input: &mut impl Read) -> io::Result<State> {
     let mut state = State::new(chain, header);
     let names: Vec<_> = state.maps.list_maps().into_iter().map(|(name, _)| name).collect();
     let mut pages: Vec<_> = names.iter().map(|_| Pages::default()).collect();
-    let decode_elements = |section, input: &[u8]| {
+    let map_count = names.len();
+    let decode_elements = move |section, input: &[u8]| {
         Elements::<PrincipalInfo, Lease, (Delegation, SharedParts)>::decode(
-            section,
-            names.len(),
-            input,
+            section, map_count, input,
         )
     };
     let mut decoder = RowDecoder::default();

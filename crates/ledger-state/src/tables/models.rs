@@ -56,6 +56,7 @@ impl LazyModel {
 }
 
 /// The decoded models of one lease, by slot.
+#[derive(Clone)]
 pub struct SlotModels([Option<(ModelKey, Arc<LazyModel>)>; 2]);
 
 impl PartialEq for SlotModels {

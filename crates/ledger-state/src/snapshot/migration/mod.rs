@@ -92,13 +92,14 @@ fn read_sections<L, D>(
     mut convert_row: impl FnMut(D) -> Result<(Digest, Delegation), Error>,
 ) -> io::Result<TableDigests>
 where
-    L: Serialize + DeserializeOwned + Into<version_2::Lease> + Send,
-    D: DeserializeOwned + Send,
+    L: Serialize + DeserializeOwned + Into<version_2::Lease> + Send + 'static,
+    D: DeserializeOwned + Send + 'static,
 {
     let mut pages: Vec<_> = names.iter().map(|_| Pages::default()).collect();
     let (mut lease_digest, mut delegation_digest): (Digest, Digest) = (0, 0);
-    let decode_elements = |section, input: &[u8]| {
-        Elements::<PrincipalInfo, L, D>::decode(section, names.len(), input)
+    let map_count = names.len();
+    let decode_elements = move |section, input: &[u8]| {
+        Elements::<PrincipalInfo, L, D>::decode(section, map_count, input)
     };
     read_frames(input, decode_elements, |elements| {
         match elements {
