@@ -157,6 +157,7 @@ impl Leader {
         (step, self.phase) = match mem::replace(&mut self.phase, Phase::Idle(now)) {
             Phase::Idle(_) => {
                 let (block, credits) = self.builder.open_block(now, self.seal_time, state);
+                self.has_new_commits = self.builder.get_queued_writes()[Class::Periodic] > 0;
                 (Step::Open, Phase::Crediting(block, credits))
             }
             Phase::Crediting(block, credits) => {
@@ -242,10 +243,10 @@ impl Leader {
         outputs: &mut VecDeque<Output>,
     ) {
         let duration = self.seal_time - CREDIT_MARGIN - now;
-        let execution_time = self.execution_timer.estimate_block_duration().min(duration);
+        let execution_time = self.execution_timer.estimate_block_duration();
         tracing::debug!(
             duration_ms = duration.as_millis(),
-            execution_ms = self.execution_timer.estimate_block_duration().as_millis(),
+            execution_ms = execution_time.as_millis(),
             "sent credits"
         );
         let max_stagger = execution_time.min(duration.saturating_sub(MIN_CREDIT_DURATION));

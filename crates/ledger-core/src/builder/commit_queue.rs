@@ -31,12 +31,32 @@ pub(super) struct QueuedCommit {
     pub write_count: u32,
     pub kind: CommitKind,
     pub transaction: SignedTransaction,
+    /// The open block has reserved room for it, so it needs no credit.
+    pub is_admitted: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
 struct LeaseUsage {
     write_count: u32,
     exempt_count: u32,
+}
+
+impl Allowance {
+    /// Appends `part` and returns its charge, if it fits and `select` then accepts it.
+    fn charge_part(
+        &mut self,
+        bundler: &mut Bundler,
+        part: Part,
+        select: impl FnOnce() -> bool,
+    ) -> Option<u32> {
+        let fits = bundler.compute_charge(part).write_count <= self.write_count;
+        if !fits && !self.may_skip {
+            self.write_count = 0;
+        }
+        let write_count = (fits && select()).then(|| bundler.push_part(part).write_count)?;
+        self.write_count -= write_count;
+        Some(write_count)
+    }
 }
 
 pub(super) struct CommitQueue {
@@ -54,6 +74,26 @@ impl CommitQueue {
 
     pub fn get_write_count(&self) -> u32 {
         self.write_count
+    }
+
+    pub fn count_unadmitted_writes(&self) -> u32 {
+        self.commits.iter().filter(|it| !it.is_admitted).map(|it| it.write_count).sum()
+    }
+
+    /// Admits the commits that `take_commits` would remove. Returns the writes that they need.
+    pub fn admit_commits(&mut self, bundler: &Bundler, allowance: Allowance) -> u32 {
+        let (mut bundler, mut rest, mut admitted_writes) = (bundler.clone(), allowance, 0);
+        for commit in self.commits.iter_mut().filter(|commit| !commit.is_admitted) {
+            if let Some(write_count) = rest.charge_part(&mut bundler, commit.part, || true) {
+                commit.is_admitted = true;
+                admitted_writes += write_count;
+            }
+        }
+        admitted_writes
+    }
+
+    pub fn cancel_admissions(&mut self) {
+        self.commits.iter_mut().for_each(|commit| commit.is_admitted = false);
     }
 
     pub fn iterate_commits(&self) -> impl Iterator<Item = &QueuedCommit> {
@@ -94,14 +134,7 @@ impl CommitQueue {
         let mut bundler = bundler.clone();
         let taken: Vec<_> = (self.commits)
             .extract_if(.., |commit| {
-                let fits = bundler.compute_charge(commit.part).write_count <= allowance.write_count;
-                let is_taken = fits && select(commit);
-                if is_taken {
-                    allowance.write_count -= bundler.push_part(commit.part).write_count;
-                } else if !fits && !allowance.may_skip {
-                    allowance.write_count = 0;
-                }
-                is_taken
+                allowance.charge_part(&mut bundler, commit.part, || select(commit)).is_some()
             })
             .collect();
         for commit in &taken {

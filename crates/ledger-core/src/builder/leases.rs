@@ -6,14 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{Body, Expiry, Footprint, Height, LeaseId};
 
-use super::{Allowance, Builder, CommitKind, OpenBlock};
+use super::{Allowance, Builder, CommitKind, OpenBlock, QueuedCommit};
 
 /// The rest of each block keeps finishes and direct writes going during a mass reassignment.
 const REASSIGNMENT_PERCENT: u32 = 75;
 /// This part of a block is filled only at the seal, so that failovers find room beside the renewals.
 const SEAL_RESERVE_DIVISOR: u32 = 64;
-/// Bounds how long one step can delay the seal, and the followers' start on the same commits.
-const EARLY_BATCH_WRITES: u32 = 64;
+/// A step takes no further commit beyond this. That bounds how long it can delay the seal, and the
+/// followers' start on the same commits.
+const EARLY_BATCH_WRITES: u32 = 48;
 /// That of a usual commit without checkpoints.
 const RENEWAL_FOOTPRINT: Footprint = Footprint { bytes: 128, items: 0, delegations: 0 };
 
@@ -109,17 +110,20 @@ impl Builder {
         }
     }
 
-    /// Executes up to `max_writes` of the credited commits. Returns whether there were any.
+    /// Executes up to `max_writes` of the admitted and credited commits. Returns whether there were any.
     pub fn apply_early_commits(&mut self, block: &mut OpenBlock, max_writes: u32) -> bool {
         let kept_writes = block.due_renewal_writes
             + self.parameters.budget.get_block_writes().div_ceil(SEAL_RESERVE_DIVISOR);
         let write_count = block.pending.get_remaining_writes().saturating_sub(kept_writes);
-        let allowance = Allowance {
-            write_count: write_count.min(max_writes).min(EARLY_BATCH_WRITES),
-            may_skip: true,
-        };
+        let allowance = Allowance { write_count: write_count.min(max_writes), may_skip: true };
+        let mut batch_writes = 0;
         block.takes_early_commits
-            && self.apply_credited_commits(block, allowance, |kind| kind == CommitKind::Checkpoints)
+            && self.apply_credited_commits(block, allowance, |commit| {
+                let is_selected =
+                    commit.kind == CommitKind::Checkpoints && batch_writes < EARLY_BATCH_WRITES;
+                batch_writes += if is_selected { commit.write_count } else { 0 };
+                is_selected
+            })
     }
 
     /// Returns whether it found any.
@@ -127,12 +131,15 @@ impl Builder {
         &mut self,
         block: &mut OpenBlock,
         allowance: Allowance,
-        is_selected: impl Fn(CommitKind) -> bool,
+        mut select: impl FnMut(&QueuedCommit) -> bool,
     ) -> bool {
         let commits = self.commits.take_commits(block.pending.get_bundler(), allowance, |commit| {
+            if commit.is_admitted {
+                return select(commit);
+            }
             let spent = block.spent_credits.entry(commit.lease).or_default();
-            let is_taken = is_selected(commit.kind)
-                && *spent + commit.write_count <= self.credits.get_reserved_credit(commit.lease);
+            let credit = self.credits.get_reserved_credit(commit.lease);
+            let is_taken = *spent + commit.write_count <= credit && select(commit);
             *spent += if is_taken { commit.write_count } else { 0 };
             is_taken
         });

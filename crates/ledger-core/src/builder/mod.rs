@@ -2,7 +2,8 @@
 //!
 //! A block is built in steps. `open_block` executes the queued transactions within their
 //! classes' shares, and turns the rest of the budget into credits. Failures are thus known before
-//! the credits are sized, and waste nothing. The credited commits are executed as they arrive.
+//! the credits are sized, and waste nothing. Late commits only reserve their room then.
+//! They and the credited commits are executed in small steps, which the followers repeat meanwhile.
 //! `seal_block` adds expiries, failovers, renewals and the last commits, and fills what is left with the transactions that arrived in between.
 
 mod commit_queue;
@@ -231,7 +232,14 @@ impl Builder {
         if kind != CommitKind::Reconfiguration {
             self.credits.record_commit(lease);
         }
-        self.commits.push_commit(QueuedCommit { lease, part, write_count, kind, transaction })
+        self.commits.push_commit(QueuedCommit {
+            lease,
+            part,
+            write_count,
+            kind,
+            transaction,
+            is_admitted: false,
+        })
     }
 
     pub fn record_demand(
@@ -306,6 +314,7 @@ impl Builder {
         self.apply_reassignments(&mut block);
         let allowance = block.allow_free_writes();
         self.apply_credited_commits(&mut block, allowance, |_| true);
+        self.commits.cancel_admissions();
         self.serve_guaranteed_shares(now, &mut block);
         self.serve_surplus(now, &mut block);
         // A registration can have expired its predecessor.
@@ -338,7 +347,7 @@ impl Builder {
         let write_count = ((OVERCOMMIT_FACTOR * *average) as u32)
             .max(late_writes)
             .min(max_writes)
-            .saturating_sub(self.commits.get_write_count());
+            .saturating_sub(self.commits.count_unadmitted_writes());
         tracing::debug!(late_writes, overcommitted_writes = write_count, "opened a block");
         self.credits.overcommit(now, write_count);
     }

@@ -67,7 +67,9 @@ impl Builder {
         if !self.credits.has_demand(now, Purpose::Urgent) {
             self.deficits[Class::Urgent] = 0;
         }
-        if !self.credits.has_demand(now, Purpose::Periodic) && self.commits.get_write_count() == 0 {
+        if !self.credits.has_demand(now, Purpose::Periodic)
+            && self.commits.count_unadmitted_writes() == 0
+        {
             self.deficits[Class::Periodic] = 0;
         }
     }
@@ -85,10 +87,17 @@ impl Builder {
             Class::Urgent => self.grant_credits(now, block, Purpose::Urgent, allowance),
             Class::Periodic => {
                 let bundler = block.pending.get_bundler();
-                let commits = self.commits.take_commits(bundler, allowance, |_| true);
-                // A commit that fails can move the end of a bundle, and so add a write.
-                let used = block.apply_commits(&commits).min(allowance.write_count);
-                if self.commits.get_write_count() > 0 && !allowance.may_skip {
+                let used = if block.grants_credits && block.takes_early_commits {
+                    // Executing them now would delay the credits, and then the followers again.
+                    let write_count = self.commits.admit_commits(bundler, allowance);
+                    block.reserved_writes += write_count;
+                    write_count
+                } else {
+                    let commits = self.commits.take_commits(bundler, allowance, |_| true);
+                    // A commit that fails can move the end of a bundle, and so add a write.
+                    block.apply_commits(&commits).min(allowance.write_count)
+                };
+                if self.commits.count_unadmitted_writes() > 0 && !allowance.may_skip {
                     return used;
                 }
                 let rest = Allowance { write_count: allowance.write_count - used, ..allowance };

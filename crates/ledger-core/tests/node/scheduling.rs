@@ -105,6 +105,19 @@ fn fills_blocks_while_commits_miss_their_seal_and_then_drains_the_queue() {
 }
 
 #[test]
+fn sends_credits_before_it_executes_late_commits() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    (0..60).for_each(|_| node.send_commit(lease, false));
+    node.open_block();
+    let get_queued_writes = |node: &Node| node.sequencer.get_queued_writes()[Class::Periodic];
+    assert_eq!(get_queued_writes(&node), 60);
+    assert_eq!(node.sequencer.handle_timeout(node.now, 0), Some(Step::ApplyCommits));
+    assert!((1..60).contains(&get_queued_writes(&node)));
+    assert_eq!(node.run_block().transactions.len(), 60);
+}
+
+#[test]
 fn postpones_the_seal_only_for_commits_that_are_slow_to_execute() {
     let get_step_at_seal_time = |step_duration: Duration| {
         let mut node = Node::start_leading();
