@@ -230,9 +230,9 @@ impl Checkpointer {
         let write_count = credit.write_count.min(context.count_uplink_writes(self.min_write_count));
         let deadline = context.now + Duration::from_micros(credit.deadline_in_us.into())
             - context.voters.get_leader_round_trip();
-        let margin = self.update_margin();
         let duration =
             self.time_per_write.map(|time_per_write| time_per_write * write_count * 3 / 2);
+        let margin = self.update_margin(deadline - (context.now + duration.unwrap_or_default()));
         let milliwrites = self.demand_milliwrites.min(u64::from(write_count) * 1000) as u32;
         let execution_time = Duration::from_micros(credit.execution_time_us.into());
         let pacer = duration.map_or(Pacer::create_immediate(context.now), |duration| {
@@ -270,10 +270,10 @@ impl Checkpointer {
         context.voters.send_to_leader(LedgerRequest::Submit { id, transaction });
     }
 
-    /// Returns how long before its deadline the next plan should end.
-    fn update_margin(&mut self) -> Duration {
+    /// Returns how long before its deadline the next plan should end. `slack` is the most that it can.
+    fn update_margin(&mut self, slack: Duration) -> Duration {
         if self.commits.take_missed_deadline() {
-            self.extra_margin = (self.extra_margin + MARGIN_STEP).min(BLOCK_TIME / 2);
+            self.extra_margin = grow_margin(self.extra_margin, slack);
         }
         self.extra_margin -= self.extra_margin / MARGIN_DECAY_BLOCKS;
         START_MARGIN + self.extra_margin
@@ -463,4 +463,19 @@ impl Checkpointer {
         };
         self.commits.send_commit(context.voters, commit, context.now);
     }
+}
+
+/// A plan that starts at once misses for another reason, such as a slow ledger. A margin that grew
+/// beyond `slack` meanwhile would add itself to the lag long after the recovery.
+fn grow_margin(margin: Duration, slack: Duration) -> Duration {
+    (margin + MARGIN_STEP).min(slack.clamp(MARGIN_STEP * 2, BLOCK_TIME / 2).max(margin))
+}
+
+#[test]
+fn margin_grows_only_while_a_plan_could_start_earlier() {
+    let grow_repeatedly = |slack_ms| {
+        let slack = Duration::from_millis(slack_ms);
+        (0..20).fold(Duration::ZERO, |margin, _| grow_margin(margin, slack)).as_millis()
+    };
+    assert_eq!([0, 90, 300].map(grow_repeatedly), [40, 90, 200]);
 }
