@@ -12,6 +12,7 @@ mod http;
 mod metrics;
 mod node;
 mod operations;
+mod prefault;
 mod published_digest;
 mod runtimes;
 mod sequencer_thread;

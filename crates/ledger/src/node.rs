@@ -25,6 +25,7 @@ use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
+use crate::prefault::run_prefaulter;
 use crate::published_digest::DigestRecorder;
 use crate::runtimes::Runtimes;
 use crate::sequencer_thread::{SequencerHandle, SequencerThread};
@@ -111,6 +112,10 @@ pub fn run_ledger(
     thread::Builder::new()
         .name("validator".to_owned())
         .spawn(move || run_validator(&validator_node, &validator_inputs))?;
+    let prefault_node = node.clone();
+    thread::Builder::new()
+        .name("prefault".to_owned())
+        .spawn(move || run_prefaulter(&prefault_node))?;
     client_runtime.spawn(accept_clients(node.clone(), listener));
     client_runtime.spawn(create_marker(node.clone()));
     let _http_runtime = start_http_server(node.clone())?;
