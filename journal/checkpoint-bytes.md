@@ -53,6 +53,9 @@ A model that has seen two lags is nearly as good at each as one that has seen on
 So there is no need to choose. While it samples, an executor copies about 100 matches per block, and compares each with its state one checkpoint interval later.
 Those pairs are half of the samples. A lease without a model inherits the first one, so this also applies to a fleet whose executors rarely train. That was not measured.
 
+In one run of `trace-struct` with only this change, a delta of 5 ticks took 46 to 62 B, against 62 to 81 B before its last training in the run above. The first model for prompt checkpoints
+came at 39 s instead of 52 s. But blocks took 0.5 s in that run, probably for lack of CPU time, and its lag was 1.43 s against 0.98 s. Both runs are invalid, so the gain in lag is not shown.
+
 Not built: giving an executor another's later models. Pushing 20 KB to 960 feeds for each publication is too much, so it needs a query and a publication by digest.
 
 ## Trees that decode sooner
