@@ -10,4 +10,4 @@ pub use cores::{find_core, list_cores, pin_to_core, reserve_cores, set_affinity}
 pub use process::{
     block_output_signals, create_node_command, exit_with_parent, raise_open_file_limit,
 };
-pub use scheduling::{mark_background, mark_interactive};
+pub use scheduling::{is_marked_idle, mark_background, mark_idle, mark_interactive};

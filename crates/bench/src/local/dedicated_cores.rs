@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::{fs, process};
 
 use leasehold_cluster::{Cluster, NodeId};
-use leasehold_os::set_affinity;
+use leasehold_os::{is_marked_idle, set_affinity};
 
 use crate::clock::SECOND;
 use crate::run::Run;
@@ -17,8 +17,6 @@ use crate::run::Run;
 const MIN_GENERATOR_COUNT: usize = 4;
 /// For the ledger nodes, the checkers and the executors' other threads.
 const MIN_SHARED_CORE_COUNT: usize = 8;
-/// A ledger node's low-priority workers, which need the idle time of the dedicated cores too.
-const WORKER_NAME_PREFIX: &str = "execute-";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Thread {
@@ -32,7 +30,7 @@ pub enum Thread {
 pub struct CoreAssignment {
     dedicated: HashMap<Thread, usize>,
     shared: Vec<usize>,
-    /// For the ledger nodes' workers: all but the generators' cores, whose delay they raise.
+    /// For threads that only use idle time: all but the generators' cores, whose delay they raise.
     scavenged: Vec<usize>,
 }
 
@@ -81,9 +79,7 @@ impl CoreAssignment {
 
     fn pin_thread(&self, thread_id: u32, thread: Option<Thread>) {
         let core = thread.and_then(|thread| self.dedicated.get(&thread));
-        let name = fs::read_to_string(format!("/proc/{thread_id}/comm"));
-        let is_worker = name.is_ok_and(|name| name.starts_with(WORKER_NAME_PREFIX));
-        let other_cores = if is_worker { &self.scavenged } else { &self.shared };
+        let other_cores = if is_marked_idle(thread_id) { &self.scavenged } else { &self.shared };
         // An error means that the thread has exited.
         drop(set_affinity(thread_id, core.map_or(other_cores, std::slice::from_ref)));
     }
