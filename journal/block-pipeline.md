@@ -1,6 +1,6 @@
 # Every match in every block
 
-At 40,000 recorded matches the p99 commit lag was 1.38 s, with a fifth of the budget unused. The aim was 0.8 s. It was not reached: blocks are now full, and the bytes and the ledger's decoding time are the limits.
+At 40,000 recorded matches the p99 commit lag was 1.38 s, with a fifth of the budget unused. The aim was 0.8 s. One short run has reached it, and no full one: see [the last section](#the-ledgers-execution-time).
 
 ## One block, and its limits
 
@@ -120,3 +120,44 @@ One run each on `87bc487`, which has the pacing and the [shorter checkpoints](ch
 |---|---|---|---|---|
 | `trace-json` | 0.63 s | 1.9 ms | 0.57 s | Valid, and passed |
 | `trace-struct` | 1.22 s | 8.8 ms | 0.77 s | Invalid: the generator was 4.4 ms late |
+
+## The ledger's execution time
+
+In a profile of `91b53fd`, 24 of 32 cores were busy: 9.4 with five nodes' block execution, 5.1 with the generator, 4.3 with the executors and the disposal of states, 3.7 with reads and consensus, and 1.1 with the
+checker. Decoding took 5.0 of them, half of that in `Tree::find_leaf`, and page faults 2.1. A block took 300 ms to execute, so the seal was postponed, and blocks were 450 ms apart.
+
+Each row is one run of `trace-struct`. The host's speed varied between them: a decoding took 8.5 µs in the third row, and 11 to 17 µs in the next three with similar models. So no difference between rows is a change's own gain.
+
+| Code | Cores | Window, s | Lag p99, s | Ack p99, ms | Direct write p99, s | Generator's delay, ms |
+|---|---|---|---|---|---|---|
+| `91b53fd` | Shared | 15 | 1.34 | 10.4 | 0.82 | 4.4 |
+| The same, with niceness 10 from the 25th second | Shared | 45 | 1.08 | 7.3 | 0.74 | 3.2 |
+| `df6d87f`, with the pacing's headroom at 2 instead of 1.25 in the last 14 s (not kept) | Shared | 30 | **0.74** | 3.5 | 0.51 | 1.4 |
+| Also optional workers at `SCHED_IDLE` on all cores, and the margin's limit | Dedicated | 22 | 1.36 | 5.3 | 0.81 | 2.0 |
+| Also late commits in steps, and prefaulting; workers confined at niceness 10 in the last 15 s | Dedicated | 30 | 0.91 | 4.0 | 0.64 | 1.5 |
+| The same | Shared | 26 | 1.03 | 6.0 | 0.75 | 2.3 |
+| Also pruned trees, and no workers on the generators' cores | Dedicated | 60 | 0.93 | 3.8 | 0.62 | 0.6 |
+| With prefaulting at normal priority (not kept); the host withheld 3.6 cores | Dedicated | 20 | 1.90 | 9.6 | 1.39 | 3.6 |
+| `e44534a`; the host withheld 3.0 cores | Dedicated | 60 | 1.69 | 6.2 | 1.22 | 2.2 |
+
+In the run with 0.93 s, the heap was still growing in the first 5 s, with a lag of 1.25 s. The ten later samples of one second had 0.70 to 0.86 s.
+
+| Change | Evidence |
+|---|---|
+| Niceness 10 for the execution threads | Switched during one run: the delay fell from 3.2-3.8 to 1.5-2.1 ms, and the ack from 7.3-9.5 to 4.6-5.7 ms. |
+| A step no longer clones the table of delegations | Each of 16 steps copied most leaves again. Copying and freeing them took 0.26 cores of the sequencers before, and under 0.1 after. |
+| The next three bases are prefetched | Preparation took 0.46 cores at 83,000 checkpoints/s before, and 0.37 at 99,000 after. |
+| The sequencer never waits for a worker | In `live-game`, eight threads at niceness 10 did the work of about 1.4, probably because each step waited for a preempted one. No gain in `trace-struct` is shown. |
+| The margin grows only while a plan could start earlier | In `live-game` it stayed at 33 to 46 ms instead of 160 to 193. |
+| Late commits are executed in steps, after the credits | The opening took up to 160 ms in `live-game`, which was not run afterwards. It takes 2 to 5 ms in `trace-struct` with late commits. |
+| The heap is prefaulted | Page faults took up to 2.7 cores. They still reach into the window, so the gain is not shown. |
+
+`live-game`, with its faults in a shorter window, had a lag of 2.09 s on `df6d87f` and 1.77 s with the fourth row's code. Its proxies take about 4 cores and its standbys about 2 more, so it needs about 30.
+
+### What failed
+
+- Workers at `SCHED_IDLE` on the generators' cores raised their delay from 0.5 to 1.7-2.1 ms.
+- At `SCHED_IDLE`, seven workers together decode about as much as the sequencer, while cores are idle. A guess is that Linux takes a core with only such threads for idle, and stacks them there.
+  `69733ed` gives them niceness 10 on the same cores. It was never run, and the next commit reverts it. Try it first.
+- The prefaulting forecasts too little while matches start, because checkpoints shrink as their lag falls. While it catches up, it withholds the free heap, and blocks fault their own pages.
+- Retaining fewer states was not built. A watch may be 40 blocks behind and needs the values of that height, so old rows would have to be decoded again from a full state on demand.

@@ -12,15 +12,16 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - A kept state shows each pending addition as accepted, although the successor may decline it. It lacks a deposit whose target was released, or is absent under an owned prefix.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - Under congestion a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
-- At the full rate, a ledger node's 40 retained states take an estimated 6 GB.
+- At the full rate, a ledger node's 40 retained states take 6 GB. The page faults of that growth reach into the window of `trace-struct`.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
 
 ## Targets that are missed
 
-- `trace-struct` has a lag of 1.22 s and direct writes of 0.77 s on `87bc487`, in an invalid run. The postponed seal probably causes the latter ([block pipeline](block-pipeline.md)).
+- `trace-struct` has a lag of 0.93 s in a valid full run shortly before `e44534a`. Only a window of 30 s on `df6d87f` has passed, so the later scheduling of workers may be a loss ([block pipeline](block-pipeline.md#the-ledgers-execution-time)).
 - `trace-json`, `rebalance`, `restart` and `failover-players` have passed one run each on `87bc487`, not three.
 - `live-game` had a lag of 1.32 s and a leave of 1.24 s in its last full run, on `621fd21`.
-- On a machine that is short of CPU time, `trace-struct` stays at 1.4 s: commits are late, and the executors' margin reaches its limit, which ends the pacing. The margin also grows for a commit that was in time and did not fit.
+- While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.
+- `live-game` had 1.77 s in a shortened run on a full machine. `peak-hot` and `trace-json` were not run after the changes to the ledger's workers.
 - `program` passes two runs of three ([program speed](program-speed.md#three-full-runs)).
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`, for several small [causes](apply-path.md#random-offsets-against-a4b9bbc).
