@@ -405,3 +405,22 @@ page faults 6%, the executor's status 3% and the checks of blocks 3%. No functio
 | And with mimalloc keeping freed memory: `scripts/sweep-simulator` | 0.90 |
 
 Each row is one measurement. Turning off the debug assertions was not tried, because they are checks.
+
+## Sweeps and injected bugs with these checks
+
+| Commit | Seeds | Failures | Core-seconds per run, on a busy machine |
+|---|---|---|---|
+| `08ae564` | 30030000 to 30031499 | 0 | 0.83 |
+| `08ae564` with the fix of kept states | 30040000 to 30040499 | 0 | 1.25 |
+| `4d132a1` | 30050000 to 30055999 | 0 | 1.1 |
+
+26 threads needed 1.2 GB. The first two binaries took the same time on 16 equal seeds, so their difference is probably the machine's load.
+
+All 83 patches apply to `4d132a1`. 28 were run, and all were detected. The other 55 were not run, for lack of processor time.
+
+| Tree | Detected by | Patches, with the first failed seed |
+|---|---|---|
+| `91b53fd` with the new checks, up to 300 seeds, stopped before its control run | The simulator | `ended-lease-in-affinity-order` 73, `abandoned-connection-replaces-route` 14, `standby-request-without-ping` 75, `full-executor-ends-match` 30, `full-quota-ends-match` 17, `load-outlives-delegation` 22, `missed-join-keeps-fee` 2, `declined-join-keeps-fee` 25, `acknowledgement-before-sync` 1, `added-key-not-locked` 0, `barrier-without-quorum` 5, `checkpoint-applied-in-halves` 0, `credit-to-locked-record` 4, `credit-to-resumable-record` 26, `declined-deposit-lost` 1, `direct-write-to-delegated-record` 0, `early-restart-point` 0, `feed-behind-grants` 1, `late-expiry` 5, `local-read-on-deposed-leader` 12, `no-delay-after-election` 0, `no-forwarding` 49, `no-leader-change` 3 |
+| | Only a scripted test | `old-raft-messages-accepted`, `renewal-names-feed-height` |
+| `fae3f50`, up to 150 seeds, with a control run | The simulator | `batch-results-reordered` 5, `kept-state-loses-deposit` 16 |
+| | Only a scripted test | `append-repeated-only-after-heartbeat` |
