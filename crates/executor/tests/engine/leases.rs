@@ -221,3 +221,23 @@ fn loses_the_lease_when_only_its_feed_has_stopped() {
     fixture.holds_feed = true;
     run_until_reverted(&mut fixture, assignment, &mut writer);
 }
+
+#[test]
+fn revokes_an_unreachable_delegation_only_once_its_checkpoints_are_in_time() {
+    let (mut fixture, silent, _) = start_match();
+    let active = fixture.delegate("n", 1);
+    fixture.run_blocks(limits::count_blocks(WRITER_SILENCE_TIMEOUT));
+    let mut writer = fixture.open_writer(active);
+    fixture.apply(&mut writer, &encode_put(0, b"late")).unwrap();
+    fixture.holds_commits = true;
+    fixture.run_blocks(2);
+    let report = UnreachableReport::Delegations(vec![silent.number]);
+    fixture.submit(Body::ReportUnreachable(report)).unwrap();
+    fixture.run_blocks(3);
+    assert_eq!(fixture.get_info(silent).revoke_height, None);
+
+    fixture.holds_commits = false;
+    fixture.run_blocks(15);
+    let end = fixture.get_info(silent).end.unwrap();
+    assert_eq!((end.reason, end.is_reverted), (EndReason::Revoked, false));
+}
