@@ -20,6 +20,8 @@ const VALKEY_SETTINGS: &str = "--bind 127.0.0.1 --appendonly no --io-threads 1 -
     --tcp-backlog 4096 --latency-tracking no --hash-max-listpack-entries 0";
 /// New delegations per second that the ledger grants while checkpoints compete for its budget.
 const DELEGATION_RATE: usize = 1000;
+/// An empty executor admits few delegations until it has measured their cost, and then trains a model.
+const RAMP_SECONDS: usize = 12;
 
 #[derive(Args)]
 pub struct ProbeOptions {
@@ -121,7 +123,7 @@ impl ProbeOptions {
 
     /// A whole cluster runs, the load goes through the SDK, and every answer is checked.
     fn run_scenario(&self, shape: Shape, match_count: usize) -> Result<f64> {
-        let (warmup_s, duration_s) = (3 + match_count / DELEGATION_RATE, self.seconds);
+        let (warmup_s, duration_s) = (RAMP_SECONDS + match_count / DELEGATION_RATE, self.seconds);
         let (client, transfer_count) =
             (shape.get_scenario_name(), u8::from(shape == Shape::Guarded));
         let records = match &self.trace {
