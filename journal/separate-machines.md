@@ -116,3 +116,41 @@ machines of 2 cores, most of them at 95 to 100% of their processors. One run, va
 
 `a5ade5c` had 276 detachments in 150 s on fewer, larger machines. 140 million reads, 13 million final records and 7,113 blocks were checked, and 7,499 results were undetermined.
 From the sixth minute to the 45th, two sampled voters grew from 2,327 to 2,337 MiB and from 2,466 to 2,488 MiB, and two sampled executors from 87 to 106 MiB and from 90 to 99 MiB.
+
+## Host faults and congestion with standbys
+
+`4d132a1`, with TLS: five voters of 8 cores, 32 executor and 32 generator machines of 2 cores, 40,000 matches and 50,000 reads/s. **No run is valid**, each by an error of its set-up.
+
+| Run | What invalidates it | Result |
+|---|---|---|
+| 100,000 matches on 960 executors and 101 machines | Writing 5.6 million records took up to 106 s, and the start time allowed 75 s. | None. A bare echo of 820 bytes at a million requests a second had a p99 of 39 ms there. |
+| No standbys, a window of 20 s | A leftover fault had replaced one voter with a node of another chain, so its final state was missing. | p99 ack 19.1 ms, lag 3.46 s, 99.96% of the ticks |
+| Standbys, a window of 152 s | 15 of the 32 partial reports were lost, because they exceeded a limit of the transfer. | Below. The logs of all executors are complete. |
+
+| Phase of the third run | Detachments, takeovers | In the 17 shards |
+|---|---|---|
+| The warm-up, and 30 s without a fault | 0, 0 | The median second had a p99 ack of 29.7 ms, against 18.9 ms without standbys. |
+| An executor's host loses power | 7, 4 | 611 matches paused for at most 0.70 s, and lost nothing. |
+| Another is silently cut off | 4, 4 | Only 2 of its matches were in these shards. They paused for 0.59 s, and lost nothing. |
+| Each executor machine is limited to 110 Mbit/s for 60 s, two thirds of its input | 496, 234 | Pauses of up to 23 s, groups unprotected for up to 62 s, and **126 reverts** with 4,167 ticks. The p99 ack was 79 ms after 4 s, and 45 ms after 6 s. |
+
+There was no violation in 3.9 million reads and 6.4 million final records. Over the window, 73% of the match time was protected. An earlier run of the same faults, without
+any report, had 511 detachments and 251 takeovers during the congestion, and none before the first fault.
+
+**The reverts.** No lease expired during the congestion. But executors revoked 287 delegations whose writers had been silent for 4 s, and whose move had not committed
+within 1.6 s. Both had the same cause, so the revoke could not speed anything up, and only started the deadline of a revert. The share of reverts fits that, but the two sets were not
+matched one by one. Since `6e359ec` an executor revokes nothing while its checkpoints are late. An engine test shows the change. It was not run on separate machines, and
+four runs on one machine did not reproduce the reverts.
+
+**The protection.** `scripts/check-congestion` has a queue of 300 ms, which mostly delays packets. With a short queue packets are lost, TCP's retransmission timer backs off, and
+one stream is silent for seconds while its peer is healthy. The guess was that new streams forget the longer timeout that earlier ones had learned. A fixed timeout bounds what remembering could gain.
+Each cell is one run of 1,000 matches on a busy machine, with 30 s at two thirds of the offered rate: needless standby changes, and the protected share.
+
+| Timeout | Queue of 50 ms | Queue of 10 ms |
+|---|---|---|
+| 250 ms, adapting up to 1 s (kept) | 9, 92.5% | 22, 79.7% |
+| Always 1 s | 2, 98.7% | 27, 79.7% |
+| Always 2 s | 5, 96.3% | 27, 84.1% |
+
+So no timeout keeps the protection under heavy loss, and a longer one would lengthen every real failover. What remains untried is a sign of life that does not share the stream's connection, and
+writers that slow down before the queue overflows.
