@@ -1,6 +1,6 @@
 # Every match in every block
 
-At 40,000 recorded matches the p99 commit lag was 1.38 s, with a fifth of the budget unused. The aim was 0.8 s. One short run has reached it, and no full one: see [the last section](#the-ledgers-execution-time).
+At 40,000 recorded matches the p99 commit lag was 1.38 s, with a fifth of the budget unused. The aim was 0.8 s. The [result](#the-result) is 0.77 to 0.82 s.
 
 ## One block, and its limits
 
@@ -161,3 +161,15 @@ In the run with 0.93 s, the heap was still growing in the first 5 s, with a lag 
   `69733ed` gives them niceness 10 on the same cores. It was never run, and the next commit reverts it. Try it first.
 - The prefaulting forecasts too little while matches start, because checkpoints shrink as their lag falls. While it catches up, it withholds the free heap, and blocks fault their own pages.
 - Retaining fewer states was not built. A watch may be 40 blocks behind and needs the values of that height, so old rows would have to be decoded again from a full state on demand.
+
+## The result
+
+Whole runs of `trace-struct` on an otherwise idle 32-core machine, alternating. Each commit ran its own harness, so only `4d132a1` had [dedicated cores](busy-cores.md#dedicated-cores).
+They account for much of the gain in milliseconds. In the one comparison made, they raised the lag.
+
+| Commit | Lag p99, s | Ack p99, ms | Read p99, ms | Valid |
+|---|---|---|---|---|
+| `a5ade5c` | 1.38, 1.34, 1.34 | 11.9, 10.2, 9.0 | 28, 15.6, 14.4 | None |
+| `4d132a1` | **0.823**, 0.791, 0.774 | 3.1, 2.8, 3.5 | 9.4, 7.4, 7.6 | All |
+
+One valid run of `live-game` on `4d132a1` failed, with a lag of 1.55 s. That is worse than the 1.32 s of `621fd21`, which shared all cores.
