@@ -304,3 +304,38 @@ Six of about 40,000 TypeScript slot holders got `invalid` in seeds 102 and 103. 
 
 Still not covered: a handle's backlog limit, how long a request waits for a batch, admission, placement and drains by load, payments that
 are queued beyond one block, and the limit on a listing's withheld records.
+
+## On `6e359ec`
+
+A release build, with the TypeScript SDK of the same code. Each seed ran once for 300 s, one at a time at a load average of about 30 to 110, and passed
+all 38 checks. **A one-off test exceeded P4's bound.** The seeds were chosen beforehand, for an early cut from the clients. Seed 212 had the defaults,
+and 800 writes in its median block. The others had `--matches 150 --tables 24`. The check was not run at 40,000 matches.
+
+| Seed | Median matches | Faults | Committed on executors | Reads | Delegations cut from their clients; longest lock | Longest lock (P4) |
+|---|---|---|---|---|---|---|
+| 212 | 5,187 | 45 | 81,502 | 32,371 | 5; 4.7 s | 6.8 s |
+| 213 | 283 | 44 | 41,755 | 21,092 | 0 | 7.2 s |
+| 219 | 274 | 45 | 39,371 | 20,798 | 7; 5.2 s | 10.2 s, across two ledger outages |
+
+### Postponed revokes
+
+An executor now revokes nothing until 2 s after its last late checkpoint. No fault of the check slows an executor's link to the ledger, and only two of
+those 12 delegations ended by a revoke, so the rule had a one-off test. One executor held a match without a standby or `reassign`, and eight matches of
+another client. Each match wrote five random values per second, of 16 bytes in the first. The slow link was the proxy's `congested` condition between
+the executor and the voters: 300 ms per burst of at most 8 KiB, or about 218 kbit/s for each connection and direction. The cut began 8 s later.
+
+| Link to the ledger | The other matches' values | Cut from the executor | Their median commit lag | The first match stayed locked, per run |
+|---|---|---|---|---|
+| Healthy | 4 KiB | The first match's client | 0.6 s | 4.9 s |
+| Healthy, with 5,000 more matches and full blocks | 16 bytes | The first match's client | 0.5 s | 4.8 s; 4.9 s |
+| Slow | No other match | All clients | | 6.1 s |
+| Slow | 16 bytes | All clients | 1.9 s | 6.1 s |
+| Slow | 16 bytes | The first match's client | 1.7 to 1.8 s | **38.1 s**; 10.9 s; **21.2 s** |
+| Slow | 4 KiB | All clients | 22.2 s | **26.1 s** |
+| Slow, until 45.1 s after the cut | 4 KiB | The first match's client | 4.5 s | **48.5 s** |
+
+Every delegation ended as `returned` with the reason `revoked`, so P5 held. In the four long runs a direct write at 16 s got `delegated`, no voter had
+a fault, and blocks were 0.4 s apart, so the ledger was not short of CPU. `docs/guarantees.md` extends P4 to an executor that only its clients cannot reach,
+and has no exception for a slow link between the executor and the ledger. No earlier binary was tested, so the rule's share of each delay is not measured.
+
+Also not covered: a restarted voter's comparison with `published-digest`, and the 5 s limit of a listing that skips withheld records.
