@@ -11,7 +11,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
 - A kept state shows each pending addition as accepted, although the successor may decline it. It lacks a deposit whose target was released, or is absent under an owned prefix.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
-- Congestion with packet loss removes standbys, and pauses matches for over 20 s. It also caused reverts, whose fix has not run on [separate machines](separate-machines.md#host-faults-and-congestion-with-standbys). A revoke that is sent just before the uploads stall still reverts.
+- Congestion with packet loss removes standbys, and pauses matches for over 20 s. Automatic revokes then [revert some](separate-machines.md#host-faults-and-congestion-with-standbys), although their executors are healthy.
 - Under congestion without loss a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
 - At the full rate, a ledger node's 40 retained states take 6 GB. The page faults of that growth reach into the window of `trace-struct`.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.

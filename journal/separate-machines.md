@@ -139,8 +139,11 @@ any report, had 511 detachments and 251 takeovers during the congestion, and non
 
 **The reverts.** No lease expired during the congestion. But executors revoked 287 delegations whose writers had been silent for 4 s, and whose move had not committed
 within 1.6 s. Both had the same cause, so the revoke could not speed anything up, and only started the deadline of a revert. The share of reverts fits that, but the two sets were not
-matched one by one. Since `6e359ec` an executor revokes nothing while its checkpoints are late. An engine test shows the change. It was not run on separate machines, and
-four runs on one machine did not reproduce the reverts.
+matched one by one. Four runs on one machine did not reproduce the reverts.
+
+**What failed.** With `6e359ec`, an executor revoked nothing while its checkpoints were late. The [independent check](independent-check.md#postponed-revokes) showed that a slow link then keeps
+records locked for as long as it is slow, against P4, so the change was reverted. A limit on the postponement would gain nothing: the silence, the wait for a move, the revoke's deadline and an election
+already use the 15 s. The final checkpoint has to arrive instead, for example on a new connection. That was not built.
 
 **The protection.** `scripts/check-congestion` has a queue of 300 ms, which mostly delays packets. With a short queue packets are lost, TCP's retransmission timer backs off, and
 one stream is silent for seconds while its peer is healthy. The guess was that new streams forget the longer timeout that earlier ones had learned. A fixed timeout bounds what remembering could gain.

@@ -288,11 +288,8 @@ impl Engine {
 
     fn revoke_unreachable(&mut self, height: Height, now: Time) {
         let Some(lease) = self.lease.get_id() else { return };
-        let Self { unreachable, delegations, channels, checkpointer, voters, config, .. } = self;
-        let commits = &checkpointer.commits;
-        for revoke in
-            unreachable.check_reports((lease, height), delegations, channels, commits, now)
-        {
+        let Self { unreachable, delegations, channels, voters, config, .. } = self;
+        for revoke in unreachable.check_reports((lease, height), delegations, channels, now) {
             tracing::warn!(owner = %revoke.owner, numbers = ?revoke.numbers, "no writer reaches these delegations");
             let (id, transaction) =
                 (voters.allocate_request_id(), sign_revoke(config, revoke).encoding);

@@ -11,17 +11,12 @@ use leasehold_protocol::{
 };
 
 use super::EngineConfig;
-use super::checkpoints::commits::Commits;
 use super::clients::channels::Channels;
 use super::state::delegations::Delegations;
 use super::state::schedule::Urgency;
 
 /// A revoke that the feed has not shown after this many blocks is void, and is decided again.
 const REVOKE_VALIDITY_BLOCKS: u64 = 4;
-/// A revoke reverts its delegation unless the final checkpoint commits in time. So none is sent
-/// for this many blocks after a late checkpoint: congestion then explains the writers' silence too.
-/// If checkpoints stop arriving at all, `UploadMonitor` lets the lease expire.
-const LATE_COMMIT_BLOCKS: u64 = 5;
 /// A longer time between two blocks may be a pause of this process, during which clients stop
 /// pinging. They then get as long again.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,13 +49,11 @@ impl UnreachableReports {
         (lease, height): (LeaseId, Height),
         delegations: &mut Delegations,
         channels: &Channels,
-        commits: &Commits,
         now: Time,
     ) -> Vec<UnreachableRevoke> {
         if now - std::mem::replace(&mut self.check_time, now) > MAX_CHECK_INTERVAL {
             self.decide_at = now + MAX_CHECK_INTERVAL;
         }
-        let is_upload_late = commits.was_late_since(height.saturating_sub(LATE_COMMIT_BLOCKS));
         let mut silent: BTreeMap<PrincipalId, Vec<DelegationNumber>> = BTreeMap::new();
         self.reports.retain(|&number, report| {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
@@ -73,13 +66,12 @@ impl UnreachableReports {
                     >= delegation.assignment.start_height + count_blocks(WRITER_SILENCE_TIMEOUT)
                 && now - channels.get_writer_contact_time(delegation) >= WRITER_SILENCE_TIMEOUT
             {
+                report.revoke_height = height + REVOKE_VALIDITY_BLOCKS;
                 // Such an owner wants another executor, not the records. A late move is still revoked.
                 let prefers_move = delegation.terms.has_standby || delegation.terms.reassigns;
                 if prefers_move && !std::mem::replace(&mut report.is_move_requested, true) {
-                    report.revoke_height = height + REVOKE_VALIDITY_BLOCKS;
                     delegations.schedule.raise_urgency(index, Urgency::Moved);
-                } else if !is_upload_late {
-                    report.revoke_height = height + REVOKE_VALIDITY_BLOCKS;
+                } else {
                     silent.entry(delegation.owner).or_default().push(number);
                 }
             }

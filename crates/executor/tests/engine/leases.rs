@@ -222,8 +222,9 @@ fn loses_the_lease_when_only_its_feed_has_stopped() {
     run_until_reverted(&mut fixture, assignment, &mut writer);
 }
 
+/// A link can stay slow for longer than P4 allows, so the revoke must not wait for it.
 #[test]
-fn revokes_an_unreachable_delegation_only_once_its_checkpoints_are_in_time() {
+fn revokes_an_unreachable_delegation_while_other_checkpoints_are_late() {
     let (mut fixture, silent, _) = start_match();
     let active = fixture.delegate("n", 1);
     fixture.run_blocks(limits::count_blocks(WRITER_SILENCE_TIMEOUT));
@@ -234,10 +235,6 @@ fn revokes_an_unreachable_delegation_only_once_its_checkpoints_are_in_time() {
     let report = UnreachableReport::Delegations(vec![silent.number]);
     fixture.submit(Body::ReportUnreachable(report)).unwrap();
     fixture.run_blocks(3);
-    assert_eq!(fixture.get_info(silent).revoke_height, None);
-
-    fixture.holds_commits = false;
-    fixture.run_blocks(15);
-    let end = fixture.get_info(silent).end.unwrap();
-    assert_eq!((end.reason, end.is_reverted), (EndReason::Revoked, false));
+    assert!(fixture.get_info(silent).revoke_height.is_some());
+    assert_eq!(fixture.get_info(active).revoke_height, None);
 }

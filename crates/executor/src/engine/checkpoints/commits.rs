@@ -53,8 +53,6 @@ pub(in crate::engine) struct Commits {
     pub upload: UploadMonitor,
     /// Since the last `take_missed_deadline`, a commit missed its block.
     has_missed_deadline: bool,
-    /// The last height at which a checkpoint in flight was more than a block late.
-    late_height: Option<Height>,
 }
 
 impl Commits {
@@ -105,11 +103,6 @@ impl Commits {
         timely.map(|commit| commit.renewal.reference_height).max()
     }
 
-    /// Whether a checkpoint was more than a block late at `height` or since.
-    pub fn was_late_since(&self, height: Height) -> bool {
-        self.late_height >= Some(height)
-    }
-
     pub fn take_missed_deadline(&mut self) -> bool {
         std::mem::take(&mut self.has_missed_deadline)
     }
@@ -132,9 +125,6 @@ impl Commits {
         height: Height,
         now: Time,
     ) -> u64 {
-        if self.iter().any(|it| it.target_height < height && !it.checkpoints.is_empty()) {
-            self.late_height = Some(height);
-        }
         let is_expired = |sent: &mut Transmission| sent.commit.valid_until_height <= height;
         let mut expired_count = 0;
         for Transmission { commit, request_id, .. } in self.transmissions.extract_if(.., is_expired)
