@@ -416,7 +416,7 @@ Each row is one measurement. Turning off the debug assertions was not tried, bec
 
 26 threads needed 1.2 GB. The first two binaries took the same time on 16 equal seeds, so their difference is probably the machine's load.
 
-All 83 patches apply to `4d132a1`. 28 were run, and all were detected. The other 55 were not run, for lack of processor time.
+All 83 patches were run and detected, 67 of them by the simulator. One no longer compiled, and was repaired first.
 
 | Tree | Detected by | Patches, with the first failed seed |
 |---|---|---|
@@ -424,3 +424,5 @@ All 83 patches apply to `4d132a1`. 28 were run, and all were detected. The other
 | | Only a scripted test | `old-raft-messages-accepted`, `renewal-names-feed-height` |
 | `fae3f50`, up to 150 seeds, with a control run | The simulator | `batch-results-reordered` 5, `kept-state-loses-deposit` 16 |
 | | Only a scripted test | `append-repeated-only-after-heartbeat` |
+| `6e359ec`, up to 400 seeds, with control runs | The simulator | `deposit-also-credited` 3, `held-credit-not-awaited` 5, `late-self-fence` 6, `no-credit-after-release` 0, `no-delegation-number-check` 8, `no-probe-connection` 8, `no-self-fence` 1, `no-transaction-number-check` 4, `prefix-overlaps-prefix` 27, `prefix-takes-locked-key` 1, `publication-without-agreement` 3, `read-before-publication` 5, `reassignment-without-request` 5, `refund-after-finish` 0, `refund-at-revert` 0, `refund-not-debited` 5, `relayed-duplicate-executed` 159, `repeated-join-charged-twice` 19, `resume-after-change` 4, `revoke-instead-of-report` 15, `slot-epochs-ignored` 35, `stale-replication-progress` 3, `standby-acknowledgement-after-promote` 2, `standby-attach-before-catch-up` 228, `standby-base-not-from-ledger` 1, `standby-checkpoint-before-acknowledgement` 3, `standby-checkpoint-of-other-lease` 1, `standby-finish-forgotten` 21, `standby-new-member-outside-stream` 83, `standby-no-epoch-check` 8, `standby-no-output-commit` 3, `standby-read-without-round-trip` 21, `standby-release-before-detach` 0, `standby-release-during-attach` 68, `standby-release-forgotten` 20, `standby-replica-discarded` 5, `standby-revocation-not-in-promotion` 133, `standby-serves-before-promotion` 8, `standby-stream-number-ignored` 88, `successor-without-additions` 0, `two-poll-answers` 16, `vote-from-old-disk` 51 |
+| | Only a scripted test | `checkpoint-prepared-with-replaced-model`, `divergent-voter-never-campaigns`, `ended-group-restored`, `no-idle-ping`, `one-poll-round`, `renewal-behind-commits`, `renewal-without-bypass`, `standby-checkpoint-of-earlier-term`, `standby-isolated-does-not-yield`, `standby-replacement-not-awaited`, `switch-discards-state`, `switch-replica-replaced`, `switch-without-marker` |
