@@ -20,6 +20,7 @@ import {
   checkReassignment,
   checkReplicas,
   checkStandbys,
+  isRevertedByCongestion,
   listImpairments,
   listProtectedFaults,
 } from "./recovery-checks.js";
@@ -193,7 +194,7 @@ function listRecoveries(history) {
       history.findFailoverHeight(d, executor, height) ?? d.endedHeight ?? Infinity;
     const [delegation] = history.delegations
       .filter((d) => isActiveAt(d, height) && history.getPrimary(d, height) === executor)
-      .filter((d) => fault.action !== "cut_from_clients" || openNumbers.has(d.number))
+      .filter((d) => !fault.action.startsWith("cut_from_clients") || openNumbers.has(d.number))
       .sort((left, right) => getEnd(right) - getEnd(left));
     if (!delegation) return [];
     const faultEnd = fault.action === "kill" ? Infinity : fault.at;
@@ -213,6 +214,7 @@ function* checkHealthyReverts(history) {
   const revokes = groupBy(history.getEvents("revoke"), ({ name }) => name);
   for (const delegation of history.delegations.filter(({ state }) => state === "reverted")) {
     if (delegation.reason === "revoked" && revokes.get(delegation.name).length > 0) continue;
+    if (isRevertedByCongestion(history, delegation)) continue;
     const isCause = ({ action, start, at }) =>
       !action.startsWith("cut_from") &&
       !(action === "pause" && at - start < 3000) &&

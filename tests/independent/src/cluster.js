@@ -200,6 +200,12 @@ export class Cluster {
     this.#updateProxy();
   }
 
+  /** Congests the links between `executor` and the voters, or heals them. */
+  setCongested(executor, isCongested) {
+    executor.isCongested = isCongested;
+    this.#updateProxy();
+  }
+
   setCutFromExecutors(executor, isCut) {
     executor.isCutFromExecutors = isCut;
     this.#updateProxy();
@@ -226,7 +232,10 @@ export class Cluster {
       if (source.role !== "executor") return source.isIsolated || target.isIsolated;
       return source.isIsolated || source.cutVoterNames?.includes(target.name);
     };
-    const getImpairment = ({ route }) => (this.#impairedRoutes.has(route) ? route : undefined);
+    const getImpairment = ({ route, source, target }) => {
+      if (getNode(source)?.isCongested && getNode(target).role === "ledger") return "congested";
+      return this.#impairedRoutes.has(route) ? route : undefined;
+    };
     const getOneWayCut = ({ route, source, target }) => {
       const executor = [source, target].map(getNode).find((node) => node?.cutDirection);
       if (!executor || route === "advertised") return undefined;

@@ -34,6 +34,8 @@ const EXECUTOR_FAULTS = [
   { action: "partition", durationMs: 18000 },
   { action: "cut_from_leader", durationMs: 18000 },
   { action: "cut_from_clients", durationMs: 18000 },
+  // The background load is not cut, so its checkpoints fill the congested links to the voters.
+  { action: "cut_from_clients_congested", durationMs: 30000 },
 ];
 /** Clients still reach the executor in the first two, so a primary and its standby could both serve them. */
 const PEER_FAULTS = [
@@ -95,10 +97,12 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
     cluster.setOneWayCut(nodes[0], undefined);
   } else if (action === "cut_from_leader") {
     await cutFromLeader(cluster, nodes[0], durationMs);
-  } else if (action === "cut_from_clients") {
+  } else if (action.startsWith("cut_from_clients")) {
+    cluster.setCongested(nodes[0], action === "cut_from_clients_congested");
     cluster.setCutFromClients(nodes[0], true);
     await sleep(durationMs);
     cluster.setCutFromClients(nodes[0], false);
+    cluster.setCongested(nodes[0], false);
   } else {
     const signal = action === "drain" ? "SIGTERM" : "SIGKILL";
     const [exitCode] = await Promise.all(nodes.map((node) => cluster.stopNode(node, signal)));

@@ -6,6 +6,8 @@ const MAX_SERVED_WAIT_MS = 10000;
 /** A group has 16 s to switch, and its delegations then move. */
 const MAX_DRAIN_MS = 30000;
 const MAX_REPLICA_SILENCE_MS = 15000;
+/** 4 s of silence and 6 s for the final checkpoint, less the 1 s between an idle writer's pings. */
+const MIN_CONGESTION_REVERT_MS = 9000;
 
 const isExpired = ({ state, reason }) => state === "reverted" && reason === "lease_expired";
 const stopsProcess = ({ action }) => !action.startsWith("cut_from");
@@ -16,8 +18,18 @@ function hasFault(history, executor, start, end, isRelevant = () => true) {
   return history.faultsByNode.get(executor).filter(isRelevant).some(overlaps);
 }
 
-/** Whether `delegation` reverted although no recorded client had revoked it explicitly. */
-function isLost(history, { name, state, reason }) {
+/** The documented limit of P5: an automatic revoke reverts if congestion delays its final checkpoint. */
+export function isRevertedByCongestion(history, { executor, reason, endedHeight }) {
+  if (reason !== "revoked") return false;
+  const end = history.timeline.getTime(endedHeight);
+  const isCongestion = ({ action }) => action === "cut_from_clients_congested";
+  return hasFault(history, executor, end, end - MIN_CONGESTION_REVERT_MS, isCongestion);
+}
+
+/** Whether `delegation` reverted, other than by congestion or a recorded client's explicit revoke. */
+function isLost(history, delegation) {
+  if (isRevertedByCongestion(history, delegation)) return false;
+  const { name, state, reason } = delegation;
   const isRevoked = () => history.getEvents("revoke").some((revoke) => revoke.name === name);
   return state === "reverted" && !(reason === "revoked" && isRevoked());
 }

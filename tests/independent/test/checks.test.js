@@ -262,6 +262,12 @@ function revertProtectedMatch(events) {
   Object.assign(events.program, { ...EXPIRED, executor: "executor-1", endedHeight: 3 });
 }
 
+/** The first delegation reverts with `reason` at 7 s, under a congested cut from `start` to `at`. */
+function revertUnderCongestion(events, reason, start, at) {
+  Object.assign(events.fault, { action: "cut_from_clients_congested", start, at });
+  events.first.reason = reason;
+}
+
 /** A call waits for 25 blocks, in which `primary` serves its match. */
 function delayCall(events, primary) {
   Object.assign(events.call2, { start: 20000, at: 31000 });
@@ -304,14 +310,14 @@ const ALTERATIONS = [
   ["P3 freshness", "lacks", (e) => (e.executorRead.marks = "1")],
   ["P4 recovery time", "15 s", (e) => ([e.fault.start, e.first.startHeight] = [-8001, 0])],
   ["P4 recovery time", "15 s", (e) => (e.first.endedHeight = null)],
-  [
+  ...["cut_from_clients", "cut_from_clients_congested"].map((action) => [
     "P4 recovery time",
     "15 s",
     (e) => {
-      Object.assign(e.fault, { action: "cut_from_clients", at: 17000 });
+      Object.assign(e.fault, { action, at: 17000 });
       e.first.endedHeight = null;
     },
-  ],
+  ]),
   [
     "P4 recovery time",
     "15 s",
@@ -325,6 +331,9 @@ const ALTERATIONS = [
     (e) => ([e.fault.action, e.first.reason] = ["cut_from_clients", "revoked"]),
   ],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "cut_from_clients")],
+  ["P5 healthy reverts", "healthy", (e) => revertUnderCongestion(e, "lease_expired", -3000, 9000)],
+  ["P5 healthy reverts", "healthy", (e) => revertUnderCongestion(e, "revoked", -1000, 9000)],
+  ["P5 healthy reverts", "healthy", (e) => revertUnderCongestion(e, "revoked", -3000, 4000)],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.nodes = ["executor-2"])],
   ["P5 healthy reverts", "healthy", (e) => Object.assign(e.fault, { action: "pause", at: 3000 })],
   ["P5 healthy reverts", "healthy", (e) => (e.fault.action = "drain")],
@@ -495,6 +504,14 @@ const ALTERATIONS = [
 
 test("the valid history passes", () => {
   assert.deepEqual(Object.values(checkEvents(createHistory())).flat(), []);
+});
+
+test("P5 allows an automatic revoke to revert after 10 s of a congested cut", () => {
+  const events = createHistory();
+  revertUnderCongestion(events, "revoked", -3000, 9000);
+  assert.deepEqual(checkEvents(events)["P5 healthy reverts"], []);
+  events.fault.action = "cut_from_clients";
+  assert.equal(checkEvents(events)["P5 healthy reverts"].length, 1);
 });
 
 test("P6 allows a revert when both executors fail", () => {
