@@ -73,6 +73,9 @@ down), one inverted bit in the log or the snapshot of two voters (likewise), pau
 an executor that is cut from the last two leaders or from the recorded clients, and dropped client connections. With at most 200 background
 matches, an executor is also cut from the other executors, or from them and the ledger, while clients still reach it, or loses all bytes to it
 or all bytes from it. Such a one-way cut acts on the byte streams, so the other direction never stalls for lack of TCP acknowledgements.
+At any load, `cut_from_clients_congested` cuts an executor from the recorded clients for 30 s, and limits each of its connections to the voters to about
+218 kbit/s, while the background load keeps writing. P4 applies in full. From 9 s into that fault, P5, P6 and `drains` accept a revert with the reason
+`revoked`, which is a documented limit of P5, but no expired lease. Adding the fault changed the executor faults of every seed, from `7158984` on.
 `test/checks.test.js` alters a valid history in over 130 ways, and each check must report its own.
 
 Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way cuts between voters, loss of large packets only, three
@@ -339,3 +342,45 @@ a fault, and blocks were 0.4 s apart, so the ledger was not short of CPU. `docs/
 and has no exception for a slow link between the executor and the ledger. No earlier binary was tested, so the rule's share of each delay is not measured.
 
 Also not covered: a restarted voter's comparison with `published-digest`, and the 5 s limit of a listing that skips withheld records.
+
+## On `7158984`
+
+A release build, which no longer postpones revokes, at a load average of about 70. **A match that is finishing still exceeds P4's bound.**
+The slow rows of the one-off test above are now within it:
+
+| The other matches' values | Cut from the executor | The first match stayed locked, per run |
+|---|---|---|
+| No other match | All clients | 6.0 s |
+| 16 bytes | All clients | 6.1 s |
+| 16 bytes | The first match's client | 5.6 s; 6.0 s; 6.0 s |
+| 4 KiB | All clients | 6.8 s; 10.8 s, when all nine matches reverted, as P5's limit allows |
+| 4 KiB | The first match's client | 8.1 s; 10.0 s |
+
+Each seed ran once for 300 s, one at a time. They were chosen beforehand, for an early `cut_from_clients_congested`. Seed 336 had the defaults, and
+seed 333 `--matches 150 --tables 24`. The short form passed, but does not draw that fault.
+
+| Seed | Median matches | Faults; congested cuts | Committed on executors | Reads | Delegations that P4 timed in those cuts | Reverts under P5's limit | Longest lock (P4) | Result |
+|---|---|---|---|---|---|---|---|---|
+| 336 | 5,158 | 40; 2 | 73,535 | 32,965 | 10 | 5 | **19.2 s** | **Failed `P4 recovery time` and `P3 whole checkpoints`**; 36 checks passed |
+| 333 | 285 | 42; 1 | 46,741 | 28,594 | 2, which both failed over | 24 | 8.3 s | Passed |
+
+**The P4 failure is the product's.** The owner sent `finish` during a ledger outage, 11 s before the cut. No revoke ended the delegation, and its final
+checkpoint committed 19.2 s into the cut. Two elections cost 1 s each, and all other blocks were 0.4 s apart, so the ledger was not short of CPU.
+The one-off test reproduces it without a ledger fault, with the last row's settings and 192 KiB written to the first match just before the cut:
+
+| The first match's owner | Locked, per run | End |
+|---|---|---|
+| Does not finish | 10.7 s | `reverted`, `revoked` |
+| Calls `finish` 0.1 s after the cut | 10.7 s | `reverted`, `revoked` |
+| Calls `finish` 0.1 s before the cut | **45.5 s; 45.6 s**, with the link slow until 45.1 s | `returned`, `finished` |
+| The same, and calls `revoke` 3 s after the cut | 9.1 s | `reverted`, `revoked` |
+| Calls `finish` 0.1 s before the cut, without the 192 KiB | 5.2 s | `returned`, `finished` |
+
+So no automatic revoke takes effect once the executor has received `finish`, and the lock lasts until the final checkpoint commits. Nothing is lost,
+but `docs/guarantees.md` has no such exception to P4.
+
+**The P3 failure is a mistake in the check, which is not corrected.** Two delegations with `reassign` expired in a full block, and their successors
+started in the next. Two reads at the height of the expiry showed the old lock with its last committed sequence. `docs/delegations.md` says that reserved
+records stay locked, but `P3 whole checkpoints` expects no lock after a delegation's end.
+
+The new fault was not run against `6e359ec`, so it is not shown to detect the postponed revokes.
