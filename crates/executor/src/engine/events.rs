@@ -214,6 +214,7 @@ impl Engine {
             }
             LeaseEvent::Revoked(number) => {
                 self.voters.loader.mark_revoked(number);
+                self.unreachable.remove_report(number);
                 if let Some(index) = self.delegations.find_index(number) {
                     self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
                 }

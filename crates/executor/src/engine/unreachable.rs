@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, count_blocks};
 use leasehold_protocol::{
-    Body, DelegationNumber, Ending, Height, LeaseId, PrincipalId, SignedTransaction, Time,
-    Transaction, UNREACHABLE_REPORT_LIFETIME, UnreachableRevoke, WRITER_SILENCE_TIMEOUT,
+    Body, DelegationNumber, Height, LeaseId, PrincipalId, SignedTransaction, Time, Transaction,
+    UNREACHABLE_REPORT_LIFETIME, UnreachableRevoke, WRITER_SILENCE_TIMEOUT,
 };
 
 use super::EngineConfig;
@@ -43,7 +43,12 @@ impl UnreachableReports {
         self.reports.entry(number).or_insert(report).expires_at = Time::MAX;
     }
 
-    /// Runs after the block at `height`. Returns the revokes to submit.
+    pub fn remove_report(&mut self, number: DelegationNumber) {
+        self.reports.remove(&number);
+    }
+
+    /// Runs after the block at `height`. Returns the revokes to submit. They include delegations that
+    /// are already ending, because only a revoke sets a deadline for the final checkpoint.
     pub fn check_reports(
         &mut self,
         (lease, height): (LeaseId, Height),
@@ -59,7 +64,6 @@ impl UnreachableReports {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
             if let Some(index) = delegations.find_index(number)
                 && let delegation = &delegations[index]
-                && matches!(delegation.machine.get_ending(), None | Some(Ending::Moved))
                 && now >= self.decide_at
                 && height >= report.revoke_height
                 && height

@@ -238,3 +238,21 @@ fn revokes_an_unreachable_delegation_while_other_checkpoints_are_late() {
     assert!(fixture.get_info(silent).revoke_height.is_some());
     assert_eq!(fixture.get_info(active).revoke_height, None);
 }
+
+#[test]
+fn revokes_an_unreachable_delegation_whose_final_checkpoint_is_late() {
+    let (mut fixture, assignment, mut writer) = start_match();
+    fixture.credit = 0;
+    fixture.finish(&mut writer, &[]).unwrap();
+    fixture.run_blocks(limits::count_blocks(WRITER_SILENCE_TIMEOUT));
+    assert!(fixture.get_info(assignment).end.is_none());
+    let report = UnreachableReport::Delegations(vec![assignment.number]);
+    fixture.submit(Body::ReportUnreachable(report)).unwrap();
+    fixture.run_blocks(3);
+    assert!(fixture.get_info(assignment).revoke_height.is_some());
+
+    fixture.credit = 100;
+    fixture.run_blocks(3);
+    let end = fixture.get_info(assignment).end.unwrap();
+    assert_eq!((end.reason, end.is_reverted), (EndReason::Finished, false));
+}
