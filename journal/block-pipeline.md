@@ -158,7 +158,7 @@ In the run with 0.93 s, the heap was still growing in the first 5 s, with a lag 
 
 - Workers at `SCHED_IDLE` on the generators' cores raised their delay from 0.5 to 1.7-2.1 ms.
 - At `SCHED_IDLE`, seven workers together decode about as much as the sequencer, while cores are idle. A guess is that Linux takes a core with only such threads for idle, and stacks them there.
-  `69733ed` gives them niceness 10 on the same cores. It was never run, and the next commit reverts it. Try it first.
+  `69733ed` gives them niceness 10 on the same cores. The next commit reverts it. Its one run of `live-game` shows nothing, because the host withheld 7 cores: a lag of 1.88 s.
 - The prefaulting forecasts too little while matches start, because checkpoints shrink as their lag falls. While it catches up, it withholds the free heap, and blocks fault their own pages.
 - Retaining fewer states was not built. A watch may be 40 blocks behind and needs the values of that height, so old rows would have to be decoded again from a full state on demand.
 

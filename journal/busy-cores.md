@@ -63,6 +63,13 @@ passed three of three: 4.8, 3.2 and 2.7 ms, with a generator delay of 1.6, 1.0 a
 `soak.toml` ran on `718255c` beside builds and tests, so it was invalid for its millisecond limits: a generator delay of 4.1 ms, a p99 ack
 of 10.3 ms and a p99 read of 20.2 ms. It had no violation in 137 million reads. The p99 lag stayed between 3.37 and 3.43 s, a ledger node's
 memory grew by at most 70 MiB after the fifth minute, and its disk stayed below 1,802 MiB.
+
+`distributed/soak.toml`, which has standbys, programs and changing keys, ran on `6e359ec` with eight executors and `--share-cores`. Simulator sweeps and builds kept the load
+average near 70, and the host withheld 2.5 cores on average and 9 at times. It was valid and passed: no violation in 138 million reads, no revert, no standby change, 99.96% of the ticks, and a p99 lag of 3.70 s.
+The p99 ack was 72 ms. About 1,200 matches were interrupted without a fault, for up to 1.3 s. From the sixth minute on, a ledger node grew by 4 to 44 MiB, and an executor by 8 to 20 MiB.
+
+A first attempt also had six concurrent builds beside it, at a load average of 150. The generator was up to 2 s late, and the load fell to a third within three minutes, so it was stopped without a report.
+
 ## Dedicated cores
 
 `failover` missed its 5 ms and `trace-struct` was invalid, with 22 to 25 of 32 cores busy. In `failover`, the proxy threads ran for 4.7 s of each second and
