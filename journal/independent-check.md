@@ -21,7 +21,7 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | version guards | A guard passes only directly after the transaction that created its version, also in a replay. | Transactions, SDK |
 | P2 single writer | Delegations and direct writes never overlap. A free record is not refused. | P2 |
 | P2 acknowledgement after end | No `applied` for a transaction sent after any client saw the ending block. | P2 |
-| P3 whole checkpoints | A read has one lock, and exactly the first `sequence` transactions. | P3 |
+| P3 whole checkpoints | A read has one lock, and exactly the first `sequence` transactions. A reserved record keeps its lock and its last checkpoint. | P3 |
 | P3 freshness | Ledger reads are linearizable on every node. An executor's read has what it acknowledged. | P3, SDK |
 | P4 recovery time | A failed executor's delegations end within 15 s. Only time without three voters is excluded. So do those of an executor that only their owner cannot reach. A failover counts as an end. | P4 |
 | P5 healthy reverts | Every revert has an executor fault or an explicit revoke. A drain, a pause under 3 s, or a cut from the leader, the clients or the other executors is no cause. | P5, operations |
@@ -81,7 +81,7 @@ At any load, `cut_from_clients_congested` cuts an executor from the recorded cli
 Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way cuts between voters, loss of large packets only, three
 damaged voters, a rollback that is learned 10 minutes late, a faulty replica, an injected divergence, regions, admission and rebalancing, a join that its executor declines,
 private data in a delta, a model or an error message, TLS, permissions, a token's rates, a program's timer and traps, the length of
-a failover's pause, a reservation that outlasts its block, backups, the scheduler's shares, and
+a failover's pause, a direct write during a reservation, backups, the scheduler's shares, and
 the Rust SDK's outcomes other than through `leasehold apply`. `items` and `delegations` of a charge are the node's own figures, because
 the encoding is not public; `bytes` is measured. Seal times are the leader's. A run has only 1 to 45 replays among the recorded matches.
 
@@ -379,8 +379,32 @@ The one-off test reproduces it without a ledger fault, with the last row's setti
 So no automatic revoke takes effect once the executor has received `finish`, and the lock lasts until the final checkpoint commits. Nothing is lost,
 but `docs/guarantees.md` has no such exception to P4.
 
-**The P3 failure is a mistake in the check, which is not corrected.** Two delegations with `reassign` expired in a full block, and their successors
+**The P3 failure is a mistake in the check, which has since been corrected.** Two delegations with `reassign` expired in a full block, and their successors
 started in the next. Two reads at the height of the expiry showed the old lock with its last committed sequence. `docs/delegations.md` says that reserved
-records stay locked, but `P3 whole checkpoints` expects no lock after a delegation's end.
+records stay locked, but `P3 whole checkpoints` expected no lock after a delegation's end.
 
 The new fault was not run against `6e359ec`, so it is not shown to detect the postponed revokes.
+
+## On `5f0cb22`
+
+A release build, at a load average of about 40 to 60. **A match that is finishing is now within P4's bound.** In the one-off test whose owner calls
+`finish` 0.1 s before the cut, the match stayed locked for 10.7 s and 11.1 s instead of 45.5 s. Both runs ended as `reverted`, `revoked`, with
+`rolled_back` for the `finish`, and a direct write then committed.
+
+Each seed ran once for 300 s, and passed all 38 checks. They were chosen beforehand, for an early `cut_from_clients_congested`. Seeds 336 and 353 ran
+concurrently. Seed 353 had `--matches 150 --tables 24`, and the others the defaults.
+
+| Seed | Median matches | Faults; congested cuts | Committed on executors | Reads | Recorded finishes pending at such a cut | Longest lock (P4) |
+|---|---|---|---|---|---|---|
+| 336 | 5,157 | 37; 2 | 67,319 | 24,362 | 0 | 12.8 s |
+| 353 | 283 | 47; 1 | 41,442 | 23,490 | 3 | 12.5 s |
+| 349 | 5,175 | 44; 1 | 71,720 | 34,380 | 1 | 10.4 s |
+
+Each longest lock was in a congested cut that overlapped two ledger faults. A seed does not fix the timing, and seed 336 did not repeat the condition
+of its failure. In seed 353, one pending finish ended by a revoke after 11.7 s, and two committed after 1.2 s and 12.5 s.
+
+**`P3 whole checkpoints` is corrected.** A reserved record must show the expired delegation's lock and exactly its last checkpoint, until a successor
+starts, the name has an outcome, or 10 blocks have passed. It may be unlocked earlier only after the owner sent a revoke, or after three successors in a
+row expired. The history of seed 336 on `7158984` now fails only `P4 recovery time`. Seeds 336 and 353 started before the correction, and their histories
+were checked again with it. `P2 single writer` does not yet expect a direct write to be refused during a reservation; it reported none in these runs.
+None of their reads showed a reservation. Six reads in seeds 336 and 349 showed no lock after an expiry with `reassign`, each after the owner's revoke or close.

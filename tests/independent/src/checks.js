@@ -145,14 +145,35 @@ function* checkAcknowledgementAfterEnd(history) {
   }
 }
 
+/** Returns the reserved delegation whose lock `read` must show, if there is one. */
+function findReservation(history, read) {
+  const { table, height, locks } = read;
+  const reserved = history.delegationsByTable
+    .get(table)
+    .find((d) => history.isReservedAt(d, height));
+  if (!reserved) return undefined;
+  if (history.outcomesByName.get(reserved.name).some((o) => o.height <= height)) return undefined;
+  if (locks.join() !== "null.null") return reserved;
+  // The history has neither the height of a revoke nor the ledger's decision on the retry limit.
+  const start = history.timeline.getTime(reserved.startHeight);
+  const isRevoked = history
+    .getEvents("revoke")
+    .some(({ name, at }) => name === reserved.name && at > start && at < read.at);
+  return isRevoked || history.hasUsedRetries(reserved) ? undefined : reserved;
+}
+
 function* checkWholeCheckpoints(history) {
   for (const read of history.getEvents("read")) {
-    const holder = history.delegationsByTable
+    const active = history.delegationsByTable
       .get(read.table)
       .find((d) => isActiveAt(d, read.height));
+    const holder = active ?? findReservation(history, read);
     const sequence = holder ? countApplied(history, read, holder.name) : null;
     const expectedLock = `${holder?.number ?? null}.${sequence}`;
     if (read.locks.join() !== expectedLock) yield [`expected the lock ${expectedLock}`, read];
+    if (holder && !active && sequence !== holder.sequence) {
+      yield [`expected the reserved delegation's last sequence ${holder.sequence}`, read];
+    }
     const isMisplaced = (t) =>
       t.applied?.delegation === holder.number &&
       isInCheckpoint(history, t) &&

@@ -6,6 +6,8 @@ export const RESERVATION_BLOCKS = 10;
 export const isActiveAt = (d, height) =>
   d.startHeight <= height && height < (d.endedHeight ?? Infinity);
 
+export const isExpired = ({ state, reason }) => state === "reverted" && reason === "lease_expired";
+
 export function groupBy(values, getKey) {
   const groups = new Map();
   for (const value of values) {
@@ -110,6 +112,13 @@ export class History {
     if (!reassign || reason !== "lease_expired" || height < endedHeight) return false;
     const successor = this.allDelegationsByName.get(name).find((d) => d.number > number);
     return height < Math.min(endedHeight + RESERVATION_BLOCKS, successor?.startHeight ?? Infinity);
+  }
+
+  /** Whether `delegation` is at least the third consecutive successor whose lease expired. */
+  hasUsedRetries(delegation) {
+    const delegations = this.allDelegationsByName.get(delegation.name);
+    const index = delegations.indexOf(delegation);
+    return index >= 3 && delegations.slice(index - 2, index + 1).every(isExpired);
   }
 
   /** The intervals without three voters that have no fault and have recovered from their last. */

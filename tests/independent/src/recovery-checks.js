@@ -1,5 +1,5 @@
 /** The checks of standbys, drains, replicas, reassignment and impaired routes. They yield what `checks.js` does. */
-import { groupBy, isActiveAt, listPairs, RESERVATION_BLOCKS } from "./history.js";
+import { groupBy, isActiveAt, isExpired, listPairs, RESERVATION_BLOCKS } from "./history.js";
 
 const BLOCK_INTERVAL_MS = 400;
 const MAX_SERVED_WAIT_MS = 10000;
@@ -9,7 +9,6 @@ const MAX_REPLICA_SILENCE_MS = 15000;
 /** 4 s of silence and 6 s for the final checkpoint, less the 1 s between an idle writer's pings. */
 const MIN_CONGESTION_REVERT_MS = 9000;
 
-const isExpired = ({ state, reason }) => state === "reverted" && reason === "lease_expired";
 const stopsProcess = ({ action }) => !action.startsWith("cut_from");
 
 /** Whether `executor` had a fault, or was recovering from one, between the times `start` and `end`. */
@@ -147,7 +146,7 @@ export function* checkReassignment(history) {
       if (!delegation.reassign || !isExpired(delegation)) continue;
       const lapseTime = history.timeline.getTime(endedHeight + RESERVATION_BLOCKS);
       const isRevoked = revokes.some((revoke) => revoke.name === name && revoke.at < lapseTime);
-      const hasUsedRetries = index >= 3 && delegations.slice(index - 2, index).every(isExpired);
+      const hasUsedRetries = history.hasUsedRetries(delegation);
       if (!(delay <= RESERVATION_BLOCKS) && !isRevoked && !hasUsedRetries) {
         yield [`no successor within ${RESERVATION_BLOCKS} blocks`, delegation];
       }

@@ -207,7 +207,7 @@ function createHistory() {
   events.submit2.guardIndex = 1;
   add("fault", "fault", 9000, { action: "kill", nodes: ["executor-1"], start: 1000 });
   addTransaction(3, "direct", 1100, { at: 1500, code: "delegated", lock: 1 });
-  addRead("reverted", 7000, 3, "11", "null.null");
+  addRead("reverted", 7000, 3, "11", "1.1");
   add("rollback", "state", 7100, { source: "rollback", ...state });
   add("replayed", "replayed", 7500, { writer: "w" });
   add("fenced", "fenced", 8100, { writer: "old" });
@@ -583,6 +583,55 @@ const FORWARDING_CASES = [
 for (const [description, expectedCount, transactions, delegationFields] of FORWARDING_CASES) {
   test(`forwarding ${description}`, () => {
     assert.equal(countForwardingViolations(transactions, delegationFields), expectedCount);
+  });
+}
+
+const addRevoke = (events, at) => (events.revoke = { type: "revoke", at, name: NAME });
+
+/** Makes the first delegation the last of `count` consecutive successors that expired. */
+function addExpiredPredecessors(events, count) {
+  for (let number = -count; number < 0; number++) {
+    events[`expired${number}`] = { ...events.first, number, startHeight: 0, endedHeight: 0 };
+  }
+}
+
+/** Moves the read `reverted` to `height`, and the successor's start after it. */
+function delaySuccessor(events, height) {
+  events.reverted.height = height;
+  Object.assign(events.second, { startHeight: 20, endedHeight: 21 });
+  events.outcome.height = 21;
+}
+
+/** The first delegation expires at height 3 with sequence 1. Each case lists the valid locks. */
+// prettier-ignore
+const RESERVATION_CASES = [
+  ["during a reservation", ["1.1"], () => {}],
+  ["in the last block of a reservation", ["1.1"], (e) => delaySuccessor(e, 12)],
+  ["after a reservation", ["null.null"], (e) => delaySuccessor(e, 13)],
+  ["after the successor's start", ["2.1"], (e) => (e.second.startHeight = 3)],
+  ["without reassign", ["null.null"], (e) => (e.first.reassign = false)],
+  ["after a revert by a revoke", ["null.null"], (e) => (e.first.reason = "revoked")],
+  ["after the outcome", ["null.null"], (e) => (e.outcome.height = 3)],
+  ["during a revoke", ["null.null", "1.1"], (e) => addRevoke(e, 6000)],
+  ["before a revoke", ["1.1"], (e) => addRevoke(e, 7001)],
+  ["after a revoke of a predecessor", ["1.1"], (e) => addRevoke(e, 100)],
+  ["below the retry limit", ["1.1"], (e) => addExpiredPredecessors(e, 2)],
+  ["at the retry limit", ["null.null", "1.1"], (e) => addExpiredPredecessors(e, 3)],
+  ["of a reservation with an old checkpoint", [], (e) => (e.first.sequence = 2)],
+];
+
+for (const [description, expectedLocks, alterHistory] of RESERVATION_CASES) {
+  test(`P3 checks the lock ${description}`, () => {
+    const acceptedLocks = ["null.null", "1.0", "1.1", "1.2", "2.1", "1.1,null.null"].filter(
+      (locks) => {
+        const events = createHistory();
+        alterHistory(events);
+        events.reverted.locks = locks.split(",");
+        const findings = checkEvents(events)["P3 whole checkpoints"];
+        return !findings.some((finding) => finding.includes(JSON.stringify(events.reverted)));
+      },
+    );
+    assert.deepEqual(acceptedLocks, expectedLocks);
   });
 }
 
