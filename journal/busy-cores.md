@@ -90,3 +90,22 @@ This is no gain of the product: figures in milliseconds from before and after it
 
 Considered for the proxies: dropping packets with a socket filter, through `pidfd_getfd`. It would remove them from the path, but a container's default seccomp profile
 refuses that call, and delays and bandwidth limits would still need the proxies.
+
+## Dedicated cores on a contended host
+
+They do not help when the host withholds the cores themselves. Every run of one series on `5f0cb22`, with nothing else on the machine:
+
+| Scenario | Cores withheld | Ack p99, ms | Generator's delay, ms | Result |
+|---|---|---|---|---|
+| `failover-players` | 0.2; 1.2 | 2.7; 8.6 | 0.6; 1.0 | Passed; failed |
+| `rebalance` | 0.3; 2.0 | 3.9; 6.3 | 0.6; 1.5 | Passed twice |
+| `restart` | 1.1; 4.2 | 2.5; 15.2 | 0.9; 5.3 | Passed twice |
+| `one-core-guarded` | 2.0 | 4.5 | 0.8 | Passed |
+| `trace-json` | 2.0 | 8.8 | 3.0 | Invalid, with a lag of 0.63 s |
+| `peak-rewrite` | 2.6 | 5.7 | 2.0 | Failed |
+| `program` | 4.7; 2.9; 3.5 | 22.8; 10.1; 7.3 | 5.0; 2.3; 2.8 | Invalid |
+| `headroom` | 4.0 | 20.7 | 6.8 | Invalid |
+| `peak-strict` | 4.1 | 12.7 | 4.2 | Invalid |
+| `peak-hot` | 5.2 | 5.9 | 2.2 | Invalid |
+
+Every limit other than those in milliseconds was met. No older commit ran in between, so the series does not exclude a loss in the product's own latency.

@@ -18,11 +18,10 @@ What is known to be wrong, weak or untested. Delete an item with its fix.
 
 ## Targets that are missed
 
-- `trace-struct` has a lag of 0.93 s in a valid full run shortly before `e44534a`. Only a window of 30 s on `df6d87f` has passed, so the later scheduling of workers may be a loss ([block pipeline](block-pipeline.md#the-ledgers-execution-time)).
-- `trace-json`, `rebalance`, `restart` and `failover-players` have passed one run each on `87bc487`, not three.
-- `live-game` had a lag of 1.32 s and a leave of 1.24 s in its last full run, on `621fd21`.
+- `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.55 s ([block pipeline](block-pipeline.md#the-result)). Compare it with `--share-cores` and with `69733ed` on a quiet host.
+- `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
+- After a kill, the median pause of `failover-players` is 0.37 to 0.40 s, against 0.35 s.
 - While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.
-- `live-game` had 1.77 s in a shortened run on a full machine. `peak-hot` and `trace-json` were not run after the changes to the ledger's workers.
 - `program` passes two runs of three ([program speed](program-speed.md#three-full-runs)).
 - On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`, for several small [causes](apply-path.md#random-offsets-against-a4b9bbc).
@@ -38,6 +37,8 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 | Check | Strict form |
 |---|---|
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
+| The simulator's P4 | It missed both [late revokes](independent-check.md#postponed-revokes) on a slow link to the ledger. Time the hand-back from the cut of the clients also then. |
+| The independent `P2 single writer` | Expect the refusal of a direct write during a reservation. |
 | The simulator's P6 | Also check several faults of the same executor. |
 | `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
 
@@ -53,9 +54,8 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 ## Not measured
 
-- `faults/failover-rewrite`, `-strict` and `-ledger` at 40,000 matches. They pass at 2,000.
-- Since drains are planned and all admission is by the estimate: three runs of `rebalance`, the tests of `system/utilization.rs`, and the start of `headroom`, `program-players` and `one-core`.
+- On `5f0cb22`: `failover`, `fleet`, `live-game`, `one-core`, `per-player`, `program-players`, `single-update`, `storm`, `trace-struct`, a soak, and any run on separate machines.
 - Public reads beside private records.
 - The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.
-- `faults/outage.toml` on free cores with its present limit, `faults/failover-one-way.toml` at 40,000 matches, and a complete run of `faults/random.toml` since `c84b94f`.
+- `faults/outage.toml` on free cores with its present limit, and a complete run of `faults/random.toml` since `c84b94f`.
