@@ -54,7 +54,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 ## Not measured
 
-- On `5f0cb22`: `failover`, `fleet`, `live-game`, `one-core`, `per-player`, `program-players`, `single-update`, `storm`, `trace-struct`, a soak, and any run on separate machines.
+- On `5f0cb22`: `failover`, `fleet`, `live-game`, `one-core`, `per-player`, `program-players`, `single-update`, `storm`, `trace-struct`, a soak, more than 78,000 simulator runs, and any run on separate machines.
 - Public reads beside private records.
 - The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.

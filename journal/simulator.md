@@ -413,6 +413,8 @@ Each row is one measurement. Turning off the debug assertions was not tried, bec
 | `08ae564` | 30030000 to 30031499 | 0 | 0.83 |
 | `08ae564` with the fix of kept states | 30040000 to 30040499 | 0 | 1.25 |
 | `4d132a1` | 30050000 to 30055999 | 0 | 1.1 |
+| `4d132a1`, and `7158984` with the same product code | 40000000 to 40061999 | 0 | |
+| `5f0cb22` | 40100000 to 40177999 | 0 | |
 
 26 threads needed 1.2 GB. The first two binaries took the same time on 16 equal seeds, so their difference is probably the machine's load.
 
