@@ -109,3 +109,6 @@ They do not help when the host withholds the cores themselves. Every run of one 
 | `peak-hot` | 5.2 | 5.9 | 2.2 | Invalid |
 
 Every limit other than those in milliseconds was met. No older commit ran in between, so the series does not exclude a loss in the product's own latency.
+
+Earlier runs on part of the machine, beside other load, mostly failed. On half of the cores, `failover-players` failed twice with acks of 55 to 61 ms, and `rebalance` passed once and
+failed once, with 128 matches not granted in its warm-up. On 12 cores at a load average of 100, neither passed.
