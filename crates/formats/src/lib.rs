@@ -18,12 +18,23 @@ const UPDATE_VARIABLE: &str = "LEASEHOLD_UPDATE_FORMATS";
 pub struct Format {
     file_name: String,
     lines: BTreeSet<String>,
+    allows_appended_variants: bool,
 }
 
 impl Format {
     /// `version` must be the constant that the program writes.
     pub fn new(name: &str, version: impl Display) -> Self {
-        Self { file_name: format!("{name}-v{version}.txt"), lines: BTreeSet::new() }
+        Self {
+            file_name: format!("{name}-v{version}.txt"),
+            lines: BTreeSet::new(),
+            allows_appended_variants: false,
+        }
+    }
+
+    /// For a format that no earlier release reads from this one: stored data still decodes if an
+    /// enum gains variants at its end. Any other change also alters a pinned line.
+    pub fn allow_appended_variants(self) -> Self {
+        Self { allows_appended_variants: true, ..self }
     }
 
     /// Adds every field and variant that `T` can contain. Names are pinned too, which detects two
@@ -70,7 +81,8 @@ impl Format {
 
     fn check_pin(&self, directory: &Path, is_update: bool) -> Result<(), String> {
         let released_path = directory.join("released").join(&self.file_name);
-        let (path, advice) = if released_path.exists() {
+        let is_released = released_path.exists();
+        let (path, advice) = if is_released {
             (released_path, "this version is released: undo the change, or raise the version")
         } else {
             let path = directory.join("unreleased").join(&self.file_name);
@@ -87,6 +99,7 @@ impl Format {
         let pinned: BTreeSet<_> = text.lines().map(str::to_owned).collect();
         let removed = pinned.difference(&self.lines).map(|line| format!("\n- {line}"));
         let added = self.lines.difference(&pinned).map(|line| format!("\n+ {line}"));
+        let added = added.filter(|_| !(is_released && self.allows_appended_variants));
         match removed.chain(added).collect::<String>() {
             changes if changes.is_empty() => Ok(()),
             changes => {
@@ -132,6 +145,10 @@ mod tests {
             }
         }
         original.check_pin(path, false).unwrap();
+        let check_stored = |format: Format| format.allow_appended_variants().check_pin(path, false);
+        check_stored(define_format!(1, Get { first: u8, last: u8 }, Put(u16), Ping)).unwrap();
+        check_stored(define_format!(1, Get { first: u8, last: u8 }, Ping, Put(u16))).unwrap_err();
+        check_stored(define_format!(1, Get { first: u8, last: u8 }, Put(u16, u8))).unwrap_err();
         let next_version = define_format!(2, Ping);
         next_version.check_pin(path, true).unwrap();
         next_version.check_pin(path, false).unwrap();

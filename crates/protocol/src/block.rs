@@ -13,11 +13,13 @@ pub enum BlockVersion {
     Two = 2,
     /// Only in logs of release a5ade5c. Its transactions have version 2.
     Three = 3,
+    /// Only in logs of release 310bec8. It has the layout of version 5, and other rules.
     Four = 4,
+    Five = 5,
 }
 
 impl BlockVersion {
-    pub const CURRENT: Self = Self::Four;
+    pub const CURRENT: Self = Self::Five;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,8 +56,9 @@ impl Block {
             [2, fields @ ..] => (BlockVersion::Two, fields),
             [3, fields @ ..] => (BlockVersion::Three, fields),
             [4, fields @ ..] => (BlockVersion::Four, fields),
+            [5, fields @ ..] => (BlockVersion::Five, fields),
             _ => {
-                let message = "the block's format version is not 2, 3 or 4";
+                let message = "the block's format version is not 2, 3, 4 or 5";
                 return Err(Error::Malformed(message.to_owned()));
             }
         };

@@ -51,5 +51,6 @@ fn state_format_is_pinned() {
         .add_type::<crate::payments::AdditionRequest>("addition_history")
         .add_type::<OutcomeEntry>("outcomes")
         .add_type::<StoredReceipt>("receipts")
+        .allow_appended_variants()
         .assert_pinned();
 }

@@ -106,6 +106,6 @@ fn old_formats_are_refused_once_the_chain_has_a_current_block() {
         let mut ledger = Ledger::new();
         ledger.advance_blocks(1);
         let error = ledger.state.apply_block(&block).err().unwrap();
-        assert!(error.to_string().contains("follows one of version 4"), "{error}");
+        assert!(error.to_string().contains("follows one of version 5"), "{error}");
     }
 }

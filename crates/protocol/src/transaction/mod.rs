@@ -332,7 +332,9 @@ impl SignedTransaction {
         check_limit("the transaction's size in bytes", encoding.len(), MAX_TRANSACTION_BYTES)?;
         let (message, _) = split_signature(&encoding)?;
         let transaction = match (block_version, message) {
-            (BlockVersion::Four, [TRANSACTION_VERSION, fields @ ..]) => decode_value(fields)?,
+            (BlockVersion::Four | BlockVersion::Five, [TRANSACTION_VERSION, fields @ ..]) => {
+                decode_value(fields)?
+            }
             (BlockVersion::Three, [version_2::VERSION, fields @ ..]) => {
                 version_2::decode_transaction::<version_2::Body>(fields)?
             }
