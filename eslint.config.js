@@ -4,10 +4,15 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["**/dist"] },
+  // interpreter.ts is AssemblyScript.
+  { ignores: ["**/dist", "tests/cases/loads/interpreter.ts"] },
   js.configs.recommended,
   { languageOptions: { globals: globals.node } },
   { files: ["**/dashboard/*.js"], languageOptions: { globals: globals.browser } },
+  {
+    files: ["tests/cases/**/*.mjs"],
+    rules: { "no-unused-vars": ["error", { ignoreRestSiblings: true }] },
+  },
   {
     files: ["**/*.ts"],
     extends: [typescript.configs.strictTypeChecked],

@@ -1,0 +1,59 @@
+// A node that exits because its snapshot is corrupt must set that file aside at its next start.
+// The leader's snapshot loses its last byte, and a voter with an empty disk then needs it.
+// `--control` inverts a bit in the middle of the file instead.
+import { randomBytes } from "node:crypto";
+import fs from "node:fs";
+import {
+  Cluster,
+  Transaction,
+  log,
+  pollUntil,
+  runCase,
+  waitUntil,
+} from "../support/firewall-cluster.mjs";
+
+await runCase(async (isControl) => {
+  const cluster = await Cluster.create({ snapshotIntervalBytes: 1 << 20 });
+  await cluster.startAll(cluster.voters);
+  const client = await cluster.connectClient();
+  await Promise.all(
+    Array.from({ length: 30 }, (_, index) =>
+      client.write(new Transaction().put(`record/${index}`, randomBytes(60000))),
+    ),
+  );
+  await waitUntil("snapshots", 40000, () =>
+    cluster.voters.every((node) => fs.existsSync(`${node.data_dir}/snapshot`)),
+  );
+  const [node, emptyNode] = cluster.voters;
+  const restartNode = async (target) => {
+    if (cluster.isRunning(target)) await cluster.stopNode(target);
+    await cluster.startAll([target]);
+  };
+  // A restart drops the entries before the snapshot.
+  await restartNode(node);
+  const file = `${node.data_dir}/snapshot`;
+  const bytes = fs.readFileSync(file);
+  if (isControl) bytes[bytes.length >> 1] ^= 1;
+  fs.writeFileSync(file, isControl ? bytes : bytes.subarray(0, -1));
+  let exitCount = 0;
+  for (let round = 0; round < 3; round += 1) {
+    await cluster.runCommand("admin", "transfer-leadership", "--to", node.name);
+    await waitUntil(
+      `the leadership of ${node.name}`,
+      10000,
+      async () => (await cluster.findLeader()) === node,
+    );
+    await cluster.stopNode(emptyNode);
+    fs.rmSync(emptyNode.data_dir, { recursive: true });
+    await restartNode(emptyNode);
+    if (!(await pollUntil(1000, () => !cluster.isRunning(node)))) break;
+    exitCount += 1;
+    log(fs.readFileSync(node.log, "utf8").trim().split("\n").at(-1));
+    await restartNode(node);
+    log(`after its restart, ${node.name} has ${fs.readdirSync(node.data_dir)}`);
+  }
+  return {
+    hasPassed: exitCount <= 1,
+    message: `${node.name} exited ${exitCount} time(s) for one corrupt snapshot`,
+  };
+});

@@ -1,0 +1,62 @@
+// "a host that cannot load it moves the match after five attempts, or leaves it resumable".
+// One executor runs under a limit on address space (ulimit -v), as docs/programs.md allows, and its
+// compiler cannot allocate memory. The other executor compiles the same module. The match must move.
+// With --control the executor has no limit.
+import {
+  TIMED_OUT,
+  assembleModule,
+  createLargeBody,
+  getLatestDelegation,
+  isControl,
+  runCase,
+  waitUntil,
+  withTimeout,
+} from "../support/program-cluster.mjs";
+
+const ADDRESS_SPACE_MEBIBYTES = Number(process.env.ADDRESS_SPACE_MEBIBYTES ?? 340);
+
+await runCase(2, async (cluster, client) => {
+  const [limited, unlimited] = cluster.executors;
+  await cluster.stopNode(limited, "SIGTERM");
+  cluster.restartNode(
+    limited,
+    isControl ? [] : ["sh", "-c", `ulimit -v ${ADDRESS_SPACE_MEBIBYTES * 1024} && exec "$@"`, "sh"],
+  );
+  await waitUntil("the new lease", async () =>
+    (await client.listLeases()).some(
+      (lease) => lease.executor === limited.name && !lease.isDraining,
+    ),
+  );
+  const small = await client.deployProgram(assembleModule([[0, 0x0b]]));
+  const large = await client.deployProgram(assembleModule([[0, 0x0b], createLargeBody(8000)]));
+  const startMatch = (name, program, node) =>
+    client.delegate(name, {
+      keys: [name],
+      program,
+      executor: node.name,
+      reassign: true,
+      autoResume: true,
+    });
+  for (const [name, program, node] of [
+    ["small", small, limited],
+    ["large", large, unlimited],
+  ]) {
+    const game = await startMatch(name, program, node);
+    if (
+      (await withTimeout(game.call("move"), 60_000)) === TIMED_OUT ||
+      (await client.getDelegation(game.number)).executor !== node.name
+    )
+      throw new Error(`${node.name} did not run the ${name} program`);
+    console.log(`${node.name} runs the ${name} program`);
+  }
+
+  const game = await startMatch("match", large, limited);
+  const result = await withTimeout(game.call("move"), 90_000).catch((error) => error);
+  const info = await getLatestDelegation(client, game.number);
+  return result === TIMED_OUT || result instanceof Error
+    ? [
+        false,
+        `the match ended on ${info.executor} as ${info.end?.reason} and was not moved: ${info.programError}`,
+      ]
+    : [true, `the match runs on ${info.executor}`];
+});

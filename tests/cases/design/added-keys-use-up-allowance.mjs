@@ -1,0 +1,38 @@
+// The ledger has already charged added records, and the executor counts them again as uncommitted growth.
+// A transaction that adds 100 bytes is then refused, although a third of the quota is free.
+// With `--control`, the delegation has the same records from its start.
+import {
+  Cluster,
+  Transaction,
+  connect,
+  enterNamespace,
+  runMain,
+  sleep,
+} from "../support/process-cluster.mjs";
+
+enterNamespace();
+await runMain(async (isControl) => {
+  const cluster = await Cluster.create(1);
+  await cluster.startNodes();
+  await cluster.runCommand("admin", "quota", "client", "640KiB");
+  const client = await connect(cluster.profile);
+  const keys = Array.from({ length: 7 }, (_, index) => `inventory/${index}`);
+  await Promise.all(
+    keys.map((key) => client.write(new Transaction().put(key, new Uint8Array(60_000)))),
+  );
+  const game = await client.delegate("match", { keys: ["unit", ...(isControl ? keys : [])] });
+  if (!isControl) await game.addKeys(keys);
+  await sleep(10_000);
+  const error = await game.apply(new Transaction().put("unit", new Uint8Array(100))).then(
+    () => null,
+    (it) => it,
+  );
+  const direct = await client.write(new Transaction().put("other", new Uint8Array(60_000))).then(
+    () => "succeeds",
+    (it) => it.code,
+  );
+  return {
+    hasPassed: error === null,
+    message: `a put of 100 bytes: ${error?.message ?? "applied"}; a direct write of 60,000 bytes: ${direct}`,
+  };
+});

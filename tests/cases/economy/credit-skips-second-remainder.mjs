@@ -1,0 +1,25 @@
+// A match's remainder goes to a tournament's temporary pool, whose remainder goes to a treasury.
+// A credit to the match's pool is redirected only once, and outlasts the tournament's deletion.
+// With --control, the credit names the tournament's pool.
+import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+
+await runCase("the credit reaches the last remainder's target", [], async ({ client }) => {
+  await client.write(new Transaction().add("wallet/fan", 100));
+  const startMatch = (name, target) =>
+    client.delegate(name, {
+      temporary: [`${name}/`],
+      remainders: [{ prefix: `${name}/pool`, target }],
+    });
+  const tournament = await startMatch("tournament", "treasury");
+  const match = await startMatch("match", "tournament/pool");
+  await client.write(
+    new Transaction().credit("wallet/fan", isControl ? "tournament/pool" : "match/pool", 10),
+  );
+  await match.finish();
+  await tournament.finish();
+  const records = await client.read(["treasury", "tournament/pool"]);
+  const [treasury, pool] = records.keys.map((key) => records.getInteger(key));
+  return treasury === 10n
+    ? []
+    : [`after both outcomes the treasury has ${treasury}, and the temporary pool has ${pool}`];
+});

@@ -1,0 +1,36 @@
+// Each credit copies and hashes its whole target, and is charged as one item. Writes with 1,023
+// credits to one 64 KiB record therefore slow the blocks, and with them the revert.
+// With --control, the target has 8 bytes.
+import { Transaction, connect, isControl, runCase, sleep } from "../support/dev-cluster.mjs";
+
+await runCase("the records are writable within 15 s", [], async ({ cluster, client }) => {
+  await client.write(
+    new Transaction().add("wallet", 1e12).put("guild", new Uint8Array(isControl ? 8 : 65_536)),
+  );
+  const owner = await connect(cluster.profilePath);
+  await owner.delegate("match/1", { keys: ["item"] });
+  const { executor } = await owner.getDelegation("match/1");
+  const credits = Array.from({ length: 1023 }).reduce(
+    (it) => it.credit("wallet", "guild", 1),
+    new Transaction(),
+  );
+  let isRunning = true;
+  for (let index = 0; index < 100; index++) {
+    (async () => {
+      for (let count = 0; isRunning && count < 200; count++)
+        await client.write(credits).catch(() => {});
+    })();
+  }
+  await sleep(3000);
+  const [startMs, startHeight] = [Date.now(), await owner.getHeight()];
+  cluster.signalNode(executor, "SIGKILL");
+  const killMs = Date.now();
+  const { height } = await owner.waitUntilWritable(["item"], 120_000);
+  const elapsedMs = Date.now() - killMs;
+  isRunning = false;
+  owner.close();
+  console.log(
+    `${height - startHeight} blocks in ${Date.now() - startMs} ms; writable after ${elapsedMs} ms`,
+  );
+  return elapsedMs <= 15_000 ? [] : [`the records were writable after ${elapsedMs} ms`];
+});

@@ -1,0 +1,41 @@
+// A successor applies a pending late fee before the replayed transactions, although they preceded
+// it. A replayed delete or put then destroys the fee, also if a version guard protects it.
+// With --control, the executor is not killed.
+import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+
+await runCase("the replay keeps the late fee", [], async ({ cluster, client }) => {
+  await client.write(new Transaction().add("wallet/cy", 100).add("pool", 50));
+  const options = { keys: ["pool", "wallet/ann"], replay: true, checkpointIntervalMs: 10_000 };
+  const game = await client.delegate("match/1", options);
+  const events = [];
+  game.addListener(({ type }) => ["replayed", "rolled_back"].includes(type) && events.push(type));
+  const { executor } = await client.getDelegation("match/1");
+
+  // Ann wins the round. The guard ensures that the deleted pool is empty.
+  const state = await game.read();
+  const payout = new Transaction().expectUnchanged(state, ["pool"]);
+  const applied = await game.apply(
+    payout.transfer("pool", "wallet/ann", state.getInteger("pool")).delete("pool"),
+  );
+  // Cy joins only after that transaction has been acknowledged.
+  await game.addKeys(["player/cy"], {
+    fees: [{ source: "wallet/cy", target: "pool", amount: 10 }],
+  });
+  console.log(`before the fault, the executor has pool=${(await game.read()).getInteger("pool")}`);
+  if (!isControl) cluster.signalNode(executor, "SIGKILL");
+  await applied.committed;
+  await game.finish();
+  if (!isControl && !events.includes("replayed"))
+    throw new Error("the checkpoint preceded the kill");
+
+  const keys = ["wallet/cy", "wallet/ann", "pool"];
+  const records = await client.read(keys);
+  const total = keys.reduce(
+    (sum, key) => sum + records.getInteger(key) + records.getHeldCredit(key),
+    0n,
+  );
+  console.log(
+    `events: ${events}; ${keys.map((key) => `${key}=${records.getInteger(key)}`).join(" ")}`,
+  );
+  return total === 150n ? [] : [`every call succeeded, and the total is ${total}, expected 150`];
+});

@@ -1,0 +1,50 @@
+// "healthy" in docs/guarantees.md. An executor that reaches four followers but not the leader serves
+// and commits. After a restart it registers no lease, so nothing expires early. `--control` cuts a follower instead.
+import { execFileSync } from "node:child_process";
+import {
+  Cluster,
+  Transaction,
+  connect,
+  editToml,
+  enterNamespace,
+  runMain,
+  waitUntil,
+} from "../support/process-cluster.mjs";
+
+enterNamespace();
+
+await runMain(async (isControl) => {
+  const cluster = await Cluster.create(1);
+  await cluster.startNodes();
+  const [executor] = cluster.executors;
+  const client = await connect(cluster.profile);
+  const game = await client.delegate("match", { keys: ["score"] });
+  const leader = await cluster.findLeader();
+  let port;
+  editToml(
+    cluster.voters.find((voter) => (voter === leader) !== isControl).config,
+    (config) => (port = config.client_listen.split(":")[1]),
+  );
+  execFileSync("nft", ["-f", "-"], {
+    input: `table ip faults { chain output { type filter hook output priority 0; tcp dport ${port} drop; }; }\n`,
+  });
+  await (
+    await game.apply(new Transaction().add("score", 1))
+  ).committed;
+
+  await cluster.stopNode(executor, "SIGKILL");
+  cluster.spawnNode(executor);
+  const startTime = Date.now();
+  await client.waitUntilWritable(["score"]);
+  const writableMs = Date.now() - startTime;
+  const lease = await waitUntil(
+    "a lease",
+    30000,
+    () => cluster.getMetric(executor, "lease"),
+    500,
+  ).catch(() => null);
+  return {
+    hasPassed: lease !== null,
+    message: `the records were writable after ${writableMs} ms; the restarted executor's lease, within 30 s: ${lease}`,
+  };
+});

@@ -1,0 +1,33 @@
+// An anonymous query must not take memory far beyond the listener's 512 MiB.
+// Three connections each ask for one delegation 4,096 times, with its keys, in a request of 4 KB.
+// Trigger: the delegation has a key that no checkpoint covers yet. With --control, none is added.
+import { isControl, runCase, sleep, waitUntil } from "../support/principal-cluster.mjs";
+import { Connection, encode, encodeList } from "../support/wire.mjs";
+
+await runCase("the node's peak memory grew by less than 512 MiB", async (cluster) => {
+  const owner = await cluster.connect();
+  const match = await owner.delegate("match", {
+    keys: Array.from({ length: 1000 }, (_, index) => `unit/${index}/`.padEnd(256, "x")),
+  });
+  if (!isControl) await match.addKeys(["player/late"]);
+  const connections = await Promise.all(
+    [0, 1, 2].map(() =>
+      Connection.open(cluster.getNode("ledger-2").address, cluster.profile.chainId),
+    ),
+  );
+  await sleep(1000);
+  const before = cluster.getPeakMebibytes("ledger-2");
+  for (const connection of connections) {
+    connection.takeInput();
+    connection.sendPayload(
+      encode(1, 1, [1, 0], [2, encodeList(Array(4096).fill(match.number)), 1]),
+    );
+  }
+  await waitUntil("the node answers", 60_000, () =>
+    connections.every(({ payloads }) => payloads.length),
+  );
+  const after = cluster.getPeakMebibytes("ledger-2");
+  const summary = `12 KB of anonymous queries took the node's peak resident memory from ${before} to ${after} MiB`;
+  console.log(summary);
+  return after - before > 512 ? [summary] : [];
+});

@@ -1,0 +1,48 @@
+// P1: a rollback goes to exactly the last committed checkpoint. A late fee makes the second transaction of a
+// replay fail. The rollback's state then has the first one, which is uncommitted, and a second crash removes it.
+// --control uses autoResume instead of replay.
+import { Transaction, isControl, runCase, withTimeout } from "../support/program-cluster.mjs";
+
+await runCase(3, async (cluster, client) => {
+  await client.write(new Transaction().add("wallet", 100).add("pool", 50).add("score", 1));
+  const game = await client.delegate("match", {
+    keys: ["pool", "score"],
+    replay: !isControl,
+    autoResume: true,
+    checkpointIntervalMs: 60000,
+  });
+  const killExecutor = async () => {
+    const { executor } = await client.getDelegation("match");
+    cluster.signalNode(
+      cluster.executors.find((node) => node.name === executor),
+      "SIGKILL",
+    );
+  };
+  const first = await game.apply(new Transaction().add("score", 10));
+  const firstOutcome = first.committed.then(
+    () => "committed",
+    (error) => error.code,
+  );
+  const second = await game.apply(
+    new Transaction()
+      .expectValue("pool", new Uint8Array(new BigUint64Array([50n]).buffer))
+      .add("score", 100),
+  );
+  await game.addKeys(["player"], { fees: [{ source: "wallet", target: "pool", amount: 10 }] });
+  await killExecutor();
+  const error = await second.committed.then(
+    () => undefined,
+    (it) => it,
+  );
+  if (!error) return [true, "the replay committed"];
+  const keptScore = error.state.getInteger("score");
+  const ledgerScore = (await client.read(["score"])).getInteger("score");
+  await killExecutor();
+  game.revoke().catch(() => {});
+  const outcome = await withTimeout(firstOutcome, 30000);
+  const finalScore = (await client.read(["score"])).getInteger("score");
+  return [
+    keptScore === ledgerScore,
+    `${error.code} kept score=${keptScore}, and the ledger had ${ledgerScore}; after a second crash it has ${finalScore}, and the first transaction is ${String(outcome)}`,
+  ];
+});

@@ -1,0 +1,39 @@
+// Runs short matches with standbys for DURATION_S (170), and samples the executors' resident memory.
+// Fails if the second half grows by over 100 bytes per match. --control uses no standbys.
+import fs from "node:fs";
+import { Transaction, isControl, runCase, sleep } from "../support/program-cluster.mjs";
+
+const DURATION_S = Number(process.env.DURATION_S ?? 170);
+await runCase(3, async (cluster, client) => {
+  const deadline = Date.now() + DURATION_S * 1000;
+  let [startedCount, finishedCount, protectedCount] = [0, 0, 0];
+  const runMatch = async (name) => {
+    const game = await client.delegate(name, { keys: [name], standby: !isControl });
+    for (let count = 0; count < 4; count++, await sleep(400))
+      await game.apply(new Transaction().put(name, crypto.getRandomValues(new Uint8Array(200))));
+    protectedCount += Number(Boolean(game.standby));
+    await game.finish(new Transaction().delete(name));
+    finishedCount++;
+  };
+  for (let index = 0; index < 400; index++)
+    (async () => {
+      while (Date.now() < deadline)
+        await runMatch(`match/${startedCount++}`).catch(() => sleep(500));
+    })();
+  const getKibibytes = ({ pid }) =>
+    Number(/RssAnon:\s+(\d+)/.exec(fs.readFileSync(`/proc/${pid}/status`, "utf8"))[1]);
+  const samples = [];
+  for (let index = 1; index <= 20; index++) {
+    await sleep(DURATION_S * 50);
+    const sizes = cluster.executors.map(getKibibytes);
+    samples.push({ finishedCount, total: sizes.reduce((sum, size) => sum + size) });
+    console.log(
+      `${(index * DURATION_S) / 20} s: ${finishedCount} matches, ${protectedCount} with a standby, ${sizes} KiB`,
+    );
+  }
+  const growth = Math.round(
+    (1024 * (samples[19].total - samples[9].total)) /
+      (samples[19].finishedCount - samples[9].finishedCount),
+  );
+  return [growth <= 100, `the executors grew by ${growth} bytes per match in the second half`];
+});

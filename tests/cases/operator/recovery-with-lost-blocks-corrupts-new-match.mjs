@@ -1,0 +1,66 @@
+// Follows the last paragraph of "Corrupt files" in docs/operations.md, which accepts the loss of the last blocks.
+// The chain keeps its ID and its leases, and issues the lost delegation numbers again. The executor still runs
+// the lost delegation 1, and commits its values to the records of the new delegation 1 (P1, P2).
+// A read replica that has the lost blocks never advances again.
+// --control leaves the two intact voters running until the others fail, so that no block is lost.
+import {
+  GAME,
+  createDeployment,
+  isControl,
+  log,
+  printCommand,
+  readJson,
+  runCase,
+  runCommand,
+  sleep,
+  startHost,
+  waitUntil,
+} from "../support/deployment.mjs";
+
+await runCase(async () => {
+  await startHost("replica-1");
+  await createDeployment({
+    executors: { a: "cores = 1" },
+    footer: '[[replica]]\nnumber = 1\nhost = "replica-1.example.net"',
+  });
+  const bobBalance = process.env.BOB_BALANCE ?? "100";
+  await runCommand(`leasehold put --integer wallet/ann 100 wallet/bob ${bobBalance} ${GAME}`);
+  await sleep(500);
+  if (!isControl) await runCommand("deployment/manage kill ledger-4 ledger-5");
+  await runCommand(`leasehold delegate wallet/ann --name match/ann --interval 60s ${GAME}`);
+  await runCommand(`leasehold apply 1 --integer --put wallet/ann=7 ${GAME}`);
+  await sleep(1000);
+  const lostHeight = (await readJson("leasehold status")).height;
+  await runCommand(
+    "deployment/manage kill ledger-{1..5} && rm -r hosts/ledger-[123].example.net/state/leasehold/*",
+  );
+  await runCommand("deployment/manage install ledger-{1..5}");
+  await printCommand("leasehold get wallet/ann --timeout 4s");
+
+  const runOnEmptyVoters = (command) =>
+    runCommand(`for n in 1 2 3; do ssh root@ledger-$n.example.net "${command}"; done`);
+  await runOnEmptyVoters(
+    "systemctl stop leasehold-ledger-$n.service && rm /etc/leasehold/ledger-$n/started/*",
+  );
+  await runOnEmptyVoters("systemctl restart leasehold-ledger-$n.service");
+  const { number } = await readJson(`leasehold delegate wallet/bob --name match/bob ${GAME}`);
+  log(`match/bob is delegation ${number}`);
+  await waitUntil(
+    "the chain has passed the lost height",
+    async () => (await readJson("leasehold get wallet/ann")).height > lostHeight + 4,
+  );
+
+  const { status } = await printCommand(
+    `leasehold apply 1 --integer --put wallet/ann=8 --wait committed --timeout 20s ${GAME}`,
+  );
+  await printCommand(
+    "leasehold get --integer wallet/ann wallet/bob; leasehold status; tail -n 4 hosts/game-a.example.net/state/*.log",
+  );
+  const [ann, bob] = (await readJson("leasehold get --integer wallet/ann wallet/bob")).records.map(
+    (record) => record.integer,
+  );
+  return {
+    isPassed: bob === bobBalance && (status !== 0 || ann === "8"),
+    message: `wallet/ann=8 was ${status === 0 ? "" : "not "}committed; wallet/ann is ${ann}; wallet/bob, which no client wrote, was ${bobBalance} and is ${bob}`,
+  };
+});

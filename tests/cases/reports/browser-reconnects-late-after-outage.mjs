@@ -1,0 +1,40 @@
+// The retry delays in docs/connections.md (at most 4.8 s with jitter): a player's browser has no
+// network for `--seconds`. Its next transaction must apply within 6 s of the network's return.
+// `--browser` is firefox or chromium. `--control` uses Chromium.
+import {
+  BROWSER_GROUP_ID,
+  PAGE_PORT,
+  joinMatch,
+  measureApply,
+  separateHosts,
+  startBrowser,
+} from "../support/browser.mjs";
+import { Cluster, getOption, runCase, sleep } from "../support/firewall-cluster.mjs";
+
+await runCase(async (isControl) => {
+  const cluster = await Cluster.create();
+  separateHosts(cluster);
+  await cluster.startAll();
+  const client = await cluster.connectClient();
+  const game = await client.delegate("match", { keys: ["score"] });
+  const evaluate = await startBrowser(
+    cluster,
+    isControl ? "chromium" : getOption("browser", "firefox"),
+  );
+  await evaluate(
+    joinMatch,
+    game.issueToken(1, { rules: [{ allow: "increase", keys: ["score"] }] }),
+  );
+  await evaluate(measureApply, 5000);
+  const outageSeconds = getOption("seconds", 90);
+  cluster.setRules([
+    `meta skgid ${BROWSER_GROUP_ID} tcp dport != ${PAGE_PORT} reject with tcp reset`,
+  ]);
+  await sleep(outageSeconds * 1000);
+  cluster.setRules([]);
+  const latencyMs = await evaluate(measureApply, 70000);
+  return {
+    hasPassed: latencyMs < 6000,
+    message: `a transaction applied ${latencyMs} ms after an outage of ${outageSeconds} s`,
+  };
+});
