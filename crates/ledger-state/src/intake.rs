@@ -4,7 +4,7 @@
 //! while their sum is below it.
 
 use leasehold_protocol::limits::INITIAL_INTAKE_BYTES;
-use leasehold_protocol::{AdditionGrant, DelegationNumber, Grant, LeaseId};
+use leasehold_protocol::{AdditionGrant, DelegationNumber, Grant, Height, LeaseId};
 
 use crate::delegation::Delegation;
 use crate::{Lease, State};
@@ -94,6 +94,15 @@ impl State {
             addition: row.lineage.additions.get(index as usize)?.clone(),
             deposits: deposits.map(|deposit| (deposit.target, deposit.amount)).collect(),
         })
+    }
+
+    /// Returns the height of the checkpoint that the grant holds, or `None` as `find_grant` does.
+    pub fn find_committed_height(
+        &self,
+        lease: LeaseId,
+        number: DelegationNumber,
+    ) -> Option<Height> {
+        self.find_leased_row(lease, number).map(|row| row.committed_height)
     }
 
     fn find_leased_row(&self, lease: LeaseId, number: DelegationNumber) -> Option<&Delegation> {

@@ -1,9 +1,10 @@
 //! Routes the ledger's input to the engine's parts: responses, and the events of the lease's feed.
 
+use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 use leasehold_protocol::wire::{CloseReason, LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
-    TransactionId,
+    TransactionId, UnreachableRevoke,
 };
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
@@ -11,7 +12,7 @@ use super::ledger::feed::{Feed, FeedItem};
 use super::standby::{Role, Standby};
 use super::state::schedule::Urgency;
 use super::state::timer::LedgerClock;
-use super::unreachable::sign_revoke;
+use super::unreachable::{REVOKE_VALIDITY_BLOCKS, sign_revoke};
 use super::{Engine, LedgerAction};
 
 /// The work of one call to `process_feed`, in bytes of granted records.
@@ -284,6 +285,7 @@ impl Engine {
             self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
             self.schedule_renewal(now);
             self.revoke_unreachable(height, now);
+            self.end_refused_delegations(height, now);
         }
     }
 
@@ -292,9 +294,33 @@ impl Engine {
         let Self { unreachable, delegations, channels, voters, config, .. } = self;
         for revoke in unreachable.check_reports((lease, height), delegations, channels, now) {
             tracing::warn!(owner = %revoke.owner, numbers = ?revoke.numbers, "no writer reaches these delegations");
-            let (id, transaction) =
-                (voters.allocate_request_id(), sign_revoke(config, revoke).encoding);
+            let (id, transaction) = (
+                voters.allocate_request_id(),
+                sign_revoke(config, revoke, REVOKE_VALIDITY_BLOCKS).encoding,
+            );
             voters.send_to_leader(LedgerRequest::Relay { id, transaction });
+        }
+    }
+
+    /// Ends the delegations whose checkpoints the ledger refuses repeatedly.
+    fn end_refused_delegations(&mut self, height: Height, now: Time) {
+        let Some(lease) = self.lease.get_id() else { return };
+        let refusals = &mut self.checkpointer.commits.refusals;
+        if refusals.is_limit_exceeded() {
+            tracing::error!("a delegation neither commits nor ends; giving up the lease");
+            return self.abandon_lease(now);
+        }
+        for number in refusals.take_due_revokes() {
+            let Some(index) = self.delegations.find_index(number) else { continue };
+            if self.delegations.schedule.is_revoked(index) {
+                continue;
+            }
+            tracing::error!(%number, "revoking a delegation whose checkpoints the ledger refuses");
+            let owner = self.delegations[index].owner;
+            let revoke = UnreachableRevoke { lease, owner, height, numbers: Some([number].into()) };
+            let transaction = sign_revoke(&self.config, revoke, MAX_LEASE_TTL_BLOCKS).encoding;
+            self.voters
+                .send_urgent(|id| LedgerRequest::Relay { id, transaction: transaction.clone() });
         }
     }
 
@@ -337,9 +363,11 @@ impl Engine {
             if let Some((number, error)) = failures.iter().find(|entry| entry.0 == sent.number) {
                 tracing::error!(%number, %error, "the ledger refused a checkpoint");
                 self.counters.failed_checkpoints += 1;
+                self.checkpointer.commits.refusals.record_refusal(sent.number);
                 self.delegations.schedule.finish_checkpoint(index, false);
             } else {
                 self.counters.committed_checkpoints += 1;
+                self.checkpointer.commits.refusals.clear_refusals(sent.number);
                 if let Some(entry) = self.delegations.commit_checkpoint(index, sent.state, height) {
                     self.channels.replicate_entry(&self.delegations[index], entry);
                 }

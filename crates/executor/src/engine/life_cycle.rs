@@ -141,6 +141,7 @@ impl Engine {
         }
         self.programs.remove_match(index);
         self.checkpointer.commits.upload.record_answer(number);
+        self.checkpointer.commits.refusals.clear_refusals(number);
         Some(delegation)
     }
 

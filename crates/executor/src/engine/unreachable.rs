@@ -16,7 +16,7 @@ use super::state::delegations::Delegations;
 use super::state::schedule::Urgency;
 
 /// A revoke that the feed has not shown after this many blocks is void, and is decided again.
-const REVOKE_VALIDITY_BLOCKS: u64 = 4;
+pub(super) const REVOKE_VALIDITY_BLOCKS: u64 = 4;
 /// A longer time between two blocks may be a pause of this process, during which clients stop
 /// pinging. They then get as long again.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -105,11 +105,15 @@ impl UnreachableReports {
     }
 }
 
-pub(super) fn sign_revoke(config: &EngineConfig, revoke: UnreachableRevoke) -> SignedTransaction {
+pub(super) fn sign_revoke(
+    config: &EngineConfig,
+    revoke: UnreachableRevoke,
+    validity_blocks: u64,
+) -> SignedTransaction {
     let transaction = Transaction {
         chain_id: config.chain_id,
         signer: config.key.get_public_key(),
-        valid_until_height: revoke.height + REVOKE_VALIDITY_BLOCKS,
+        valid_until_height: revoke.height + validity_blocks,
         nonce: 0,
         body: Body::RevokeUnreachable(revoke),
     };

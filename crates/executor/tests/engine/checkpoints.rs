@@ -36,7 +36,7 @@ fn run_tick(fixture: &mut Fixture, matches: &mut [(Assignment, Writer)], length:
     commits.iter().map(|(_, commit)| budget.count_writes(commit.get_footprint())).sum()
 }
 
-fn get_end_reason(fixture: &Fixture, assignment: Assignment) -> Option<(EndReason, bool)> {
+pub fn get_end_reason(fixture: &Fixture, assignment: Assignment) -> Option<(EndReason, bool)> {
     fixture.get_info(assignment).end.map(|end| (end.reason, end.is_reverted))
 }
 

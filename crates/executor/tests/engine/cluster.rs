@@ -121,6 +121,20 @@ impl Cluster {
         self.executors[0].get_info(assignment).group.unwrap()
     }
 
+    /// Includes a change of the delegation's group in the next block, as if `executor` had sent it.
+    pub fn change_group(&mut self, executor: usize, assignment: Assignment, action: GroupAction) {
+        let GroupInfo { id: group, epoch, .. } = self.get_group(assignment);
+        let lease = self.executors[executor].get_lease().unwrap();
+        let transaction = Transaction {
+            chain_id: CHAIN_ID,
+            signer: create_key(2).get_public_key(),
+            valid_until_height: self.executors[0].state.get_height() + 1,
+            nonce: 0,
+            body: Body::Reconfigure { lease, changes: vec![GroupChange { group, epoch, action }] },
+        };
+        self.seal_block(Some(&transaction.sign(&create_key(2)))).unwrap().unwrap().result.unwrap();
+    }
+
     /// Stops an executor for good, and resets its connections.
     pub fn kill_executor(&mut self, index: usize) {
         self.executors[index].is_paused = true;

@@ -45,6 +45,14 @@ pub struct Fixture {
     /// No voter supplies the state of a new delegation.
     pub holds_grants: bool,
     pub grant_read_count: usize,
+    /// `holds_grants` applies to the reads after this many.
+    pub max_grant_read_count: usize,
+    /// Alters each commit on its way to the ledger, and keeps its ID.
+    pub alter_commit: Option<fn(&mut Commit)>,
+    /// The voters' answer to each commit with a checkpoint.
+    pub commit_refusal: Option<Error>,
+    /// Transactions that are sent with `Relay` are lost.
+    pub drops_relays: bool,
     /// No program finishes compiling.
     pub holds_compilations: bool,
     /// The host lacks the memory for any program.
@@ -112,6 +120,10 @@ impl Fixture {
             holds_feed: false,
             holds_grants: false,
             grant_read_count: 0,
+            max_grant_read_count: usize::MAX,
+            alter_commit: None,
+            commit_refusal: None,
+            drops_relays: false,
             holds_compilations: false,
             fails_compilations: false,
             is_paused: false,
@@ -292,10 +304,11 @@ impl Fixture {
             LedgerRequest::ReadGrants { id, ranges, .. } => {
                 let Some((_, _, lease, _)) = self.feed else { return };
                 self.grant_read_count += 1;
-                let parts = match self.holds_grants {
-                    true => Vec::new(),
-                    false => self.transfers.read_grants(&self.state, lease, &ranges),
-                };
+                let parts =
+                    match self.holds_grants || self.grant_read_count > self.max_grant_read_count {
+                        true => Vec::new(),
+                        false => self.transfers.read_grants(&self.state, lease, &ranges),
+                    };
                 LedgerResponse::GrantParts { id, parts }
             }
             // A follower forwards only in the tests of a stalled link.
@@ -305,6 +318,7 @@ impl Fixture {
                 LedgerResponse::Received { id }
             }
             LedgerRequest::Submit { .. } if node != self.leader => return,
+            LedgerRequest::Relay { .. } if self.drops_relays => return,
             LedgerRequest::Submit { id, transaction }
             | LedgerRequest::Relay { id, transaction } => {
                 return self
@@ -314,8 +328,19 @@ impl Fixture {
             LedgerRequest::Commit { id, transaction, .. } => {
                 self.respond(node, LedgerResponse::Received { id });
                 let transaction = self.transfers.complete_commit(id, transaction);
-                let commit = SignedTransaction::decode(transaction).unwrap();
+                let mut commit = SignedTransaction::decode(transaction).unwrap();
                 commit.verify_signature().unwrap();
+                if let (Some(alter_commit), Body::Commit(body)) =
+                    (self.alter_commit, &mut commit.transaction.body)
+                {
+                    alter_commit(body);
+                }
+                if let (Some(error), Body::Commit(body)) =
+                    (self.commit_refusal.clone(), &commit.transaction.body)
+                    && !body.checkpoints.is_empty()
+                {
+                    return self.respond(node, LedgerResponse::Refused { id, error });
+                }
                 self.sent_commits.push((height, commit.clone()));
                 self.commit_send_times.push(self.now);
                 return match self.holds_commits {

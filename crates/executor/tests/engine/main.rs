@@ -12,6 +12,7 @@ mod models;
 mod modules;
 mod partitions;
 mod programs;
+mod refusals;
 mod slow_streams;
 mod standby;
 mod subscriptions;

@@ -35,7 +35,7 @@ impl Cluster {
     }
 
     /// Opens the first writer's slot again, on the executor that the ledger now names.
-    fn reopen_writer(&mut self, assignment: Assignment) -> (usize, Writer, Opened) {
+    pub fn reopen_writer(&mut self, assignment: Assignment) -> (usize, Writer, Opened) {
         let assignment = self.executors[0].get_info(assignment).assignment;
         let executor = self.find_executor(assignment.lease);
         let open = Open { writer: Some(create_claim(1, 2)), ..create_open(assignment) };

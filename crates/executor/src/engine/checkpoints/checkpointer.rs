@@ -414,7 +414,12 @@ impl Checkpointer {
             true => Duration::ZERO,
             false => context.voters.uplink.estimate_upload_time(plan.packer.get_byte_count()),
         };
-        let Packer { mut checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
+        let Packer { checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
+        // The ledger infers a checkpoint's term from `reference_height`. One that was packed before
+        // its delegation left would therefore be accepted if the delegation has returned since.
+        let (mut checkpoints, states): (Vec<_>, Vec<_>) = (checkpoints.into_iter().zip(states))
+            .filter(|(_, sent)| context.delegations.find_incarnation(sent.incarnation).is_some())
+            .unzip();
         checkpoints.sort_by_cached_key(|checkpoint| checkpoint.delegation);
         barriers.retain(|barrier| !barrier.is_passed(context.gates));
         let &mut CommitContext { lease, height: reference_height, is_draining, config, .. } =

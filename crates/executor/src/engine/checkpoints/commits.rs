@@ -4,6 +4,7 @@ use bytes::Bytes;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{DelegationNumber, Error, Height, Time, TransactionId};
 
+use super::refusals::{RefusalMonitor, is_content_error};
 use super::upload::UploadMonitor;
 use crate::engine::clients::gate::{Barrier, Gates};
 use crate::engine::ledger::lease::Renewal;
@@ -36,6 +37,8 @@ struct Transmission {
     commit: SentCommit,
     request_id: RequestId,
     is_refused: bool,
+    /// A refusal concerned the commit's content.
+    is_invalid: bool,
 }
 
 impl Transmission {
@@ -51,6 +54,7 @@ impl Transmission {
 pub(in crate::engine) struct Commits {
     transmissions: Vec<Transmission>,
     pub upload: UploadMonitor,
+    pub refusals: RefusalMonitor,
     /// Since the last `take_missed_deadline`, a commit missed its block.
     has_missed_deadline: bool,
 }
@@ -58,7 +62,8 @@ pub(in crate::engine) struct Commits {
 impl Commits {
     pub fn send_commit(&mut self, voters: &mut Voters, commit: SentCommit, now: Time) {
         let request_id = voters.allocate_request_id();
-        let transmission = Transmission { commit, request_id, is_refused: false };
+        let transmission =
+            Transmission { commit, request_id, is_refused: false, is_invalid: false };
         transmission.send_request(voters, now);
         self.transmissions.push(transmission);
     }
@@ -85,6 +90,7 @@ impl Commits {
         if let Some(refused) = self.transmissions.iter_mut().find(|sent| sent.request_id == id) {
             tracing::debug!(%error, "a voter refused a commit");
             refused.is_refused = true;
+            refused.is_invalid |= is_content_error(error);
             refused
                 .commit
                 .checkpoints
@@ -127,7 +133,8 @@ impl Commits {
     ) -> u64 {
         let is_expired = |sent: &mut Transmission| sent.commit.valid_until_height <= height;
         let mut expired_count = 0;
-        for Transmission { commit, request_id, .. } in self.transmissions.extract_if(.., is_expired)
+        for Transmission { commit, request_id, is_invalid, .. } in
+            self.transmissions.extract_if(.., is_expired)
         {
             expired_count += 1;
             delegations.schedule.record_commit_lag(commit.commit_lag_ms);
@@ -135,6 +142,9 @@ impl Commits {
             for SentCheckpoint { number, incarnation, .. } in commit.checkpoints {
                 if let Some(index) = delegations.find_incarnation(incarnation) {
                     delegations.schedule.finish_checkpoint(index, false);
+                    if is_invalid {
+                        self.refusals.record_refusal(number);
+                    }
                     if is_link_slow {
                         self.upload.record_answer(number);
                     } else {

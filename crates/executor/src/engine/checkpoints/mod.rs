@@ -5,5 +5,6 @@ pub(super) mod commits;
 pub(super) mod modeler;
 mod pacer;
 pub(super) mod packer;
+mod refusals;
 mod sampler;
 pub(super) mod upload;

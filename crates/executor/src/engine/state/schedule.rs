@@ -204,6 +204,10 @@ impl Schedule {
         self.entries[index].urgency != Urgency::Periodic
     }
 
+    pub fn is_revoked(&self, index: DelegationIndex) -> bool {
+        self.entries[index].urgency == Urgency::Revoked
+    }
+
     pub fn request_explicit(&mut self, index: DelegationIndex, now: Time) {
         let entry = &mut self.entries[index];
         entry.explicit_refill_at = entry.explicit_refill_at.max(now);
