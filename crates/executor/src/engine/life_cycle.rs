@@ -28,6 +28,8 @@ impl Engine {
     pub(super) fn start_load(&mut self, height: Height, notice: GrantNotice) {
         if notice.group.is_none_or(|group| self.standby.groups.contains(group)) {
             self.voters.loader.add_grant(height, notice);
+        } else {
+            self.voters.loader.skip_grant(notice);
         }
     }
 

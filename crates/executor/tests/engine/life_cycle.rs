@@ -102,6 +102,34 @@ fn drains_after_its_feed_announces_an_addition_to_a_delegation_that_has_left() {
 }
 
 #[test]
+fn raises_its_intake_limit_for_a_grant_whose_group_has_left() {
+    let get_intake_limit = |cluster: &Cluster| {
+        let mut commits = cluster.executors[0].sent_commits.iter().rev();
+        let find_limit = |sent: &(_, SignedTransaction)| match &sent.1.transaction.body {
+            Body::Commit(commit) => Some(commit.intake_limit),
+            _ => None,
+        };
+        commits.find_map(find_limit).unwrap()
+    };
+    let mut cluster = Cluster::new(2);
+    let lease = cluster.delegate("m").lease;
+    let get_free_bytes = |cluster: &Cluster| {
+        get_intake_limit(cluster)
+            - cluster.executors[0].state.find_lease(lease).unwrap().granted_bytes
+    };
+    cluster.run_blocks(4);
+    let expected_bytes = get_free_bytes(&cluster);
+    cluster.executors[0].is_partitioned = true;
+    assert_eq!(cluster.delegate("late").lease, lease);
+    while cluster.executors[0].engine.count_delegations() > 0 {
+        cluster.run_blocks(1);
+    }
+    cluster.executors[0].is_partitioned = false;
+    cluster.run_blocks(8);
+    assert_eq!(get_free_bytes(&cluster), expected_bytes);
+}
+
+#[test]
 fn keeps_a_match_growing_after_a_failover_beyond_the_capacity() {
     let mut cluster = Cluster::new(2);
     fill_executor(&mut cluster, 0, 60, true);

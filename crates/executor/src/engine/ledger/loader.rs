@@ -155,6 +155,12 @@ impl Loader {
         self.granted_bytes += u64::from(byte_count);
     }
 
+    /// Counts a grant that will not be read as loaded, because the ledger has added it to the intake.
+    pub fn skip_grant(&mut self, notice: GrantNotice) {
+        self.granted_bytes += u64::from(notice.byte_count);
+        self.loaded_bytes += u64::from(notice.byte_count);
+    }
+
     /// Reads the last announced addition, after whatever is being read already.
     pub fn add_addition(
         &mut self,
