@@ -140,6 +140,7 @@ impl Engine {
             voters: &mut self.voters,
             delegations: &mut self.delegations,
             counters: &mut self.counters,
+            nonce_generator: &mut self.nonce_generator,
         };
         Some((&mut self.checkpointer, context))
     }

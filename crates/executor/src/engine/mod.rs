@@ -35,6 +35,8 @@ use bytes::Bytes;
 use leasehold_machine::Transition;
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest};
 use leasehold_protocol::{ChainId, Error, LeaseId, NodeIndex, SigningKey, Time};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use self::checkpoints::checkpointer::Checkpointer;
 pub use self::checkpoints::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
@@ -71,8 +73,8 @@ pub struct EngineConfig {
     pub voter_count: usize,
     /// Must differ between two starts with the same key, or both could obtain the same lease.
     pub seed: u64,
-    /// Makes the engine deterministic: the random numbers of programs derive from `seed`, and the
-    /// duration of a call from its fuel. Otherwise both come from the operating system.
+    /// Makes the engine deterministic: nonces and the random numbers of programs derive from `seed`,
+    /// and the duration of a call from its fuel. Otherwise they come from the operating system.
     pub is_simulated: bool,
     /// The lease of a process that is certainly dead. The registration expires it.
     pub predecessor: Option<LeaseId>,
@@ -115,6 +117,9 @@ pub struct Engine {
     transition: Transition,
     counters: Counters,
     utilization: UtilizationMeter,
+    /// Receipts are public, so a transaction ID with a predictable nonce would confirm a guess of
+    /// the private values in a commit or a model.
+    nonce_generator: StdRng,
 }
 
 impl Engine {
@@ -135,6 +140,10 @@ impl Engine {
             transition: Transition::default(),
             counters: Counters::default(),
             utilization: UtilizationMeter::default(),
+            nonce_generator: match config.is_simulated {
+                true => StdRng::seed_from_u64(config.seed),
+                false => StdRng::from_os_rng(),
+            },
             config,
         }
     }

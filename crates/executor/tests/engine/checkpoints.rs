@@ -1,5 +1,6 @@
 //! When checkpoints are sent, how they are packed, and how delegations end.
 
+use leasehold_executor::engine::{Engine, EngineConfig};
 use leasehold_protocol::limits::{MAX_DELEGATION_BYTES, MAX_RECORDS};
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
@@ -283,4 +284,18 @@ fn drains_without_a_rollback_and_applies_until_each_snapshot() {
         });
     }
     assert!(fixture.engine.is_drained());
+}
+
+#[test]
+fn derives_no_commit_nonce_from_public_inputs() {
+    // The registration publishes `seed`, so equal configurations must not yield equal nonces.
+    let [first_nonces, second_nonces]: [Vec<u64>; 2] = [(); 2].map(|()| {
+        let mut fixture = Fixture::create(Budget::default(), 1);
+        fixture.engine = Engine::new(EngineConfig { is_simulated: false, ..create_config(1, 1) });
+        fixture.run_blocks(20);
+        fixture.sent_commits.iter().map(|(_, commit)| commit.transaction.nonce).collect()
+    });
+    assert!(first_nonces.len() > 2);
+    assert!(first_nonces.iter().all(|nonce| !second_nonces.contains(nonce)));
+    assert!(first_nonces.windows(2).all(|pair| pair[0].abs_diff(pair[1]) > 1 << 20));
 }

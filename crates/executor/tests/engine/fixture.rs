@@ -444,7 +444,11 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
 }
 
 fn create_engine(number: usize, seed: u64) -> Engine {
-    Engine::new(EngineConfig {
+    Engine::new(create_config(number, seed))
+}
+
+pub fn create_config(number: usize, seed: u64) -> EngineConfig {
+    EngineConfig {
         name: format!("executor-{number}"),
         address: format!("127.0.0.1:{number}"),
         capacity: 10_000,
@@ -457,5 +461,5 @@ fn create_engine(number: usize, seed: u64) -> Engine {
         is_simulated: true,
         predecessor: None,
         region: None,
-    })
+    }
 }

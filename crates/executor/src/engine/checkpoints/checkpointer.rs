@@ -8,6 +8,8 @@ use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
     Body, Budget, Commit, Ending, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
 };
+use rand::RngCore;
+use rand::rngs::StdRng;
 
 use super::commits::{Commits, SentCheckpoint, SentCommit};
 use super::modeler::{Modeler, PUBLICATION_VALIDITY_BLOCKS};
@@ -55,6 +57,7 @@ pub(in crate::engine) struct CommitContext<'a> {
     pub voters: &'a mut Voters,
     pub delegations: &'a mut Delegations,
     pub counters: &'a mut Counters,
+    pub nonce_generator: &'a mut StdRng,
 }
 
 impl CommitContext<'_> {
@@ -166,7 +169,6 @@ pub(in crate::engine) struct Checkpointer {
     /// The sums over the backlogs of the last report.
     demand_milliwrites: u64,
     min_write_count: u32,
-    commit_count: u64,
 }
 
 impl Checkpointer {
@@ -262,7 +264,7 @@ impl Checkpointer {
             chain_id: config.chain_id,
             signer: config.key.get_public_key(),
             valid_until_height: height + PUBLICATION_VALIDITY_BLOCKS,
-            nonce: 0,
+            nonce: context.nonce_generator.next_u64(),
             body: Body::PublishModel { lease, slot, encoding },
         };
         let (id, transaction) =
@@ -431,12 +433,11 @@ impl Checkpointer {
             .min((reference_height + MAX_VALIDITY_BLOCKS).max(target_height));
         let intake_limit = context.voters.loader.get_intake_limit();
         let commit_lag_ms = context.delegations.schedule.take_commit_lag_ms();
-        self.commit_count += 1;
         let transaction = Transaction {
             chain_id: config.chain_id,
             signer: config.key.get_public_key(),
             valid_until_height,
-            nonce: self.commit_count,
+            nonce: context.nonce_generator.next_u64(),
             body: Body::Commit(Commit {
                 lease,
                 reference_height,
