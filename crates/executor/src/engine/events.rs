@@ -9,6 +9,7 @@ use leasehold_protocol::{
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
+use super::requests::reads::retry_deferred_reads;
 use super::standby::{Role, Standby};
 use super::state::schedule::Urgency;
 use super::state::timer::LedgerClock;
@@ -155,6 +156,9 @@ impl Engine {
         self.lease.run_registration(&mut self.voters, now);
         if let Some(is_suspended) = self.lease.poll_suspension_change(now) {
             self.counters.suspensions += u64::from(is_suspended);
+            if !is_suspended {
+                retry_deferred_reads(&mut self.channels.connections, &self.delegations);
+            }
             self.channels.connections.force_heartbeats();
         }
         let (height, has_plan) = (self.feed.get_renewal_height(), self.checkpointer.has_plan());

@@ -12,6 +12,7 @@ mod models;
 mod modules;
 mod partitions;
 mod programs;
+mod reads;
 mod refusals;
 mod slow_streams;
 mod standby;

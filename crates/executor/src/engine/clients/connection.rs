@@ -39,6 +39,8 @@ pub(in crate::engine) struct Channel {
     pub window: Window,
     /// That of the delegation's group, if it has one.
     pub gate: Option<GateIndex>,
+    /// The reads that wait because the delegation may have continued on another executor.
+    pub deferred_read_count: u8,
 }
 
 /// What the output path must know about an encoded message of a channel.
@@ -166,6 +168,10 @@ impl Connection {
 
     pub fn iterate_channels(&self) -> impl Iterator<Item = (ChannelId, &Channel)> {
         (0..).zip(&self.channels).filter_map(|(id, channel)| Some((id, channel.as_ref()?)))
+    }
+
+    pub fn get_channel_mut(&mut self, id: ChannelId) -> Option<&mut Channel> {
+        self.channels.get_mut(id as usize)?.as_mut()
     }
 
     pub fn insert_channel(&mut self, id: ChannelId, channel: Channel) {

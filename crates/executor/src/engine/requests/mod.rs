@@ -3,4 +3,5 @@
 mod calls;
 pub(super) mod lookahead;
 pub(super) mod opening;
+pub(super) mod reads;
 pub(super) mod turn;

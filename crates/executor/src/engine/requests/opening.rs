@@ -149,8 +149,14 @@ impl Opening<'_> {
         let address = ChannelAddress { connection: self.connection, channel: id };
         let gate = delegation.get_gate();
         let snapshot = authorization.filter_snapshot(delegation.machine.take_snapshot());
-        let channel =
-            Channel { delegation: index, slot, authorization, window: Window::default(), gate };
+        let channel = Channel {
+            delegation: index,
+            slot,
+            authorization,
+            window: Window::default(),
+            gate,
+            deferred_read_count: 0,
+        };
         self.channels.bind_channel(delegation, address, channel, is_subscribed);
         let opened = Box::new(Opened {
             snapshot,

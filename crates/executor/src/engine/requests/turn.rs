@@ -275,7 +275,7 @@ impl Turn<'_> {
         self.channels.stream_requests.push((self.connection, open));
     }
 
-    fn close_channel(&mut self, channel: ChannelId, reason: CloseReason) {
+    pub fn close_channel(&mut self, channel: ChannelId, reason: CloseReason) {
         self.channels.close_channel(self.delegations, self.get_address(channel), reason);
     }
 
@@ -286,25 +286,6 @@ impl Turn<'_> {
             self.channels.replicate_entry(&self.delegations[delegation], entry);
         }
         self.close_channel(channel, CloseReason::Requested);
-    }
-
-    fn send_snapshot(&mut self, channel: ChannelId) -> usize {
-        let Channels { connections, tokens, .. } = self.channels;
-        let Some(state) = connections[self.connection].get_channel(channel) else { return 0 };
-        let delegation = &self.delegations[state.delegation];
-        let byte_count = delegation.count_snapshot_bytes();
-        // A read has no refusal of its own. The client opens again later, and repeats it.
-        if let Err(error) =
-            state.authorization.admit_read(&mut tokens.limiter, byte_count, self.now)
-        {
-            self.close_channel(channel, CloseReason::Error(error));
-            return 0;
-        }
-        let snapshot =
-            Box::new(state.authorization.filter_snapshot(delegation.machine.take_snapshot()));
-        let response = ExecutorResponse::Snapshot { channel, snapshot };
-        self.channels.send_message(self.get_address(channel), &response);
-        byte_count
     }
 
     fn request_checkpoint(&mut self, channel: ChannelId) {

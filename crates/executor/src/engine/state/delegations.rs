@@ -251,6 +251,14 @@ impl Delegations {
         self.schedule.raise_urgency(index, urgency);
     }
 
+    /// Whether a final checkpoint or a revoke's deadline may have let the delegation continue
+    /// elsewhere, in a block that the feed has not shown yet. The self-fence covers neither.
+    pub fn may_have_successor(&self, index: DelegationIndex) -> bool {
+        let ending = self.table[index].machine.get_ending();
+        self.schedule.is_revoked(index)
+            || matches!(ending, Some(Ending::Moved | Ending::ProgramFailed(_)))
+    }
+
     /// Has the next checkpoint report `message`, also if no transaction precedes it.
     pub fn set_program_error(&mut self, index: DelegationIndex, message: &str, now: Time) {
         let message = &message[..message.floor_char_boundary(MAX_PROGRAM_ERROR_BYTES)];
