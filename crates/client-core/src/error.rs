@@ -36,10 +36,11 @@ pub enum Error {
     #[error("delegation {} was rolled back to sequence {}", .0.delegation, .0.state.sequence)]
     RolledBack(Arc<Rollback>),
     /// A rollback that the handle learned of after the ledger had dropped the checkpoint, 10 minutes
-    /// after the revert. The handle closes. The ledger's records may have changed since.
+    /// after the revert, or whose private records its credential may no longer read. The handle
+    /// closes. The ledger's records may have changed since.
     #[error(
         "delegation {delegation} was rolled back to sequence {sequence}, and the ledger no longer \
-         retains that state"
+         retains that state, or withholds it from a token or key that is no longer valid"
     )]
     CheckpointExpired { delegation: DelegationNumber, sequence: Sequence },
     /// The delegation ended, and the handle has no successor to continue on.

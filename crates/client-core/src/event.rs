@@ -139,8 +139,8 @@ impl Update {
 pub struct Rollback {
     /// The delegation that reverted.
     pub delegation: DelegationNumber,
-    /// The state that the application continues from: the last committed checkpoint, unless a replay
-    /// failed on a successor that had already advanced.
+    /// The state that the application continues from: the last committed checkpoint. It is a
+    /// successor's if a replay failed there.
     pub state: State,
 }
 

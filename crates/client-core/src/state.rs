@@ -82,7 +82,7 @@ pub struct State {
 
 impl State {
     pub fn from_checkpoint(delegation: DelegationNumber, checkpoint: CommittedState) -> Self {
-        let CommittedState { sequence, keys: key_table, records } = checkpoint;
+        let CommittedState { sequence, keys: key_table, records, .. } = checkpoint;
         let keys = key_table.get_keys().clone();
         let values = Arc::unwrap_or_clone(records);
         Self {

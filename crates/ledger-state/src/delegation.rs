@@ -5,16 +5,17 @@
 
 use std::sync::Arc;
 
+use leasehold_machine::DelegationMachine;
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
-    AdditionNotice, Affinity, Assignment, CommittedState, Continuation, DelegationInfo,
-    DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, LeaseId, Outcome,
-    Placement, ProgramStatus, Sequence, SlotState, Terms, add_to_balance, count_grant_bytes,
+    AdditionGrant, AdditionNotice, Affinity, Assignment, CommittedState, Continuation,
+    DelegationInfo, DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, LeaseId,
+    Outcome, Placement, ProgramStatus, Sequence, SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Contents;
-use crate::lineage::{Deposit, Lineage};
+use crate::lineage::Lineage;
 use crate::records::{PackedVersion, pack_version, unpack_version};
 use crate::store::{Digest, Row, compute_digest};
 
@@ -226,27 +227,26 @@ impl Delegation {
         }
     }
 
-    /// Returns the last checkpoint, with the additions since that fit, and their deposits.
-    pub fn to_committed_state(&self) -> CommittedState {
-        let (mut keys, mut records) = (self.lineage.table.clone(), self.contents.to_record_set());
-        for addition in &self.lineage.additions {
-            let inserted: Vec<_> = addition.keys.iter().map(|key| keys.identify_key(key)).collect();
-            if let Ok((table, sources)) = keys.change_keys(&[], &inserted) {
-                let records = Arc::make_mut(&mut records);
-                addition.records.iter().for_each(|value| records.push_value(value));
-                records.select_records(&sources);
-                keys = table;
+    /// Returns the state with which a successor starts: the last checkpoint, and the additions since
+    /// that its executor accepts. `max_bytes` is the limit on a delegation's size.
+    pub fn to_committed_state(&self, max_bytes: usize) -> CommittedState {
+        let Lineage { table, additions, deposits, .. } = &*self.lineage;
+        let mut allows_replay = deposits.is_empty();
+        let (keys, records) = if additions.is_empty() {
+            (table.clone(), self.contents.to_record_set())
+        } else {
+            let mut machine = DelegationMachine::new(&self.to_grant(Vec::new()));
+            let buffer = &mut Vec::new();
+            for (addition, number) in additions.iter().zip(table.get_addition_count() + 1..) {
+                let deposits = deposits.iter().filter(|it| it.addition == number);
+                let deposits = deposits.map(|it| (it.target.clone(), it.amount)).collect();
+                let grant = AdditionGrant { addition: addition.clone(), deposits };
+                let entry = machine.apply_addition(&grant, max_bytes, buffer);
+                allows_replay &= entry.is_some_and(|entry| !entry.writes.is_empty());
             }
-        }
-        for Deposit { target, amount, .. } in &self.lineage.deposits {
-            if let Some(index) = keys.find_key(target)
-                && let Some(value) = add_to_balance(records.get_value(index), *amount)
-            {
-                Arc::make_mut(&mut records).set_value(index, Some(&value));
-            }
-        }
-        let keys = keys.with_addition_count(self.lineage.count_additions());
-        CommittedState { sequence: self.sequence, keys, records }
+            (machine.get_keys().clone(), Arc::new(machine.get_records().clone()))
+        };
+        CommittedState { sequence: self.sequence, keys, records, allows_replay, is_redacted: false }
     }
 
     pub fn count_grant_bytes(&self) -> u32 {

@@ -265,6 +265,7 @@ impl State {
         let values = (sources.iter())
             .map(|&index| checkpoint.records.get_value(index).filter(|_| !is_hidden(index)));
         checkpoint.records = RecordSet::copy_values(values).into();
+        checkpoint.is_redacted = !is_player;
         // A changed table still has all of its original keys.
         checkpoint.keys = if is_player { keys } else { KeyTable::new(keys.get_keys().clone()) };
         checkpoint

@@ -58,10 +58,12 @@ impl State {
             Query::ListDelegations { owner, after, limit } => {
                 self.list_delegations(*owner, *after, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)
             }
-            Query::Checkpoint(number) => Answer::Checkpoint(
-                self.find_delegation(*number)
-                    .map(|row| self.filter_checkpoint(row, row.to_committed_state(), viewer)),
-            ),
+            Query::Checkpoint(number) => {
+                let max_bytes = self.get_parameters().budget.get_max_delegation_bytes();
+                Answer::Checkpoint(self.find_delegation(*number).map(|row| {
+                    self.filter_checkpoint(row, row.to_committed_state(max_bytes), viewer)
+                }))
+            }
             &Query::Addition { delegation, addition } => {
                 Answer::Addition(self.get_addition_status(delegation, addition)?)
             }

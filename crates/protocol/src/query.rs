@@ -136,9 +136,15 @@ pub struct RecordMetadata {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommittedState {
     pub sequence: Sequence,
-    /// Includes the keys that were added since the checkpoint.
+    /// Includes the additions since the checkpoint, as a successor applies or declines them.
     pub keys: KeyTable,
     pub records: Arc<RecordSet>,
+    /// Each of those additions is accepted and pays no held record, so a replay may follow them
+    /// although its transactions preceded them.
+    pub allows_replay: bool,
+    /// The delegation has private records, and the reader has neither its owner's rights nor a valid
+    /// token for it.
+    pub is_redacted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

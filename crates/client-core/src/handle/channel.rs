@@ -121,6 +121,22 @@ impl OpenChannel {
         }
     }
 
+    /// Rejections leave gaps in the replay's range, so `last_number` is an upper bound.
+    pub fn announce_replay(&self, context: &mut Context, pipeline: &Pipeline, addition_count: u32) {
+        if let Some((first, last)) = pipeline.get_replay_range() {
+            let channel = self.address.channel;
+            let last_number = pipeline.get_slot_count() + (last - first + 1);
+            let request = ExecutorRequest::AnnounceReplay { channel, addition_count, last_number };
+            self.send_request(context, &request);
+        }
+    }
+
+    /// Sends no further transaction, and has the executor commit those that it has applied.
+    pub fn stop_sending(&mut self, context: &mut Context) {
+        self.pause_until(Time::MAX);
+        self.send_request(context, &ExecutorRequest::Checkpoint { channel: self.address.channel });
+    }
+
     pub fn pause_until(&mut self, until: Time) {
         self.flow = Flow::Paused { until };
     }

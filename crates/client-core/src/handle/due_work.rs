@@ -72,6 +72,11 @@ impl Handle {
     fn advance_active(&mut self, context: &mut Context, assignment: Assignment) -> bool {
         let (now, member) = (context.environment.now, self.get_member());
         let is_revoking = self.continue_revoke(context);
+        let awaited_checkpoint = self.outcomes.get_awaited_checkpoint();
+        // The kept state must have the transactions that were replayed on this delegation.
+        if let Some(number) = awaited_checkpoint.filter(|_| !self.outcomes.has_undecided()) {
+            self.start_fetch(context, Query::Checkpoint(number));
+        }
         let Phase::Active { channel, .. } = &mut self.phase else { return false };
         let condition = channel.get_condition(&context.executors);
         let is_reopen_due = matches!(*channel, Channel::Closed { reopen_at } if now >= reopen_at);
@@ -80,6 +85,7 @@ impl Handle {
             if condition == Some(Condition::Healthy) {
                 return is_limited
                     || is_revoking
+                    || awaited_checkpoint.is_some()
                     || !matches!(self.admission, Admission::Accepting);
             }
         }
@@ -87,9 +93,6 @@ impl Handle {
         if is_closing && !self.outcomes.has_undecided() {
             self.advance_closing(context);
             return true;
-        }
-        if self.outcomes.recovery == Recovery::RollbackToCheckpoint {
-            self.start_fetch(context, Query::Checkpoint(assignment.number));
         }
         let Assignment { lease: lease_id, start_height, .. } = assignment;
         // The lease of a promoted standby may be younger than the delegation.

@@ -144,9 +144,14 @@ impl Handle {
         outcomes.report_committed(environment, watermark);
         let state = self.create_state(snapshot);
         self.startup = Startup::Complete(Arc::new(state.key_table.clone()));
-        self.outcomes.complete_recovery(environment, &state);
-        self.report_failover(environment);
-        self.outcomes.emit_event(environment, Event::Opened(Arc::new(state)));
+        let channel = self.phase.get_open_channel().expect("the channel has just opened");
+        if !self.outcomes.complete_recovery(environment, &state) {
+            return channel.stop_sending(context);
+        }
+        let addition_count = state.key_table.get_addition_count();
+        channel.announce_replay(context, &self.outcomes.pipeline, addition_count);
+        self.report_failover(&mut context.environment);
+        self.outcomes.emit_event(&mut context.environment, Event::Opened(Arc::new(state)));
         self.set_standby(context, standby);
         self.reads.repeat_all();
         self.send_transactions(context);
@@ -195,8 +200,9 @@ impl Handle {
                 PAUSE_TIME
             }
             _ if is_replay => {
-                self.outcomes.recovery = Recovery::RollbackToSnapshot;
-                return self.reopen_channel(context);
+                self.outcomes.recovery = Recovery::RollbackToCheckpoint;
+                channel.stop_sending(context);
+                return context.environment.ready.push(self.outcomes.handle);
             }
             error => {
                 self.outcomes.reject_first(&mut context.environment, &error.into());
@@ -220,13 +226,20 @@ impl Handle {
             return;
         };
         channel.consume_update(context, get_update_cost(writes));
-        self.outcomes.observe_sequence(sequence);
+        // The next `Opened` replaces the application's state.
+        if self.outcomes.get_awaited_checkpoint().is_some() {
+            return;
+        }
         let operations = Bytes::copy_from_slice(writes);
         let (writer, tick) = match origin {
             Some(Origin::Slot { slot, .. }) => (Some(slot), None),
             Some(Origin::Timer { tick }) => (None, Some(tick)),
             _ => (None, None),
         };
+        match writer.is_some() && writer == self.slot.get_index() {
+            true => self.outcomes.observe_own_update(sequence),
+            false => self.outcomes.observe_sequence(sequence),
+        }
         let update = Update {
             sequence,
             writer,

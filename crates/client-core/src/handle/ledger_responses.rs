@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    Answer, Continuation, DelegationInfo, DelegationNumber, Effect, Height, KeyTable, Query,
-    ReadFilter, Time, Token,
+    Answer, CommittedState, Continuation, DelegationInfo, DelegationNumber, Effect, Height,
+    KeyTable, Query, ReadFilter, Sequence, Time, Token,
 };
 
 use super::channel::Channel;
 use super::lifecycle::{get_changed_keys, get_continuation};
-use super::outcomes::Recovery;
+use super::outcomes::{Recovery, ReplayBase};
 use super::{Admission, Credential, Handle, Phase, Startup};
 use crate::batches::Response;
 use crate::core::Context;
@@ -175,22 +175,27 @@ impl Handle {
                 Some(latest) => self.start_locating(latest.assignment.number, false),
                 None => self.close(context, Error::not_found(format!("delegation {delegation}"))),
             },
-            (Answer::Checkpoint(_), _) if !is_rolling_back => {}
+            (Answer::Checkpoint(_), _)
+                if self.requests.fetched_checkpoint != self.outcomes.get_awaited_checkpoint() => {}
+            (Answer::Checkpoint(base), _) if !is_rolling_back => {
+                self.handle_replay_base(context, base);
+            }
             // A closing handle may have asked while the delegation was still committing or adding keys.
             (Answer::Checkpoint(_), Phase::Ended(info))
                 if info.end.as_ref().is_some_and(|end| height < end.height) => {}
+            (Answer::Checkpoint(Some(state)), _) if state.is_redacted => {
+                self.roll_back_without_state(context, state.sequence);
+            }
             (Answer::Checkpoint(Some(mut state)), _) => {
                 if let Some(filter) = self.credential.create_read_filter(&state.keys) {
                     state = filter.filter_checkpoint(&state);
                 }
                 let state = State::from_checkpoint(delegation, state);
-                self.outcomes.report_rollback(&mut context.environment, state, true);
+                self.outcomes.report_rollback(&mut context.environment, state);
+                self.reopen_stopped_channel(context);
             }
             (Answer::Checkpoint(None), Phase::Ended(info)) => {
-                let error =
-                    Error::CheckpointExpired { delegation, sequence: info.committed_sequence };
-                self.outcomes.reject_uncommitted(&mut context.environment, &error);
-                self.close(context, error);
+                self.roll_back_without_state(context, info.committed_sequence);
             }
             // A closing handle may ask before its poll has found the end, and so the outcomes.
             (Answer::Checkpoint(None), _) => {
@@ -213,5 +218,28 @@ impl Handle {
             }
             _ => {}
         }
+    }
+
+    fn handle_replay_base(&mut self, context: &mut Context, base: Option<CommittedState>) {
+        let Some(base) = base.filter(|base| base.allows_replay && !base.is_redacted) else {
+            self.outcomes.recovery = Recovery::RollbackToCheckpoint;
+            return;
+        };
+        let addition_count = base.keys.get_addition_count();
+        self.outcomes.replay_base = ReplayBase::Known { addition_count };
+        self.reopen_stopped_channel(context);
+    }
+
+    /// A channel that is open while the handle awaits a checkpoint has stopped, and dropped updates.
+    fn reopen_stopped_channel(&mut self, context: &mut Context) {
+        if self.phase.has_open_channel() {
+            self.reopen_channel(context);
+        }
+    }
+
+    fn roll_back_without_state(&mut self, context: &mut Context, sequence: Sequence) {
+        let error = Error::CheckpointExpired { delegation: self.outcomes.delegation, sequence };
+        self.outcomes.reject_uncommitted(&mut context.environment, &error);
+        self.close(context, error);
     }
 }

@@ -147,7 +147,7 @@ impl Handle {
 
     /// `Rejected` would claim that the remaining transactions had no effect.
     pub(super) fn close_without_outcomes(&mut self, context: &mut Context, reason: Error) {
-        self.outcomes.pipeline.roll_back(true);
+        self.outcomes.pipeline.roll_back();
         self.outcomes.recovery = Recovery::None;
         self.close(context, reason);
     }

@@ -330,10 +330,10 @@ impl Handle {
         }
     }
 
-    /// State that is read during a replay would lack acknowledged transactions.
+    /// State that is read during a recovery would lack acknowledged transactions.
     fn send_reads(&mut self, context: &mut Context) {
         if let Some(channel) = self.phase.get_open_channel()
-            && self.outcomes.pipeline.get_replay_range().is_none()
+            && !self.outcomes.is_recovering()
         {
             self.reads.send_reads(context, channel);
         }

@@ -21,10 +21,21 @@ pub(super) enum Recovery {
     Replay {
         deadline: Time,
     },
-    /// A rollback of everything uncommitted, once the ledger has sent the kept state.
+    /// A rollback of everything uncommitted, once the ledger has sent the kept state. On a successor
+    /// it follows the commit of the transactions that were replayed there.
     RollbackToCheckpoint,
-    /// A replayed transaction was rejected: a rollback of the rest, once a snapshot shows the state.
-    RollbackToSnapshot,
+}
+
+/// The additions that may precede a replay. An addition has no sequence, and a successor applies the
+/// pending ones first, so a replayed transaction could otherwise overwrite a fee that followed it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReplayBase {
+    /// The kept state of this delegation decides. It is read only if a successor has additions.
+    Unknown(DelegationNumber),
+    Requested(DelegationNumber),
+    Known {
+        addition_count: u32,
+    },
 }
 
 /// The fields that each transaction uses come first, and `repr(C)` keeps them adjacent.
@@ -36,11 +47,14 @@ pub(super) struct Outcomes {
     pub delegation: DelegationNumber,
     /// The greatest sequence whose effects the application may have seen.
     seen_sequence: Sequence,
+    /// The greatest sequence that is known to precede every unacknowledged transaction.
+    preceding_sequence: Sequence,
     /// The rollback that the application has not acknowledged.
     pub rollback: Option<Arc<Rollback>>,
     /// `None` until the first channel opens.
     committed_sequence: Option<Sequence>,
     pub recovery: Recovery,
+    pub replay_base: ReplayBase,
     last_ended: DelegationNumber,
 }
 
@@ -51,9 +65,11 @@ impl Outcomes {
             handle,
             delegation: DelegationNumber(0),
             seen_sequence: Sequence::ZERO,
+            preceding_sequence: Sequence::ZERO,
             rollback: None,
             committed_sequence: None,
             recovery: Recovery::None,
+            replay_base: ReplayBase::Unknown(DelegationNumber(0)),
             last_ended: DelegationNumber(0),
         }
     }
@@ -81,8 +97,14 @@ impl Outcomes {
         self.recovery != Recovery::None || self.pipeline.get_replay_range().is_some()
     }
 
-    /// Records state that the application is given.
+    /// Records state that the application is given, and that has no unacknowledged transaction.
     pub fn observe_sequence(&mut self, sequence: Sequence) {
+        self.seen_sequence = self.seen_sequence.max(sequence);
+        self.preceding_sequence = self.preceding_sequence.max(sequence);
+    }
+
+    /// Records an update of the handle's own slot, which precedes its acknowledgement.
+    pub fn observe_own_update(&mut self, sequence: Sequence) {
         self.seen_sequence = self.seen_sequence.max(sequence);
     }
 
@@ -95,7 +117,7 @@ impl Outcomes {
         max_sequence: Sequence,
     ) {
         let count = slot_count.saturating_sub(self.pipeline.get_slot_count());
-        let is_exact = self.seen_sequence + count == max_sequence;
+        let is_exact = self.preceding_sequence + count == max_sequence;
         self.report_applied(environment, slot_count, max_sequence, is_exact);
     }
 
@@ -178,6 +200,7 @@ impl Outcomes {
         if has_loss && self.committed_sequence.is_some() {
             if self.pipeline.get_replay_range().is_none() {
                 self.observe_sequence(committed_sequence);
+                self.replay_base = ReplayBase::Unknown(self.delegation);
             }
             // A replay restores what the application saw only if that consists of the checkpoint
             // and this handle's own transactions, with no other writer's in between.
@@ -194,30 +217,56 @@ impl Outcomes {
         (self.last_ended, self.seen_sequence) = (self.delegation, committed_sequence);
     }
 
-    /// Replays or rolls back on a channel that has just opened with `state`.
-    pub fn complete_recovery(&mut self, environment: &mut Environment, state: &State) {
-        match self.recovery {
-            Recovery::None => {}
-            Recovery::Replay { .. } if state.sequence == self.seen_sequence => {
-                self.recovery = Recovery::None;
-                if let Some((first, last)) = self.pipeline.get_replay_range() {
-                    self.translate_version_guards(state);
-                    let delegation = self.delegation;
-                    self.emit_event(environment, Event::Replayed { first, last, delegation });
-                }
-            }
-            _ => self.report_rollback(environment, state.clone(), false),
+    /// Starts or continues a replay on a channel that has just opened with `state`. Returns false if
+    /// the handle first needs a checkpoint from the ledger: that of a rollback, or the replay's base.
+    pub fn complete_recovery(&mut self, environment: &mut Environment, state: &State) -> bool {
+        if matches!(self.recovery, Recovery::Replay { .. }) && state.sequence != self.seen_sequence
+        {
+            self.recovery = Recovery::RollbackToCheckpoint;
         }
-        self.seen_sequence = state.sequence;
+        if self.recovery == Recovery::RollbackToCheckpoint || !self.check_replay_base(state) {
+            return false;
+        }
+        if std::mem::replace(&mut self.recovery, Recovery::None) != Recovery::None
+            && let Some((first, last)) = self.pipeline.get_replay_range()
+        {
+            self.translate_version_guards(state);
+            let delegation = self.delegation;
+            self.emit_event(environment, Event::Replayed { first, last, delegation });
+        }
+        (self.seen_sequence, self.preceding_sequence) = (state.sequence, state.sequence);
+        true
     }
 
-    pub fn report_rollback(
-        &mut self,
-        environment: &mut Environment,
-        state: State,
-        includes_applied: bool,
-    ) {
-        let (first, last) = self.pipeline.roll_back(includes_applied);
+    /// Returns whether the additions of `state` may precede what remains to be replayed.
+    fn check_replay_base(&mut self, state: &State) -> bool {
+        let addition_count = state.key_table.get_addition_count();
+        if addition_count == 0 || self.pipeline.get_replay_range().is_none() {
+            self.replay_base = ReplayBase::Known { addition_count };
+            return true;
+        }
+        match self.replay_base {
+            base if base == ReplayBase::Known { addition_count } => return true,
+            ReplayBase::Unknown(number) | ReplayBase::Requested(number) => {
+                self.replay_base = ReplayBase::Requested(number);
+            }
+            ReplayBase::Known { .. } => self.recovery = Recovery::RollbackToCheckpoint,
+        }
+        false
+    }
+
+    /// Returns the delegation whose checkpoint the handle needs before it can use a channel.
+    pub fn get_awaited_checkpoint(&self) -> Option<DelegationNumber> {
+        match (self.recovery, self.replay_base) {
+            (Recovery::RollbackToCheckpoint, _) => Some(self.delegation),
+            (_, ReplayBase::Requested(number)) => Some(number),
+            _ => None,
+        }
+    }
+
+    pub fn report_rollback(&mut self, environment: &mut Environment, state: State) {
+        let (first, last) = self.pipeline.roll_back();
+        self.replay_base = ReplayBase::Unknown(self.delegation);
         (self.recovery, self.seen_sequence) = (Recovery::None, state.sequence);
         let rollback = Arc::new(Rollback { delegation: self.last_ended, state });
         self.rollback = Some(rollback.clone());

@@ -326,20 +326,16 @@ impl Pipeline {
         std::mem::take(&mut self.applied)
     }
 
-    /// Drops the unapplied transactions, and the applied ones too if `includes_applied`. Returns
-    /// the first and the last of their numbers.
-    pub fn roll_back(&mut self, includes_applied: bool) -> (TransactionNumber, TransactionNumber) {
-        let first_applied =
-            self.applied.first().filter(|_| includes_applied).map(|range| range.start);
+    /// Drops the uncommitted transactions. Returns the first and the last of their numbers.
+    pub fn roll_back(&mut self) -> (TransactionNumber, TransactionNumber) {
+        let first_applied = self.applied.first().map(|range| range.start);
         let first = first_applied.or(self.get_first_unapplied()).unwrap_or(self.last_number + 1);
         // A finish is the last transaction, so it is lost if any is.
         self.has_finish &= first > self.last_number;
         self.log.truncate(self.unapplied);
         self.unapplied_count = 0;
         self.rewind();
-        if includes_applied {
-            self.take_uncommitted();
-        }
+        self.take_uncommitted();
         (first, self.last_number)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::{Height, Query, Time};
+use leasehold_protocol::{DelegationNumber, Height, Query, Time};
 
 use crate::Credential;
 use crate::batches::Member;
@@ -42,6 +42,8 @@ pub(super) struct Requests {
     /// Without a channel, the handle polls the ledger from this time on.
     pub poll_at: Time,
     pub fetch: Request,
+    /// The delegation of the last fetch, if that is a `Query::Checkpoint`.
+    pub fetched_checkpoint: Option<DelegationNumber>,
     pub resume: Request,
     /// A resume that timed out may still take effect up to this height.
     pub resume_validity: Option<Height>,
@@ -58,6 +60,7 @@ impl Requests {
             poll_height: None,
             poll_at: Time::ZERO,
             fetch: Request::DUE,
+            fetched_checkpoint: None,
             resume: Request::DUE,
             resume_validity: None,
             revoke: Request::DUE,
@@ -81,6 +84,8 @@ impl Requests {
         (query, credential): (Query, &Credential),
     ) {
         if self.fetch.try_start(context.environment.now) {
+            self.fetched_checkpoint =
+                if let Query::Checkpoint(number) = query { Some(number) } else { None };
             context.batches.queue_fetch(member, query, credential.clone());
         }
     }

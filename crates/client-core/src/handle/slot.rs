@@ -40,6 +40,10 @@ impl SlotHolder {
         self.slot.is_some()
     }
 
+    pub fn get_index(&self) -> Option<SlotIndex> {
+        self.slot
+    }
+
     pub fn requires_vacancy(&self, now: Time) -> bool {
         self.rank.is_none() && now < self.vacancy_deadline
     }

@@ -51,6 +51,10 @@ pub struct Fixture {
     pub ledger_chain_id: ChainId,
     pub connect_count: usize,
     pub has_checkpoints: bool,
+    /// That of every delegation, except for its sequence.
+    pub checkpoint: CommittedState,
+    /// That of the executor's snapshots.
+    pub addition_count: u32,
     /// The next answer with a checkpoint is from the preceding height, and is empty.
     pub delays_next_checkpoint: bool,
     pub query_count: usize,
@@ -92,6 +96,14 @@ impl Fixture {
             ledger_chain_id: CHAIN_ID,
             connect_count: 0,
             has_checkpoints: true,
+            checkpoint: CommittedState {
+                sequence: Sequence(0),
+                keys: Default::default(),
+                records: Default::default(),
+                allows_replay: true,
+                is_redacted: false,
+            },
+            addition_count: 0,
             received_bytes: BTreeMap::new(),
             delays_next_checkpoint: false,
             query_count: 0,
@@ -340,12 +352,10 @@ impl Fixture {
                     self.delegations.values().rfind(|info| info.assignment.origin == origin);
                 Answer::Delegations(vec![latest.cloned()])
             }
-            Query::Checkpoint(_) => {
-                Answer::Checkpoint(self.has_checkpoints.then(|| CommittedState {
-                    sequence: Sequence(0),
-                    keys: Default::default(),
-                    records: Default::default(),
-                }))
+            Query::Checkpoint(number) => {
+                let sequence = self.delegations[&number.0].committed_sequence;
+                let checkpoint = CommittedState { sequence, ..self.checkpoint.clone() };
+                Answer::Checkpoint(self.has_checkpoints.then_some(checkpoint))
             }
             Query::Receipt(_) => Answer::Receipt(None),
             Query::Parameters => Answer::Parameters(self.parameters),

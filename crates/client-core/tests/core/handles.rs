@@ -84,21 +84,6 @@ fn fails_pending_reads_only_if_the_handle_waits_for_a_resume() {
 }
 
 #[test]
-fn rolls_back_the_rest_of_a_replay_that_the_successor_rejects() {
-    let (mut fixture, handles) = open_handles(1, 4, true);
-    acknowledge_run(&mut fixture, 0, 3, 3);
-    revert_and_resume(&mut fixture);
-    grant_opens(&mut fixture, Sequence(0));
-    acknowledge_run(&mut fixture, 0, 1, 1);
-    let error = Box::new(Error::Unauthorized(String::new()));
-    fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 2, error });
-    grant_opens(&mut fixture, Sequence(1));
-    let expected = ["applied 1..=3", "replayed 1..=3", "applied 1..=1", "rolled back 2..=4"];
-    assert_eq!(take_outcomes(&mut fixture), expected);
-    assert_eq!(fixture.core.acknowledge_rollback(handles[0]).unwrap().state.sequence, 1);
-}
-
-#[test]
 fn reports_no_checkpoint_that_was_read_before_the_end_of_its_delegation() {
     let (mut fixture, _) = open_handles(1, 1, false);
     acknowledge_run(&mut fixture, 0, 1, 1);

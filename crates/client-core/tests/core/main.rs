@@ -5,5 +5,6 @@ mod failover;
 mod fixture;
 mod handles;
 mod reachability;
+mod recovery;
 mod requests;
 mod steps;

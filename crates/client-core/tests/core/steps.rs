@@ -66,7 +66,8 @@ pub fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
         let opened = Opened {
             standby: None,
             snapshot: Snapshot {
-                keys: KeyTable::new(KeyList::new(["count"]).unwrap()),
+                keys: KeyTable::new(KeyList::new(["count"]).unwrap())
+                    .with_addition_count(fixture.addition_count),
                 sequence,
                 records: [Some([0; 8])].into_iter().collect(),
                 versions,

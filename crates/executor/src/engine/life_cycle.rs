@@ -94,6 +94,7 @@ impl Engine {
             {
                 self.channels.replicate_entry(&self.delegations[index], LogEntry::Addition(entry));
                 work_bytes += entry.writes.len();
+                self.channels.interrupt_replays(&mut self.delegations, index);
                 self.channels.publish_addition(&mut self.delegations, index, &entry);
             }
         }

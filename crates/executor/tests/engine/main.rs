@@ -14,6 +14,7 @@ mod partitions;
 mod programs;
 mod reads;
 mod refusals;
+mod replays;
 mod slow_streams;
 mod standby;
 mod subscriptions;

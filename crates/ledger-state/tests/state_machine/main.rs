@@ -9,6 +9,7 @@ mod fixture;
 mod groups;
 mod history;
 mod joins;
+mod kept_state;
 mod keys;
 mod life_cycle;
 mod load;

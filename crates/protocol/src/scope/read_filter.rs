@@ -38,7 +38,7 @@ impl ReadFilter {
 
     pub fn filter_checkpoint(&self, checkpoint: &CommittedState) -> CommittedState {
         let (keys, _, records) = self.filter_table(&checkpoint.keys, &checkpoint.records);
-        CommittedState { sequence: checkpoint.sequence, keys, records: records.into() }
+        CommittedState { keys, records: records.into(), ..*checkpoint }
     }
 
     /// Makes the unreadable records of `keys` look absent.

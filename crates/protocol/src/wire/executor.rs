@@ -73,6 +73,10 @@ pub enum ExecutorRequest<'a> {
     /// To the group's standby: the primary has stayed silent since the last `AwaitPromotion`. The
     /// primary hands the group over if no writer has pinged meanwhile. It has no answer.
     ReportSilence { group: GroupId },
+    /// The slot's transactions up to `last_number` are a replay, which no addition after the first
+    /// `addition_count` may precede. If one would, the executor closes the channel with `Requested`.
+    /// It has no other answer.
+    AnnounceReplay { channel: ChannelId, addition_count: u32, last_number: u64 },
 }
 
 impl<'a> ExecutorRequest<'a> {

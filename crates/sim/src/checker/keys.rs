@@ -2,7 +2,6 @@
 //! checks P2 for direct writes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use leasehold_ledger_state::State;
 use leasehold_protocol::{
@@ -115,19 +114,6 @@ impl KeyHistory {
         };
         let overtaken = self.pending_deposits.extract_if(.., has_outcome);
         self.returned_deposits.extend(overtaken.flat_map(|(_, deposits)| deposits));
-    }
-
-    /// Whether one of the additions `numbers` of `origin` changes `key`.
-    pub fn is_changed_by(
-        &self,
-        origin: DelegationNumber,
-        numbers: RangeInclusive<u32>,
-        key: &str,
-    ) -> bool {
-        numbers.filter_map(|number| self.additions.get(&(origin, number))).any(|addition| {
-            addition.keys.iter().any(|it| it == key)
-                || addition.deposits.iter().any(|it| it.target == key)
-        })
     }
 
     /// Returns how many additions of `origin` the checkpoints up to `height` cover.

@@ -41,6 +41,8 @@ pub(in crate::engine) struct Channel {
     pub gate: Option<GateIndex>,
     /// The reads that wait because the delegation may have continued on another executor.
     pub deferred_read_count: u8,
+    /// The `last_number` of its `AnnounceReplay`, or 0.
+    pub last_replayed_number: u64,
 }
 
 /// What the output path must know about an encoded message of a channel.

@@ -8,5 +8,6 @@ pub(super) mod connections;
 pub(super) mod gate;
 pub(super) mod message_queue;
 pub(super) mod rate_limit;
+mod replays;
 pub(super) mod stream_buffer;
 pub(super) mod tokens;

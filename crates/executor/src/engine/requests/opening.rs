@@ -156,6 +156,7 @@ impl Opening<'_> {
             window: Window::default(),
             gate,
             deferred_read_count: 0,
+            last_replayed_number: 0,
         };
         self.channels.bind_channel(delegation, address, channel, is_subscribed);
         let opened = Box::new(Opened {

@@ -138,6 +138,10 @@ impl Turn<'_> {
             ExecutorRequest::ReportSilence { group } => {
                 self.channels.silence_reports.push((group, true));
             }
+            ExecutorRequest::AnnounceReplay { channel, addition_count, last_number } => {
+                let address = self.get_address(channel);
+                self.channels.start_replay(self.delegations, address, addition_count, last_number);
+            }
             ExecutorRequest::Ping => {
                 let connection = &mut self.channels.connections[self.connection];
                 (connection.contact_time, connection.ping_time) = (Some(self.now), self.now);

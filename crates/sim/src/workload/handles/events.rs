@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use leasehold_client_core::HandleId;
 use leasehold_client_core::{ConnectionState, Error, Event, Rollback, TransactionNumber};
+use leasehold_ledger_state::Viewer;
 use leasehold_protocol::EndReason;
 
 use crate::checker::{TransferId, has_snapshot};
@@ -31,13 +32,7 @@ impl Handle {
         transfers
     }
 
-    fn check_rollback(
-        &self,
-        context: &Context,
-        rollback: &Rollback,
-        lost: &[TransferId],
-        frame: &[u8],
-    ) {
+    fn check_rollback(&self, context: &Context, rollback: &Rollback, lost: &[TransferId]) {
         let (name, state) = (self.get_name(), &rollback.state);
         let kept =
             context.checker.model.list_marked(name, state.get_value(name).unwrap_or_default());
@@ -46,7 +41,7 @@ impl Handle {
                 && !lost.iter().any(|id| kept.contains(id)),
             "P1: the state after a rollback of {name} contradicts the outcomes"
         );
-        context.checker.check_rollback_state(rollback, self.token.as_ref(), frame);
+        context.checker.check_rollback_state(rollback);
     }
 }
 
@@ -88,16 +83,25 @@ impl Workload {
                 handle.committed.extend(transfers);
                 "client.committed"
             }
-            Event::Rejected { number, .. } => {
+            Event::Rejected { number, error } => {
                 let pending = handle.pending.get(&number).expect("P1: a second outcome");
-                assert!(!pending.is_applied, "P1: applied transaction {number} is rejected");
+                // The ledger withholds the kept state from a token that has become invalid.
+                let is_rolled_back = matches!(*error, Error::CheckpointExpired { .. })
+                    && handle.token.as_ref().is_some_and(|token| {
+                        let viewer = context.checker.get_state().find_viewer(Some(token));
+                        matches!(viewer, Viewer::Anonymous)
+                    });
+                assert!(
+                    !pending.is_applied || is_rolled_back,
+                    "P1: applied transaction {number} is rejected"
+                );
                 handle.resolve_transactions(context, number..=number, false);
                 "client.rejected"
             }
             Event::RolledBack { first, last, rollback } => {
                 let lost = handle.resolve_transactions(context, first..=last, false);
-                handle.check_rollback(context, &rollback, &lost, frame);
-                if rollback.state.is_committed {
+                handle.check_rollback(context, &rollback, &lost);
+                if rollback.state.delegation == rollback.delegation {
                     "client.rolled_back"
                 } else {
                     "client.replay_failed"

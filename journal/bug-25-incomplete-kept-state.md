@@ -1,0 +1,13 @@
+# Bug 25: the kept state lacked records
+
+**Found by** the independent test of permissions and privacy.
+
+**Symptom.** A player's token expired before a revert, and its rollback had no private records. The kept state also showed a join that the
+successor declines, and lacked a late fee into an absent record.
+
+**Cause.** The ledger answers an expired token as it answers anyone, and did not say so. It also merged pending additions with rules of its own.
+
+**Fix.** The answer says that it is redacted, and the handle then reports `rolled_back` without a state (`CheckpointExpired`). The ledger applies
+pending additions with the executor's own state machine, which copies the records once more for such a query.
+
+**Tests.** `ledger-state/tests/state_machine/kept_state.rs`, `client-core/tests/core/recovery.rs`. The simulator no longer accepts a redacted kept state.
