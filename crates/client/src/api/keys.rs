@@ -178,15 +178,16 @@ async fn wait_for_addition(
         let is_missing =
             state.as_ref().is_ok_and(|it| it.key_table.get_addition_count() < addition);
         if !is_missing {
-            if let Ok(state) = &state
-                && keys.iter().any(|key| state.key_table.find_key(key).is_some())
-            {
-                return Ok(state.clone());
-            }
+            // The keys may be those of another join, but only after the ledger has returned this one.
             let query = Query::Addition { delegation, addition };
             match (client.query(query, ReadOptions::default()).await, state) {
                 (Ok((_, Answer::Addition(AdditionStatus::Returned(cause)))), _) => {
                     return Err(protocol::Error::JoinRefunded { delegation, cause }.into());
+                }
+                (Ok((_, Answer::Addition(_))), Ok(state))
+                    if keys.iter().any(|key| state.key_table.find_key(key).is_some()) =>
+                {
+                    return Ok(state);
                 }
                 (Ok((_, Answer::Addition(AdditionStatus::Applied))), state) => {
                     let cause =

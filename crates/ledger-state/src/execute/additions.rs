@@ -182,6 +182,7 @@ impl PendingBlock {
         if !change.written.is_empty() {
             self.state.record_name_writes(owner, &row.lineage.name);
         }
+        self.created_work += self.state.record_added_keys(lineage, keys, additions.count);
         if let Some(identity) = identity {
             let checksum = compute_content_digest(request) as u32;
             let entry = AdditionRequest { addition: additions.count, checksum, is_refundable };
@@ -256,8 +257,9 @@ impl State {
             AdditionStatus::Pending => Ok(Some(effect)),
             AdditionStatus::Applied => {
                 let views = self.read_views(request.keys.iter());
-                let released = request.keys.iter().zip(views).find(|(_, view)| {
+                let released = request.keys.iter().zip(views).find(|(key, view)| {
                     view.holder.is_none_or(|it| it.get_number() != delegation || !it.is_active())
+                        || self.is_added_again(lineage, key, earlier.addition)
                 });
                 match released {
                     Some((key, _)) => Err(Error::AlreadyAdded { delegation, key: key.to_owned() }),

@@ -1,17 +1,19 @@
 //! What became of a lineage's additions, and the requests that must not run twice.
 //!
 //! All entries of a lineage have its key as their prefix. They are kept until `RESUMABLE_BLOCKS`
-//! after its outcome. An addition that was applied and paid nothing has none.
+//! after its outcome. A lineage whose additions were applied and paid nothing has none.
 
 use leasehold_protocol::limits::RESUMABLE_BLOCKS;
 use leasehold_protocol::wire::encode_value;
-use leasehold_protocol::{AdditionStatus, DelegationNumber, Error, ReturnCause};
+use leasehold_protocol::{
+    AdditionStatus, BlockVersion, DelegationNumber, Error, KeyList, ReturnCause,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{ADDITION_HISTORY, LineageKey};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::store::Digest;
+use crate::store::{Digest, compute_digest};
 
 /// Follows the lineage in an entry's key.
 #[derive(Serialize)]
@@ -22,6 +24,8 @@ enum Subject {
     Declined(u32),
     /// To the first addition that the lineage's last checkpoint did not cover.
     FirstUncovered,
+    /// The digest of a key, to its last addition that followed another entry of the lineage.
+    Key([u8; 16]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +40,10 @@ pub(crate) struct AdditionRequest {
 
 fn encode_key(lineage: LineageKey, subject: &Subject) -> Vec<u8> {
     [lineage.encode(), encode_value(subject)].concat()
+}
+
+fn encode_added_key(lineage: LineageKey, key: &str) -> Vec<u8> {
+    encode_key(lineage, &Subject::Key(compute_digest(&key).to_le_bytes()))
 }
 
 impl State {
@@ -76,6 +84,33 @@ impl State {
             let key = encode_key(lineage, &Subject::FirstUncovered);
             self.insert_charged(&ADDITION_HISTORY, &key, &first);
         }
+        self.has_addition_history(lineage)
+    }
+
+    /// Lets the repetition of an earlier request tell `addition` from its own lock on one of `keys`.
+    /// Returns the number of entries written.
+    pub(crate) fn record_added_keys(
+        &mut self,
+        lineage: LineageKey,
+        keys: &KeyList,
+        addition: u32,
+    ) -> usize {
+        if !self.uses_rules_of(BlockVersion::Five) || !self.has_addition_history(lineage) {
+            return 0;
+        }
+        for key in keys.iter() {
+            self.insert_charged(&ADDITION_HISTORY, &encode_added_key(lineage, key), &addition);
+        }
+        keys.len()
+    }
+
+    /// Returns whether `key` was released and added again since `addition`, which has an entry.
+    pub(crate) fn is_added_again(&self, lineage: LineageKey, key: &str, addition: u32) -> bool {
+        let history = &self.maps.payments.addition_history;
+        history.get_decoded::<u32>(&encode_added_key(lineage, key)) > Some(addition)
+    }
+
+    fn has_addition_history(&self, lineage: LineageKey) -> bool {
         let prefix = lineage.encode();
         let first = self.maps.payments.addition_history.iterate_from(&prefix).next();
         first.is_some_and(|(key, _)| key.starts_with(&prefix))

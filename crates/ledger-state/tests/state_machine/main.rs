@@ -26,6 +26,7 @@ mod random_history;
 mod random_requests;
 mod reassignment;
 mod regions;
+mod repeated_joins;
 mod settlement;
 mod sharing;
 mod snapshots;
