@@ -2,6 +2,7 @@
 
 mod administrator;
 mod blocks;
+mod colliding_checksum;
 mod credits;
 mod delegate_batches;
 mod determinism;
