@@ -1,4 +1,4 @@
-//! What one block changed, and its projections for lease feeds and watches.
+//! What one block changed, and its projection for lease feeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -6,21 +6,21 @@ use std::sync::{Arc, OnceLock};
 use leasehold_protocol::{
     Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, Height, KeyList, LeaseEvent,
     LeaseId, LeaseInfo, PartCharge, Receipt, RecordIndex, TransactionId, TransactionKind,
-    WatchBlock, WatchFilter,
 };
 
+use crate::State;
 use crate::delegation::Delegation;
 use crate::intake::Intake;
 use crate::lineage::Lineage;
-use crate::records::collect_records;
 use crate::store::{Digest, compute_digest};
-use crate::{State, Viewer};
+use crate::watches::WatchIndex;
 
 pub struct BlockEffects {
+    parent: State,
     state: State,
-    log: EffectLog,
+    pub(crate) log: EffectLog,
     /// Built by the first watch that needs it, so that a node without watches does not pay for it.
-    watch_index: OnceLock<WatchIndex>,
+    pub(crate) watch_index: OnceLock<WatchIndex>,
     /// Built by the first feed that needs it.
     intake: OnceLock<Intake>,
 }
@@ -55,6 +55,8 @@ pub(crate) struct EffectLog {
     event_count: usize,
     pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
     pub delegation_changes: Vec<DelegationChange>,
+    /// The names whose settlement has advanced.
+    pub settled_origins: Vec<DelegationNumber>,
 }
 
 pub(crate) struct DelegationChange {
@@ -70,14 +72,6 @@ pub(crate) enum ChangedRecords {
     Locks,
     /// Keys that entered or left the delegation.
     Keys(Vec<String>),
-}
-
-/// The values are indexes into `EffectLog::delegation_changes`.
-#[derive(Default)]
-struct WatchIndex {
-    by_origin: BTreeMap<DelegationNumber, Vec<usize>>,
-    by_key_prefix: BTreeMap<Box<str>, Vec<usize>>,
-    written_keys: BTreeSet<Box<str>>,
 }
 
 impl EffectLog {
@@ -114,7 +108,7 @@ impl DelegationChange {
         Self { assignment: row.assignment, lineage: row.lineage.clone(), records }
     }
 
-    fn list_keys(&self) -> Vec<&str> {
+    pub fn list_keys(&self) -> Vec<&str> {
         let keys = self.lineage.table.get_keys();
         match &self.records {
             ChangedRecords::None => Vec::new(),
@@ -126,8 +120,8 @@ impl DelegationChange {
 }
 
 impl BlockEffects {
-    pub(crate) fn new(state: State, log: EffectLog) -> Self {
-        Self { state, log, watch_index: OnceLock::new(), intake: OnceLock::new() }
+    pub(crate) fn new(parent: State, state: State, log: EffectLog) -> Self {
+        Self { parent, state, log, watch_index: OnceLock::new(), intake: OnceLock::new() }
     }
 
     pub fn get_height(&self) -> Height {
@@ -137,6 +131,11 @@ impl BlockEffects {
     /// Returns the state after the block.
     pub fn get_state(&self) -> &State {
         &self.state
+    }
+
+    /// Returns the states before and after the block.
+    pub(crate) fn get_states(&self) -> [&State; 2] {
+        [&self.parent, &self.state]
     }
 
     pub fn get_transactions(&self) -> &[IncludedTransaction] {
@@ -204,85 +203,5 @@ impl BlockEffects {
         let intake = self.intake.get_or_init(|| Intake::new(&self.state));
         let move_bytes = intake.count_move_bytes(&self.state, lease);
         FeedBlock { height: self.get_height(), events, move_bytes }
-    }
-
-    /// The keys are in ascending order, and so are the delegations. Private records are omitted,
-    /// so that a watch does not show which of them changed.
-    pub fn to_watch_block(&self, filter: &WatchFilter, viewer: Viewer<'_>) -> WatchBlock {
-        let (mut keys, numbers) = match filter {
-            WatchFilter::Prefix(prefix) => (self.list_changed_keys(prefix), BTreeSet::new()),
-            WatchFilter::Delegation(number) => self.list_lineage_changes(*number),
-        };
-        keys.sort_unstable();
-        keys.dedup();
-        let state = &self.state;
-        let views = state.read_views(keys.iter().copied());
-        let (keys, views): (Vec<_>, Vec<_>) = std::iter::zip(keys, views)
-            .filter(|(key, view)| {
-                !state.has_private_records() || !state.hides_record(key, view, viewer)
-            })
-            .unzip();
-        let mut delegations: Vec<_> =
-            numbers.into_iter().filter_map(|number| state.find_info(number, false)).collect();
-        delegations.iter_mut().for_each(|info| state.filter_info(info, viewer));
-        WatchBlock {
-            height: self.get_height(),
-            records: collect_records(state, &views),
-            keys: keys.into_iter().map(str::to_owned).collect(),
-            delegations,
-        }
-    }
-
-    fn list_changed_keys(&self, prefix: &str) -> Vec<&str> {
-        use std::ops::Bound::{Included, Unbounded};
-        let index = self.get_watch_index();
-        let from_prefix = (Included(prefix), Unbounded);
-        // A delegation can have a matching key if its common prefix extends `prefix` or begins it.
-        let longer = index
-            .by_key_prefix
-            .range::<str, _>(from_prefix)
-            .map_while(|(common, changes)| common.starts_with(prefix).then_some(changes));
-        let shorter =
-            prefix.char_indices().filter_map(|(end, _)| index.by_key_prefix.get(&prefix[..end]));
-        let delegated = longer
-            .chain(shorter)
-            .flatten()
-            .flat_map(|&change| self.log.delegation_changes[change].list_keys())
-            .filter(|key| key.starts_with(prefix));
-        let written = index.written_keys.range::<str, _>(from_prefix).map(Box::as_ref);
-        written.take_while(|key| key.starts_with(prefix)).chain(delegated).collect()
-    }
-
-    fn list_lineage_changes(
-        &self,
-        first: DelegationNumber,
-    ) -> (Vec<&str>, BTreeSet<DelegationNumber>) {
-        let indexes = self.get_watch_index().by_origin.get(&self.state.find_origin(first));
-        let changes = indexes
-            .into_iter()
-            .flatten()
-            .map(|&change| &self.log.delegation_changes[change])
-            .filter(|change| change.assignment.number >= first);
-        let keys = changes.clone().flat_map(DelegationChange::list_keys).collect();
-        (keys, changes.map(|change| change.assignment.number).collect())
-    }
-
-    fn get_watch_index(&self) -> &WatchIndex {
-        self.watch_index.get_or_init(|| {
-            let mut index = WatchIndex::default();
-            for (position, change) in self.log.delegation_changes.iter().enumerate() {
-                index.by_origin.entry(change.assignment.origin).or_default().push(position);
-                if let ChangedRecords::Keys(keys) = &change.records {
-                    index.written_keys.extend(keys.iter().map(|key| key.as_str().into()));
-                } else {
-                    let key_prefix = change.lineage.key_prefix.clone();
-                    index.by_key_prefix.entry(key_prefix).or_default().push(position);
-                }
-            }
-            for (keys, changed) in &self.log.writes {
-                index.written_keys.extend(changed.iter().map(|&i| keys.get_key(i).into()));
-            }
-            index
-        })
     }
 }

@@ -29,6 +29,7 @@ mod state;
 mod store;
 mod tables;
 mod usage;
+mod watches;
 
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
 pub use execute::{BlockPrefix, PendingBlock};

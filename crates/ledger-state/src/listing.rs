@@ -43,8 +43,7 @@ impl Listing {
         let mut value_bytes: usize = views.iter().map(count_bytes).sum();
         let (mut has_more, mut last_key) = (false, None);
         for (key_count, (key, view)) in (1..).zip(self.iterate_records(state)) {
-            let is_present = view.value.is_some() || view.get_held_amount() > 0;
-            if is_present && !state.hides_record(key, &view, viewer) {
+            if view.is_listed() && !state.hides_record(key, &view, viewer) {
                 has_more = keys.len() == self.limit || value_bytes >= MAX_PAGE_BYTES;
                 if has_more {
                     break;

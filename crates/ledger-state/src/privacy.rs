@@ -147,11 +147,10 @@ impl State {
             Access::Writer { origin, slot, .. } => (origin, 1_u64.unbounded_shl(slot.into())),
             Access::Observer { origin } => (origin, 0),
         };
-        let is_valid = self.find_delegation(self.find_latest_number(origin)).is_some_and(|row| {
-            row.lineage.owner == id
-                && row.terms.closed_slots & slots == 0
-                && self.get_height() <= token.valid_until_height
-        });
+        // A watch may still be delivering the last blocks of an archived delegation.
+        let is_valid = (self.find_info(self.find_latest_number(origin), false))
+            .is_some_and(|info| info.owner == id && info.terms.closed_slots & slots == 0)
+            && self.get_height() <= token.valid_until_height;
         let readable = token.access.get_scope().and_then(|scope| scope.readable.as_ref());
         if is_valid { Viewer::Holder { origin, readable } } else { Viewer::Anonymous }
     }
@@ -211,13 +210,17 @@ impl State {
             Some(row) if row.is_active() || row.is_resumable() => {
                 self.hides_held_key(row, key, viewer)
             }
-            _ if view.value.is_some() || view.get_held_amount() > 0 => false,
+            _ if view.is_listed() => false,
             _ => {
                 let may_know = match viewer {
                     Viewer::Anonymous => false,
                     Viewer::Unrestricted => true,
                     Viewer::Principal(_, principal) => principal.may_write(key),
-                    Viewer::Holder { readable, .. } => readable.is_none_or(|set| set.contains(key)),
+                    Viewer::Holder { origin, readable } => {
+                        let row = self.find_delegation(self.find_latest_number(origin));
+                        row.is_some_and(|row| row.lineage.private_prefixes.has_prefix_of(key))
+                            && readable.is_none_or(|set| set.contains(key))
+                    }
                 };
                 !may_know && self.maps.private.covers_key(key)
             }

@@ -133,6 +133,21 @@ impl RecordView<'_> {
     pub fn get_held_amount(&self) -> u64 {
         self.held_credit.saturating_add(self.pending_deposit)
     }
+
+    pub fn is_listed(&self) -> bool {
+        self.value.is_some() || self.get_held_amount() > 0
+    }
+
+    pub fn to_metadata(self, state: &State) -> RecordMetadata {
+        RecordMetadata {
+            version: self.value.map(|_| unpack_version(&self.version)),
+            delegation: (self.holder.filter(|holder| holder.is_locking()))
+                .map(|holder| (holder.get_number(), holder.sequence)),
+            held_credit: self.get_held_amount(),
+            hold_reason: (self.get_held_amount() > 0).then(|| state.find_hold_reason(&self)),
+            is_private: false,
+        }
+    }
 }
 
 /// An absent record that the delegation holds.
@@ -294,15 +309,6 @@ pub fn collect_values(views: &[RecordView<'_>]) -> RecordSet {
 }
 
 pub fn collect_records(state: &State, views: &[RecordView<'_>]) -> Records {
-    let metadata = views.iter().map(|view| RecordMetadata {
-        version: view.value.map(|_| unpack_version(&view.version)),
-        delegation: view
-            .holder
-            .filter(|holder| holder.is_locking())
-            .map(|holder| (holder.get_number(), holder.sequence)),
-        held_credit: view.get_held_amount(),
-        hold_reason: (view.get_held_amount() > 0).then(|| state.find_hold_reason(view)),
-        is_private: false,
-    });
+    let metadata = views.iter().map(|view| view.to_metadata(state));
     Records { values: collect_values(views), metadata: metadata.collect() }
 }

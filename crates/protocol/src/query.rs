@@ -149,7 +149,8 @@ pub struct CommittedState {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WatchFilter {
-    /// Records with this prefix whose value or lock changed.
+    /// Records with this prefix whose value, lock or held credit changed. One that is deleted under
+    /// an owned prefix has no lock, and one that becomes private is reported as such once.
     Prefix(String),
     /// The records and the state of this delegation and of its successors.
     Delegation(DelegationNumber),

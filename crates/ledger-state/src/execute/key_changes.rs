@@ -26,6 +26,8 @@ struct OldRecord<'a> {
 pub(super) struct LockChanges {
     /// The records that were created under a prefix.
     created: Vec<String>,
+    /// The added records that the checkpoint changes. Its delta treats them as absent before.
+    changed_additions: Vec<String>,
     /// The records that were released, declined, or deleted under a prefix.
     unlocked: Vec<(String, Option<Bytes>, PackedVersion)>,
     /// The numbers of the additions that the executor declined.
@@ -83,7 +85,11 @@ pub(super) fn apply_keyed_checkpoint(
             Some(&old) if result.changed.binary_search(&index).is_err() => old,
             Some(_) => version,
             None => match unplaced.remove(key) {
-                Some(old) => choose_version(old, result.records.get_value(index)),
+                Some(old) => {
+                    let value = result.records.get_value(index);
+                    locks.changed_additions.extend((old.value != value).then(|| key.to_owned()));
+                    choose_version(old, value)
+                }
                 None if table.find_prefix(key).is_some() => {
                     locks.created.push(key.to_owned());
                     version
@@ -122,7 +128,7 @@ pub(super) fn apply_keyed_checkpoint(
 impl PendingBlock {
     /// `row` is the result of the checkpoint, and has been stored.
     pub(super) fn store_lock_changes(&mut self, row: &Delegation, locks: LockChanges) {
-        let LockChanges { created, unlocked, declined } = locks;
+        let LockChanges { created, changed_additions, unlocked, declined } = locks;
         let (origin, payer) = (row.assignment.origin, Some(row.lineage.owner));
         self.created_work += count_record_work(created.len(), 0);
         self.state.store_named_locks(created.iter().map(String::as_str), origin);
@@ -133,9 +139,10 @@ impl PendingBlock {
             payer,
         });
         self.state.store_records(&writes.collect::<Vec<_>>());
-        let keys: Vec<_> = unlocked.into_iter().map(|(key, ..)| key).collect();
+        let mut keys: Vec<_> = unlocked.into_iter().map(|(key, ..)| key).collect();
         let released = keys.iter().filter(|key| row.lineage.table.find_prefix(key).is_none());
         self.settle_key_changes(row, &declined, &released.map(String::as_str).collect::<Vec<_>>());
+        keys.extend(changed_additions);
         self.log.delegation_changes.push(DelegationChange::new(row, ChangedRecords::Keys(keys)));
     }
 }

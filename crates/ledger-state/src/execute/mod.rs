@@ -57,6 +57,8 @@ use crate::{BlockEffects, State};
 pub struct PendingBlock {
     /// Its height is already that of this block.
     state: State,
+    /// `None` in a trial, which never finishes.
+    parent: Option<State>,
     block: Block,
     remaining_writes: u32,
     bundler: Bundler,
@@ -100,6 +102,7 @@ impl State {
         }
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
+        pending.parent = Some(self.clone());
         if !self.uses_rules_of(BlockVersion::Three) && version >= BlockVersion::Three {
             pending.start_version_3();
         }
@@ -127,6 +130,7 @@ impl PendingBlock {
             prefix_key_count: 0,
             bundler: Bundler::new(state.get_parameters().budget),
             state,
+            parent: None,
             remaining_writes,
             log: EffectLog::default(),
             ranking: None,
@@ -204,7 +208,8 @@ impl PendingBlock {
             *digest = self.log.extend_digest(*digest);
         }
         let block = Block { sealed_unix_ms, ..self.block };
-        (self.state.clone(), block, BlockEffects::new(self.state, self.log))
+        let parent = self.parent.expect("a block has a parent");
+        (self.state.clone(), block, BlockEffects::new(parent, self.state, self.log))
     }
 
     /// Initializes the state that blocks of version 2 do not maintain. It runs once per chain,

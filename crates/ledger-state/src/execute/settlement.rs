@@ -224,6 +224,7 @@ impl PendingBlock {
     }
 
     fn apply_waiting_credits(&mut self, origin: DelegationNumber) {
+        self.log.settled_origins.push(origin);
         // Only a prefix makes a list longer than `MAX_RECORDS`.
         let max_count = match self.state.uses_rules_of(BlockVersion::Four) {
             true => self.payment_quota.min(MAX_RECORDS),

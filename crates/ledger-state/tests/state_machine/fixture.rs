@@ -6,6 +6,12 @@ use leasehold_ledger_state::{BlockEffects, State};
 pub use leasehold_protocol::limits::*;
 pub use leasehold_protocol::*;
 
+pub use self::watch_check::*;
+
+// The benchmarks include this file by its path.
+#[path = "watch_check.rs"]
+mod watch_check;
+
 pub const CHAIN_ID: ChainId = ChainId(*b"test0001");
 pub const ADMINISTRATOR: PublicKey = PublicKey([1; 32]);
 /// May write every key.
@@ -17,6 +23,8 @@ pub const OTHER_OWNER_ID: PrincipalId = PrincipalId(2);
 pub const EXECUTOR: PublicKey = PublicKey([4; 32]);
 pub const SECOND_EXECUTOR: PublicKey = PublicKey([5; 32]);
 pub const TTL: u64 = 15;
+/// The check of watches takes time in proportion to the keys times the delegations.
+const MAX_WATCH_CHECK_KEYS: usize = 64;
 
 /// Asserts that an expression matches a pattern, and prints its value otherwise.
 macro_rules! assert_matches {
@@ -217,6 +225,9 @@ impl Ledger {
         assert_usage(&state);
         for id in state.iterate_leases().map(|lease| lease.info.id) {
             assert_eq!(follower_effects.to_feed_block(id), effects.to_feed_block(id));
+        }
+        if state.get_key_count() <= MAX_WATCH_CHECK_KEYS {
+            check_watches(&self.state, &effects, Viewer::Anonymous);
         }
         (self.state, self.effects) = (state, Some(effects));
         results

@@ -34,3 +34,4 @@ mod snapshots;
 mod stale_commits;
 mod temporary;
 mod unreachable;
+mod watches;

@@ -20,7 +20,10 @@ fn create_funded_ledger() -> Ledger {
 fn audit_block(ledger: &Ledger) -> u64 {
     let changes =
         ledger.get_effects().to_watch_block(&WatchFilter::Prefix(String::new()), Viewer::Anonymous);
-    assert!(changes.keys.len() <= MAX_CHANGED_RECORDS, "{} records changed", changes.keys.len());
+    // A watch also reports the credits that the outcome has only queued.
+    let metadata = changes.records.metadata.iter();
+    let changed_count = metadata.filter(|it| it.hold_reason != Some(CreditHold::Queued)).count();
+    assert!(changed_count <= MAX_CHANGED_RECORDS, "{changed_count} records changed");
     let (mut after, mut total, mut held) = (None, 0, 0);
     loop {
         let query = Query::ListRecords { prefix: String::new(), after, limit: u32::MAX };

@@ -16,6 +16,7 @@ mod scratch;
 mod snapshots;
 mod standbys;
 mod timers;
+mod watches;
 
 use std::sync::Arc;
 
@@ -25,8 +26,7 @@ use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{
-    Answer, DelegationInfo, DelegationNumber, Footprint, Height, Query, Time, WatchBlock,
-    WatchFilter,
+    Answer, DelegationInfo, DelegationNumber, Footprint, Height, Query, Time, WatchFilter,
 };
 pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
 pub use rollbacks::has_snapshot;
@@ -98,6 +98,11 @@ impl Checker {
             self.blocks.push(block.clone());
             self.check_budget(&block);
             self.check_seal_time(&block);
+            let filter = WatchFilter::Prefix(String::new());
+            self.check_watch_block(
+                &filter,
+                &block.effects.to_watch_block(&filter, Viewer::Anonymous),
+            );
             let active = self.list_active_delegations().iter();
             let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
             self.check_automatic_revokes(&infos, counters);
@@ -156,11 +161,5 @@ impl Checker {
         }
         let expected = state.answer_viewer(query, Viewer::Anonymous);
         assert_eq!(Ok(answer), expected.as_ref(), "P3: an answer is not that of height {height}");
-    }
-
-    pub fn check_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
-        let expected =
-            self.get_block(block.height).effects.to_watch_block(filter, Viewer::Unrestricted);
-        assert_eq!(*block, expected, "P3: a watch differs from the committed block");
     }
 }

@@ -1,0 +1,212 @@
+//! A block's changes as one watch reports them.
+//!
+//! Invariant: a viewer's copy of the records before a block, updated with the watch block, equals
+//! its read after the block. A prefix locks or hides any number of absent keys, and the state does
+//! not remember the deleted ones. So a record's last report is the one that removes it from a copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Included, Unbounded};
+use std::sync::OnceLock;
+
+use leasehold_protocol::{DelegationNumber, WatchBlock, WatchFilter};
+
+use crate::effects::{ChangedRecords, DelegationChange};
+use crate::records::{RecordReader, RecordView, collect_records};
+use crate::{BlockEffects, State, Viewer};
+
+/// Why a key is considered for a watch block. If there are both reasons, the first counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ChangeKind {
+    /// The block changed its value, its lock or its held amount.
+    Direct,
+    /// Its delegation changed, which can change why a credit is held, or who may read it.
+    Indirect,
+}
+
+type KeyChange<'a> = (&'a str, ChangeKind);
+
+#[derive(Default)]
+pub(crate) struct WatchIndex {
+    /// The values of these two are indexes into `EffectLog::delegation_changes`.
+    by_origin: BTreeMap<DelegationNumber, Vec<usize>>,
+    by_key_prefix: BTreeMap<Box<str>, Vec<usize>>,
+    /// The keys that `by_key_prefix` does not find.
+    single_keys: BTreeMap<Box<str>, ChangeKind>,
+    /// `single_keys` by the origin of their holder before and after the block.
+    held_keys: OnceLock<BTreeMap<DelegationNumber, Vec<Box<str>>>>,
+}
+
+impl DelegationChange {
+    fn iterate_key_changes(&self) -> impl Iterator<Item = KeyChange<'_>> {
+        let (keys, kind) = match self.records {
+            ChangedRecords::None => (self.lineage.iterate_keys().collect(), ChangeKind::Indirect),
+            _ => (self.list_keys(), ChangeKind::Direct),
+        };
+        keys.into_iter().map(move |key| (key, kind))
+    }
+}
+
+impl WatchIndex {
+    fn new(effects: &BlockEffects) -> Self {
+        let (log, mut index) = (&effects.log, Self::default());
+        let mut direct_keys = Vec::new();
+        let mut indirect_keys = Vec::new();
+        let mut origins = BTreeSet::from_iter(log.settled_origins.iter().copied());
+        for (position, change) in log.delegation_changes.iter().enumerate() {
+            let DelegationChange { assignment, lineage, records } = change;
+            index.by_origin.entry(assignment.origin).or_default().push(position);
+            match records {
+                ChangedRecords::Keys(_) => direct_keys.extend(change.list_keys()),
+                _ => index
+                    .by_key_prefix
+                    .entry(lineage.key_prefix.clone())
+                    .or_default()
+                    .push(position),
+            }
+            if matches!(records, ChangedRecords::None | ChangedRecords::Locks) {
+                origins.insert(assignment.origin);
+                indirect_keys.extend(lineage.deposits.iter().map(|deposit| &*deposit.target));
+            }
+        }
+        for state in effects.get_states() {
+            indirect_keys.extend(origins.iter().flat_map(|&it| state.iterate_waiting_keys(it)));
+        }
+        for (keys, changed) in &log.writes {
+            direct_keys.extend(changed.iter().map(|&index| keys.get_key(index)));
+        }
+        for (keys, kind) in
+            [(indirect_keys, ChangeKind::Indirect), (direct_keys, ChangeKind::Direct)]
+        {
+            index.single_keys.extend(keys.into_iter().map(|key| (key.into(), kind)));
+        }
+        index
+    }
+
+    fn group_by_holder(&self, states: [&State; 2]) -> BTreeMap<DelegationNumber, Vec<Box<str>>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for state in states {
+            let views = state.read_views(self.single_keys.keys().map(Box::as_ref));
+            for (key, view) in self.single_keys.keys().zip(views) {
+                if let Some(row) = view.holder
+                    && (row.get_outcome().is_none() || state.has_due_refunds(row))
+                {
+                    groups.entry(row.assignment.origin).or_default().push(key.clone());
+                }
+            }
+        }
+        groups
+    }
+}
+
+impl State {
+    /// Whether the record is more than an absent key, which an owned prefix may lock.
+    fn is_tracked(&self, key: &str, view: &RecordView<'_>) -> bool {
+        view.is_listed()
+            || (view.holder.is_some_and(|row| row.is_locking())
+                && self.maps.records.get_value(key.as_bytes()).is_some())
+    }
+
+    /// Omits the lock's sequence, which a checkpoint raises for all keys of its delegation.
+    fn describe_record(&self, view: RecordView<'_>) -> impl PartialEq + use<> {
+        let mut metadata = view.to_metadata(self);
+        (metadata.delegation.take().map(|(number, _)| number), metadata)
+    }
+}
+
+impl BlockEffects {
+    /// The keys are in ascending order, and so are the delegations. A record that becomes private
+    /// is reported as such once. It is then omitted, so that a watch does not show its changes.
+    pub fn to_watch_block(&self, filter: &WatchFilter, viewer: Viewer<'_>) -> WatchBlock {
+        let (mut changes, numbers) = match filter {
+            WatchFilter::Prefix(prefix) => (self.list_changed_keys(prefix), BTreeSet::new()),
+            WatchFilter::Delegation(number) => self.list_lineage_changes(*number),
+        };
+        changes.sort_unstable();
+        changes.dedup_by_key(|change| change.0);
+        let [parent, state] = self.get_states();
+        let [mut old_reader, mut reader] = [parent, state].map(RecordReader::new);
+        let (mut keys, mut views, mut private_indexes) = (Vec::new(), Vec::new(), Vec::new());
+        for (key, kind) in changes {
+            let mut view = reader.read_record(key);
+            let mut read_old_view = || {
+                Some(old_reader.read_record(key)).filter(|it| !parent.hides_record(key, it, viewer))
+            };
+            if state.has_private_records() && state.hides_record(key, &view, viewer) {
+                // The name of any other key may be a secret.
+                if !read_old_view().is_some_and(|old| parent.is_tracked(key, &old)) {
+                    continue;
+                }
+                // A withheld key without such a holder is absent.
+                let holder = view.holder.filter(|row| row.get_outcome().is_none());
+                private_indexes.extend(holder.map(|_| keys.len()));
+                view = RecordView { holder, ..RecordView::default() };
+            } else if kind == ChangeKind::Indirect
+                && read_old_view().map(|old| parent.describe_record(old))
+                    == Some(state.describe_record(view))
+            {
+                continue;
+            } else if !state.is_tracked(key, &view) {
+                view = RecordView::default();
+            }
+            keys.push(key.to_owned());
+            views.push(view);
+        }
+        let mut records = collect_records(state, &views);
+        private_indexes.into_iter().for_each(|index| records.metadata[index].is_private = true);
+        let mut delegations: Vec<_> =
+            numbers.into_iter().filter_map(|number| state.find_info(number, false)).collect();
+        delegations.iter_mut().for_each(|info| state.filter_info(info, viewer));
+        WatchBlock { height: self.get_height(), keys, records, delegations }
+    }
+
+    fn list_changed_keys(&self, prefix: &str) -> Vec<KeyChange<'_>> {
+        let index = self.get_watch_index();
+        let from_prefix = (Included(prefix), Unbounded);
+        // A delegation can have a matching key if its common prefix extends `prefix` or begins it.
+        let longer = index
+            .by_key_prefix
+            .range::<str, _>(from_prefix)
+            .map_while(|(common, changes)| common.starts_with(prefix).then_some(changes));
+        let shorter =
+            prefix.char_indices().filter_map(|(end, _)| index.by_key_prefix.get(&prefix[..end]));
+        let delegated = longer
+            .chain(shorter)
+            .flatten()
+            .flat_map(|&change| self.log.delegation_changes[change].iterate_key_changes())
+            .filter(|(key, _)| key.starts_with(prefix));
+        let single = index.single_keys.range::<str, _>(from_prefix).map(|(key, &it)| (&**key, it));
+        single.take_while(|(key, _)| key.starts_with(prefix)).chain(delegated).collect()
+    }
+
+    fn list_lineage_changes(
+        &self,
+        first: DelegationNumber,
+    ) -> (Vec<KeyChange<'_>>, BTreeSet<DelegationNumber>) {
+        let (index, [parent, state]) = (self.get_watch_index(), self.get_states());
+        let origin = state.find_origin(first);
+        let changes = (index.by_origin.get(&origin).into_iter().flatten())
+            .map(|&change| &self.log.delegation_changes[change])
+            .filter(|change| change.assignment.number >= first);
+        let mut keys =
+            Vec::from_iter(changes.clone().flat_map(DelegationChange::iterate_key_changes));
+
+        let held = index.held_keys.get_or_init(|| index.group_by_holder([parent, state]));
+        let held = held.get(&origin).into_iter().flatten().map(Box::as_ref);
+        // Queued credits can outlast the delegation's locks.
+        let latest = state.find_latest_number(origin);
+        let has_outcome =
+            parent.find_delegation(latest).is_none_or(|it| it.get_outcome().is_some());
+        let queued = parent.iterate_waiting_keys(origin).take_while(|_| has_outcome);
+        keys.extend(held.chain(queued).filter_map(|key| Some((key, *index.single_keys.get(key)?))));
+
+        let mut numbers = BTreeSet::from_iter(changes.map(|change| change.assignment.number));
+        // A standby belongs to the group, so it changes without the delegation's row.
+        let [old_standby, standby] = [parent, state].map(|it| it.find_info(latest, false)?.standby);
+        numbers.extend((old_standby != standby).then_some(latest));
+        (keys, numbers)
+    }
+
+    fn get_watch_index(&self) -> &WatchIndex {
+        self.watch_index.get_or_init(|| WatchIndex::new(self))
+    }
+}
