@@ -1,8 +1,8 @@
 //! Answers queries from one state, so that every answer is as of one height.
 
-use leasehold_protocol::limits::MAX_BATCH_DELEGATIONS;
+use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
 use leasehold_protocol::{
-    Answer, DelegationNumber, Error, KeyList, LeaseId, PrincipalId, PublicKey, Query, check_limit,
+    Answer, DelegationNumber, Error, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
 
 use crate::{Listing, State, Viewer};
@@ -90,12 +90,11 @@ impl State {
         with_keys: bool,
     ) -> Result<Answer, Error> {
         check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
-        let infos: Vec<_> =
-            numbers.iter().map(|&number| self.find_info(number, with_keys)).collect();
-        let key_lists = infos.iter().flatten().filter_map(|info| info.keys.as_ref());
-        let key_count = key_lists.map(KeyList::len).sum();
+        // This precedes the answer, which can copy a delegation's keys for each mention of it.
+        let rows = numbers.iter().filter(|_| with_keys).filter_map(|&it| self.find_delegation(it));
+        let key_count = rows.map(|row| row.lineage.count_keys().min(MAX_RECORDS)).sum();
         check_limit("the number of keys in the answer", key_count, MAX_ANSWER_KEYS)?;
-        Ok(Answer::Delegations(infos))
+        Ok(Answer::Delegations(numbers.iter().map(|&it| self.find_info(it, with_keys)).collect()))
     }
 
     fn list_delegations(
