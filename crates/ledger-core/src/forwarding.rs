@@ -177,7 +177,14 @@ impl Forwarder {
                 Ok(principal) => {
                     Received::Command(Command::Submit { requester, principal, transaction })
                 }
-                Err(error) => Received::Response(refuse_request(requester, error)),
+                Err(error @ Error::Expired { .. }) => {
+                    Received::Response(refuse_request(requester, error))
+                }
+                // It passed on the relaying node, so one of the two lags. The client sends it again.
+                Err(_) => {
+                    let error = Error::NotLeader { leader: view.leader };
+                    Received::Response(refuse_request(requester, error))
+                }
             }),
         }
     }

@@ -137,6 +137,7 @@ impl State {
     /// The caller has verified the signature of `token`. One that gives no right, because its
     /// signer was withdrawn, its slot closed or its time is over, is anonymous.
     pub fn find_viewer<'a>(&'a self, token: Option<&'a Token>) -> Viewer<'a> {
+        let token = token.filter(|token| self.get_height() <= token.valid_until_height);
         let Some((token, id)) = token.and_then(|it| Some((it, self.find_principal(&it.signer)?)))
         else {
             return Viewer::Anonymous;
@@ -149,8 +150,7 @@ impl State {
         };
         // A watch may still be delivering the last blocks of an archived delegation.
         let is_valid = (self.find_info(self.find_latest_number(origin), false))
-            .is_some_and(|info| info.owner == id && info.terms.closed_slots & slots == 0)
-            && self.get_height() <= token.valid_until_height;
+            .is_some_and(|info| info.owner == id && info.terms.closed_slots & slots == 0);
         let readable = token.access.get_scope().and_then(|scope| scope.readable.as_ref());
         if is_valid { Viewer::Holder { origin, readable } } else { Viewer::Anonymous }
     }

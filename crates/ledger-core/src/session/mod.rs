@@ -16,7 +16,7 @@ use leasehold_consensus::LogIndex;
 use leasehold_ledger_state::has_payload;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{Body, Error, PrincipalId, SignedTransaction, Time};
+use leasehold_protocol::{Body, Error, PrincipalId, Receipt, SignedTransaction, Time};
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
 use streams::Streams;
@@ -107,11 +107,13 @@ impl Session {
             }
             LedgerRequest::Submit { id, transaction } => (
                 id,
-                view.check_recovered().and_then(|()| self.submit(view, id, transaction, false)),
+                view.check_recovered()
+                    .and_then(|()| self.submit(now, view, id, transaction, false)),
             ),
-            LedgerRequest::Relay { id, transaction } => {
-                (id, view.check_recovered().and_then(|()| self.submit(view, id, transaction, true)))
-            }
+            LedgerRequest::Relay { id, transaction } => (
+                id,
+                view.check_recovered().and_then(|()| self.submit(now, view, id, transaction, true)),
+            ),
             LedgerRequest::Commit { id, transaction, is_renewal } => {
                 self.responses.push_back(LedgerResponse::Received { id });
                 let transaction = match self.streams.get_transfers() {
@@ -206,6 +208,12 @@ impl Session {
                 LedgerResponse::Answer { id, height, answer }
             }
             ReadResult::Query(id, Err(error)) => LedgerResponse::Refused { id, error },
+            ReadResult::Submission(id, encoding) => {
+                match encoding.and_then(|encoding| repeat_check(view, encoding)) {
+                    Ok(receipt) => LedgerResponse::Receipt { id, receipt },
+                    Err(error) => LedgerResponse::Refused { id, error },
+                }
+            }
             ReadResult::WatchFailure(id, error) => {
                 self.streams.cancel(id, &mut self.commands);
                 LedgerResponse::Refused { id, error }
@@ -215,6 +223,7 @@ impl Session {
 
     fn submit(
         &mut self,
+        now: Time,
         view: &View,
         id: RequestId,
         encoding: Bytes,
@@ -232,7 +241,12 @@ impl Session {
             return Err(refuse_overload("transactions", MAX_PENDING_SUBMISSIONS));
         }
         // The signature check is the most expensive, so an unknown signer does not reach it.
-        let principal = view.state.check_transaction(&transaction)?;
+        let principal = match view.state.check_transaction(&transaction) {
+            Ok(principal) => principal,
+            Err(error @ Error::Expired { .. }) => return Err(error),
+            // A block that this node lacks may have the transaction.
+            Err(_) => return self.reads.confirm_refusal(now, id, transaction.encoding),
+        };
         transaction.verify_signature()?;
         let requester = Requester { connection: self.connection, request: id };
         self.submissions.insert(id);
@@ -287,6 +301,16 @@ impl Session {
         self.push_command(requester, principal, payload, command);
         Ok(())
     }
+}
+
+/// Answers a transaction that failed its check on an earlier view. `view` is current.
+fn repeat_check(view: &View, encoding: Bytes) -> Result<Receipt, Error> {
+    let transaction = SignedTransaction::decode(encoding)?;
+    view.state.find_receipt(&transaction.id).ok_or_else(|| {
+        // If it passes now, this error makes every client send it again.
+        let error = view.state.check_transaction(&transaction).err();
+        error.unwrap_or(Error::NotLeader { leader: view.leader })
+    })
 }
 
 /// Returns the body if it needs a validation. The clone shares the payload's memory.

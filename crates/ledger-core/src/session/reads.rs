@@ -31,6 +31,8 @@ pub(super) struct Read {
     /// `None` only checks that the chain has reached `min_height`, after which a watch starts.
     pub query: Option<Query>,
     pub token: Option<Bytes>,
+    /// Instead of a query: a transaction that this node would refuse, if its state is current.
+    transaction: Option<Bytes>,
     min_height: Height,
     byte_count: usize,
     pub deadline: Time,
@@ -47,6 +49,8 @@ impl Read {
 pub(super) enum ReadResult {
     Query(RequestId, AnswerResult),
     WatchFailure(RequestId, Error),
+    /// The transaction of `confirm_refusal`, if the view is current.
+    Submission(RequestId, Result<Bytes, Error>),
 }
 
 #[derive(Default)]
@@ -104,6 +108,19 @@ impl Reads {
         Ok(())
     }
 
+    /// Makes `poll_result` return `transaction` once the view has every block committed so far.
+    pub fn confirm_refusal(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        transaction: Bytes,
+    ) -> Result<(), Error> {
+        let read = self.admit_read(now, id, None, Height::ZERO, transaction.len())?;
+        self.unconfirmed
+            .push_back((self.open_batch, Read { transaction: Some(transaction), ..read }));
+        Ok(())
+    }
+
     fn admit_read(
         &mut self,
         now: Time,
@@ -117,7 +134,8 @@ impl Reads {
             return Err(refuse_overload("bytes of queries", MAX_PENDING_BYTES));
         }
         self.pending_bytes += byte_count;
-        Ok(Read { id, query, token: None, min_height, byte_count, deadline: now + READ_TIMEOUT })
+        let deadline = now + READ_TIMEOUT;
+        Ok(Read { id, query, token: None, transaction: None, min_height, byte_count, deadline })
     }
 
     fn add_poll(&mut self, view: &View, read: Read) {
@@ -174,7 +192,14 @@ impl Reads {
                 (Some(_), Err(error)) => return Some(self.complete_query(&read, Err(error))),
                 (None, readiness) => {
                     self.pending_bytes -= read.byte_count;
-                    if let Err(error) = readiness.and_then(|()| read.check_view(view))
+                    let readiness = readiness.and_then(|()| read.check_view(view));
+                    if let Some(transaction) = read.transaction {
+                        return Some(ReadResult::Submission(
+                            read.id,
+                            readiness.map(|()| transaction),
+                        ));
+                    }
+                    if let Err(error) = readiness
                         && block_count > 0
                     {
                         return Some(ReadResult::WatchFailure(read.id, error));

@@ -11,8 +11,8 @@ use leasehold_protocol::{
     check_limit,
 };
 
-use super::refuse_overload;
 use super::transfers::Transfers;
+use super::{Tokens, refuse_overload};
 use crate::{Command, ConnectionId, View};
 
 const MAX_WATCHES: usize = 1024;
@@ -162,7 +162,7 @@ impl Streams {
         let (height, id) = *entry.key();
         let record = view.find_block(height).transpose()?;
         let watch = entry.remove();
-        Some(match record {
+        Some(match Tokens::check_expiry(watch.1.as_deref(), &view.state).and(record) {
             Ok(record) => {
                 let block = record
                     .effects

@@ -36,14 +36,19 @@ impl Tokens {
             self.verified.insert(encoding[..].into(), token.clone());
             token
         });
+        Self::check_expiry(token.as_deref(), state).map(|()| token)
+    }
+
+    /// A watch repeats this for each block, because it outlives its token.
+    pub fn check_expiry(token: Option<&Token>, state: &State) -> Result<(), Error> {
         let height = state.get_height();
-        match token.as_deref() {
+        match token {
             Some(&Token { access: Access::Reader, valid_until_height, .. })
                 if valid_until_height < height =>
             {
                 Err(Error::Expired { valid_until_height, height })
             }
-            _ => Ok(token),
+            _ => Ok(()),
         }
     }
 }

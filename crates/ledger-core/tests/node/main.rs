@@ -4,6 +4,7 @@ mod agreement;
 mod bundles;
 mod fixture;
 mod leases;
+mod refusals;
 mod scheduling;
 mod sequencing;
 mod serving;

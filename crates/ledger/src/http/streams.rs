@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, Stream};
 use futures_util::{FutureExt, StreamExt};
 use leasehold_api::{ErrorDetail, ErrorResponse, WatchEvent};
+use leasehold_ledger_core::Tokens;
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{
     self as protocol, Counter, DelegationNumber, Error, Height, WatchFilter, check_limit,
@@ -129,6 +130,7 @@ async fn serve_watch(caller: Caller, filter: WatchFilter, after: Option<u64>) ->
         let block = server.node.wait_for_block(height).await?;
         let encode_event = || {
             let (mut event, view) = (Vec::new(), server.node.get_view());
+            Tokens::check_expiry(token.as_deref(), &view.state)?;
             let changes =
                 block.effects.to_watch_block(&filter, view.state.find_viewer(token.as_deref()));
             append_event(&mut event, "block", Some(height.0), &WatchEvent::from(&changes));
