@@ -75,9 +75,20 @@ pub struct KeyValue {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WatchEvent {
     pub height: u64,
+    /// One that has become private also has a null `value`, so that a copy drops its old one.
+    #[serde(serialize_with = "serialize_with_values")]
     pub records: Vec<Record>,
     /// Empty in a watch of a prefix.
     pub delegations: Vec<Delegation>,
+}
+
+fn serialize_with_values<S: Serializer>(
+    records: &[Record],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct FullRecord<'a>(#[serde(with = "Record")] &'a Record);
+    serializer.collect_seq(records.iter().map(FullRecord))
 }
 
 impl Serialize for Record {
