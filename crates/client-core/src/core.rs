@@ -18,7 +18,8 @@ use crate::handle::Handle;
 use crate::ledger::Ledger;
 use crate::{
     Action, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions, ReadOptions,
-    Reply, RequestOptions, Result, Rollback, Started, Target, TransactionBuffer, TransactionNumber,
+    Reply, RequestOptions, Result, Rollback, Started, State, Target, TransactionBuffer,
+    TransactionNumber,
 };
 
 /// The resolution of all timeouts. Normal progress never waits for a tick.
@@ -37,8 +38,11 @@ slotmap::new_key_type! {
 pub enum CallResult {
     /// The oldest pending [read](Core::request_read) gets no snapshot.
     ReadFailed(Error),
-    /// `Ok` once the records are writable after [`Core::request_revoke`].
-    Revoked(Result<()>),
+    /// `Ok` once the records are writable after [`Core::request_revoke`]. It holds false if the call
+    /// changed nothing on the ledger.
+    Revoked(Result<bool>),
+    /// The applied state after [`Core::request_resume`].
+    Resumed(Result<Arc<State>>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -280,12 +284,14 @@ impl Core {
         self.handles.get_mut(id)?.acknowledge_rollback()
     }
 
-    /// Resumes the delegation whenever it is resumable, until a read of the handle is answered.
+    /// Resumes the delegation whenever it is resumable, until it reports [`CallResult::Resumed`].
+    /// It starts after the pending revokes.
     pub fn request_resume(&mut self, now: Time, id: HandleId) {
-        self.update_handle(now, id, |handle, _| handle.request_resume());
+        self.update_handle(now, id, Handle::request_resume);
     }
 
-    /// Revokes the delegation and any successor, until [`request_resume`](Self::request_resume).
+    /// Revokes the delegation and any successor, until it reports [`CallResult::Revoked`]. It cancels
+    /// the pending resumes.
     pub fn request_revoke(&mut self, now: Time, id: HandleId) {
         self.update_handle(now, id, Handle::request_revoke);
     }

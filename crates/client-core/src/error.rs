@@ -28,7 +28,8 @@ pub enum Error {
         "the ledger locked records for delegation {delegation}, but the call did not complete: {cause}"
     )]
     Incomplete { delegation: DelegationNumber, cause: protocol::Error },
-    /// The ledger has another chain or protocol version now, so the outcome cannot be determined.
+    /// The ledger has another chain or protocol version now, or a revoke or a resume could not
+    /// continue after its request was sent.
     #[error("the outcome cannot be determined: {0}")]
     Interrupted(protocol::Error),
     #[error("timed out: {0}")]
@@ -83,6 +84,15 @@ impl Error {
         match self {
             Self::Refused(cause) => Self::Incomplete { delegation, cause },
             error => error,
+        }
+    }
+
+    /// Keeps a failure that follows a request which may have taken effect from reading as a refusal.
+    pub fn into_interrupted(self) -> Self {
+        match self {
+            Self::Refused(cause) => Self::Interrupted(cause),
+            error if error.get_code() == "outcome_unknown" => error,
+            error => Self::Interrupted(protocol::Error::Unavailable(error.to_string())),
         }
     }
 

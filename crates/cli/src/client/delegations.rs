@@ -10,7 +10,7 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Height, Placement, Query};
 use serde_json::json;
 
-use super::output::{Failure, Result, format_outcome, format_rows, format_table, format_variant};
+use super::output::{Result, format_outcome, format_rows, format_table, format_variant};
 use super::records::{PAYMENT_NAMES, parse_payments};
 use super::{Context, NoArguments};
 
@@ -259,11 +259,8 @@ async fn print_result_when(
             consistency = Consistency::MinHeight(Height(response.height + 1));
         }
     };
-    // Any other code would tell a script that nothing has changed.
-    let response = context.wait_for("its new state", poll).await.map_err(|Failure(cause)| {
-        let message =
-            format!("the request took effect on delegation {number}, but: {}", cause.message);
-        Failure::new("outcome_unknown", message)
+    let response = context.wait_for("its new state", poll).await.map_err(|failure| {
+        failure.into_outcome_unknown(&format!("the request took effect on delegation {number}"))
     })?;
     context.output.print_value(&response, format_delegation)
 }

@@ -23,6 +23,11 @@ impl Failure {
     pub fn invalid(message: impl ToString) -> Self {
         Self::new("invalid", message)
     }
+
+    /// For a failure that follows `effect`. Any other code would tell a script that nothing changed.
+    pub fn into_outcome_unknown(self, effect: &str) -> Self {
+        Self::new("outcome_unknown", format!("{effect}, but: {}", self.0.message))
+    }
 }
 
 impl From<leasehold_protocol::Error> for Failure {

@@ -39,10 +39,15 @@ impl QuotaArguments {
 }
 
 pub(super) async fn manage_quotas(context: &Context, arguments: QuotaArguments) -> Result {
-    if let Some(change) = arguments.to_change()? {
-        context.client.set_quota(change).await?;
-    }
-    let (height, report) = context.client.read_quotas(ReadOptions::default()).await?;
+    let read =
+        async { Ok::<_, Failure>(context.client.read_quotas(ReadOptions::default()).await?) };
+    let (height, report) = match arguments.to_change()? {
+        Some(change) => {
+            context.client.set_quota(change).await?;
+            read.await.map_err(|failure| failure.into_outcome_unknown("the quota was changed"))?
+        }
+        None => read.await?,
+    };
     context.output.print_value(&QuotasResponse::new(height, report), format_quotas)
 }
 

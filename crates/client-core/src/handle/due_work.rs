@@ -11,7 +11,7 @@ use leasehold_protocol::{
 use super::channel::Channel;
 use super::lifecycle::{get_changed_keys, get_continuation};
 use super::outcomes::Recovery;
-use super::requests::Request;
+use super::requests::{Confirmation, Request};
 use super::{Admission, Handle, Phase, Startup, create_release_error};
 use crate::core::Context;
 use crate::executors::{Condition, Reachability};
@@ -71,7 +71,10 @@ impl Handle {
 
     fn advance_active(&mut self, context: &mut Context, assignment: Assignment) -> bool {
         let (now, member) = (context.environment.now, self.get_member());
-        let is_revoking = self.continue_revoke(context);
+        self.continue_revoke(context);
+        if self.continue_resumes(context) {
+            self.start_poll(context);
+        }
         let awaited_checkpoint = self.outcomes.get_awaited_checkpoint();
         // The kept state must have the transactions that were replayed on this delegation.
         if let Some(number) = awaited_checkpoint.filter(|_| !self.outcomes.has_undecided()) {
@@ -84,7 +87,7 @@ impl Handle {
             let is_limited = channel.advance_flow(context, &mut self.outcomes.pipeline);
             if condition == Some(Condition::Healthy) {
                 return is_limited
-                    || is_revoking
+                    || !self.calls.queue.is_empty()
                     || awaited_checkpoint.is_some()
                     || !matches!(self.admission, Admission::Accepting);
             }
@@ -182,7 +185,7 @@ impl Handle {
                     self.reject_waiting_calls(context, &Error::Ended(info.clone()));
                 }
                 if !self.requests.is_resuming() && !info.is_reserved {
-                    self.complete_revoke(context);
+                    self.complete_revokes(context);
                 }
                 self.start_poll(context);
             }
@@ -191,8 +194,12 @@ impl Handle {
 
     /// Their caller may be the one that has to resume the delegation.
     fn reject_waiting_calls(&mut self, context: &mut Context, error: &Error) {
-        self.outcomes.reject_unapplied(&mut context.environment, error);
-        for _ in 0..self.reads.take_all() {
+        let Confirmation { poll, last_transaction } = self.requests.confirmation;
+        while self.outcomes.pipeline.get_first_unapplied().is_some_and(|it| it <= last_transaction)
+        {
+            self.outcomes.reject_first(&mut context.environment, error);
+        }
+        for _ in 0..self.reads.take_preceding(poll) {
             self.outcomes
                 .emit_result(&mut context.environment, CallResult::ReadFailed(error.clone()));
         }

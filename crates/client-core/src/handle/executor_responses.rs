@@ -11,8 +11,9 @@ use leasehold_protocol::{self as protocol, AdditionId, Origin, Sequence};
 
 use super::channel::{Channel, OpenChannel};
 use super::outcomes::Recovery;
+use super::reads::Reader;
 use super::slot::Tenure;
-use super::{Admission, Handle, Intent, Phase, Startup};
+use super::{Admission, Handle, Phase, Startup};
 use crate::backoff::add_jitter;
 use crate::core::Context;
 use crate::environment::Environment;
@@ -252,17 +253,16 @@ impl Handle {
     }
 
     fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {
-        if self.reads.is_empty() {
-            return;
-        }
-        self.reads.complete_one();
-        if self.intent == Intent::Resume && self.reads.is_empty() {
-            self.intent = Intent::Default;
-        }
+        let Some(reader) = self.reads.complete_one() else { return };
         self.outcomes.observe_sequence(snapshot.sequence);
         let state = Arc::new(self.create_state(snapshot));
         self.startup = Startup::Complete(Arc::new(state.key_table.clone()));
-        self.outcomes.emit_event(&mut context.environment, Event::Snapshot(state));
+        match reader {
+            Reader::Resume => self.complete_resume(context, state),
+            Reader::Application { .. } => {
+                self.outcomes.emit_event(&mut context.environment, Event::Snapshot(state))
+            }
+        }
     }
 
     fn handle_closed(&mut self, context: &mut Context, reason: CloseReason) {

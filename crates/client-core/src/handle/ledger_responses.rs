@@ -78,6 +78,9 @@ impl Handle {
     fn handle_poll(&mut self, context: &mut Context, height: Height, info: Option<DelegationInfo>) {
         let number = self.outcomes.delegation;
         self.requests.raise_poll_height(height + 1);
+        if let Some(confirmation) = self.requests.pending_confirmation {
+            self.requests.confirmation = confirmation;
+        }
         match (&self.phase, info) {
             (Phase::Locating { is_exact: false }, None) => {
                 self.start_fetch(context, Query::DelegationByOrigin(number));
@@ -119,6 +122,7 @@ impl Handle {
 
     /// Classifies transactions by the ledger's state of a delegation that was thought active.
     fn handle_progress(&mut self, context: &mut Context, info: DelegationInfo) {
+        self.requests.is_revoked = info.revoke_height.is_some();
         if let Some(group) = info.group {
             self.follow_primary(context, (group.id, group.term), group.primary);
         }

@@ -6,6 +6,7 @@ use leasehold_protocol::{
 };
 use rand::Rng;
 
+use super::calls::{CallKind, Calls};
 use super::channel::Channel;
 use super::group::Membership;
 use super::outcomes::{Outcomes, Recovery};
@@ -13,7 +14,7 @@ use super::pipeline::Pipeline;
 use super::reads::Reads;
 use super::requests::{Request, Requests};
 use super::slot::SlotHolder;
-use super::{Admission, Credential, Handle, Intent, Phase, Startup, Target};
+use super::{Admission, Credential, Handle, Phase, Startup, Target};
 use crate::batches::Member;
 use crate::core::Context;
 use crate::delegate_queue::DelegateRequest;
@@ -47,7 +48,7 @@ impl Handle {
             phase: Phase::Delegating,
             slot: SlotHolder::new(options.slot, holder_id, now + options.vacancy_timeout),
             membership: Membership::default(),
-            intent: Intent::Default,
+            calls: Calls::default(),
             startup: Startup::Pending { deadline: now + options.request.timeout, is_creator: None },
             requests: Requests::new(),
             started: None,
@@ -110,7 +111,12 @@ impl Handle {
     }
 
     pub(super) fn start_poll(&mut self, context: &mut Context) {
-        self.requests.start_poll(context, self.get_member());
+        let pipeline = &self.outcomes.pipeline;
+        let has_waiting_work = pipeline.get_unapplied_count() > 0 || !self.reads.is_empty();
+        let needs_confirmation =
+            self.has_unconfirmed_call() || (has_waiting_work && self.get_idle_end().is_some());
+        let last_transaction = needs_confirmation.then(|| pipeline.get_last_number());
+        self.requests.start_poll(context, self.get_member(), last_transaction);
     }
 
     pub(super) fn start_fetch(&mut self, context: &mut Context, query: Query) {
@@ -130,6 +136,7 @@ impl Handle {
         requests.delay_polls(now);
         requests.report_at = now;
         (requests.revoke, requests.resume_validity) = (Request::DUE, None);
+        (requests.is_revoked, self.calls.has_revoked) = (false, false);
         context.environment.ready.push(self.outcomes.handle);
     }
 
@@ -141,7 +148,8 @@ impl Handle {
         self.outcomes.reject_unapplied(&mut context.environment, &reason);
         self.phase = Phase::Closed(Box::new(reason.clone()));
         self.connection_state = ConnectionState::Disconnected;
-        self.complete_revoke(context);
+        self.end_calls(context, CallKind::Revoke, &reason);
+        self.end_calls(context, CallKind::Resume, &reason);
         self.outcomes.emit_event(&mut context.environment, Event::Closed(Box::new(reason)));
     }
 

@@ -8,6 +8,7 @@
 //! `ledger_responses` and `due_work`. Each other file is one mechanism.
 
 mod backlog;
+mod calls;
 mod channel;
 mod due_work;
 mod executor_responses;
@@ -25,6 +26,7 @@ mod status;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use calls::{CallKind, Calls};
 use channel::{Channel, OpenChannel};
 use group::Membership;
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RESULT_BYTES};
@@ -33,7 +35,7 @@ use leasehold_protocol::{
     KeyTable, Sequence, SigningKey, Time, check_limit,
 };
 use outcomes::Outcomes;
-use reads::Reads;
+use reads::{Reader, Reads};
 use requests::Requests;
 use slot::SlotHolder;
 
@@ -89,19 +91,6 @@ enum Admission {
     },
 }
 
-/// What the owner last asked for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Intent {
-    /// `HandleOptions::resumes_automatically` decides.
-    Default,
-    /// Resume whenever the delegation is resumable, until the pending reads are answered.
-    Resume,
-    /// Revoke the delegation and any successor, and report when the records are writable.
-    Revoke,
-    /// That is reported. The handle still does not resume, and revokes any successor.
-    Revoked,
-}
-
 enum Startup {
     /// `is_creator` says whether this handle's `Delegate` transaction created the delegation or
     /// repeated an earlier one. It is `None` without such a transaction.
@@ -119,7 +108,7 @@ pub(crate) struct Handle {
     phase: Phase,
     slot: SlotHolder,
     membership: Membership,
-    intent: Intent,
+    calls: Calls,
     startup: Startup,
     requests: Requests,
     /// The last `Started` and `Connection` events.
@@ -210,21 +199,17 @@ impl Handle {
 
     pub fn request_read(&mut self, context: &mut Context) -> Result<()> {
         self.check_admission()?;
-        self.check_continuation()?;
-        self.reads.add_read()?;
+        self.reads.add_read(Reader::Application { first_poll: self.requests.next_poll })?;
         self.send_reads(context);
         Ok(())
     }
 
-    pub fn request_resume(&mut self) {
-        self.intent = Intent::Resume;
+    pub fn request_resume(&mut self, context: &mut Context) {
+        self.start_call(context, CallKind::Resume);
     }
 
     pub fn request_revoke(&mut self, context: &mut Context) {
-        self.intent = Intent::Revoke;
-        if let Phase::Closed(_) = self.phase {
-            self.complete_revoke(context);
-        }
+        self.start_call(context, CallKind::Revoke);
     }
 
     pub fn release_slot(&mut self) -> Result<()> {
@@ -294,16 +279,11 @@ impl Handle {
         }
     }
 
-    fn check_continuation(&self) -> Result<()> {
-        self.get_idle_end().map_or(Ok(()), |info| Err(Error::Ended(info.clone())))
-    }
-
     fn admit_transaction(&mut self, byte_count: usize, result: Option<&[u8]>) -> Result<()> {
         self.check_admission()?;
         if let Some(rollback) = &self.outcomes.rollback {
             return Err(Error::RolledBack(rollback.clone()));
         }
-        self.check_continuation()?;
         if !self.slot.is_writer() {
             let message = "the handle has no writer slot".to_owned();
             return Err(protocol::Error::Unauthorized(message).into());

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use leasehold_protocol::{self as protocol, Assignment, Continuation, DelegationInfo, SigningKey};
 
+use super::calls::{Call, CallKind};
 use super::lifecycle::get_continuation;
 use super::outcomes::Recovery;
-use super::{Admission, Credential, Handle, Intent, Phase, Startup};
+use super::reads::Reader;
+use super::requests::Request;
+use super::{Admission, Credential, Handle, Phase, Startup};
 use crate::core::Context;
-use crate::{CallResult, Error, Result};
+use crate::{CallResult, Error, Result, State};
 
 impl Credential {
     pub(super) fn get_owner_key(&self) -> Option<&Arc<SigningKey>> {
@@ -30,15 +33,11 @@ impl Handle {
     }
 
     pub(super) fn will_resume(&self) -> bool {
-        match self.intent {
-            // The successor would fail in the same way.
-            Intent::Default if matches!(&self.phase, Phase::Ended(info) if info.has_program_failed()) => {
-                false
-            }
-            Intent::Default => self.options.resumes_automatically || self.awaits_first_start(),
-            Intent::Resume => true,
-            Intent::Revoke | Intent::Revoked => false,
-        }
+        // The successor would fail in the same way.
+        let has_failed = matches!(&self.phase, Phase::Ended(info) if info.has_program_failed());
+        let is_suppressed = has_failed || self.calls.is_revoking() || self.calls.has_revoked;
+        self.calls.is_resuming()
+            || (!is_suppressed && (self.options.resumes_automatically || self.awaits_first_start()))
     }
 
     /// Whether this handle's `Delegate` has yet to get its match started. Its caller has no handle
@@ -55,44 +54,101 @@ impl Handle {
     pub(super) fn can_replay(&self) -> bool {
         self.options.replays
             && matches!(self.admission, Admission::Accepting)
-            && matches!(self.intent, Intent::Default | Intent::Resume)
+            && !self.calls.is_revoking()
+            && !self.calls.has_revoked
     }
 
     pub(super) fn start_resume(&mut self, context: &mut Context) {
         let (now, placement) = (context.environment.now, &self.options.resume_placement);
         if let Some(key) = self.credential.get_owner_key()
+            && !self.calls.is_revoking()
             && context.batches.is_resume_due(now, placement)
             && self.requests.resume.try_start(now)
         {
             context.batches.queue_resume(self.get_member(), key, placement);
+            self.calls.count_request(CallKind::Resume, 1);
         }
     }
 
-    /// Returns whether the owner wants the delegation revoked.
-    pub(super) fn continue_revoke(&mut self, context: &mut Context) -> bool {
-        let is_revoking = matches!(self.intent, Intent::Revoke | Intent::Revoked);
+    /// A closing handle sends no revoke, because the slot may have another holder.
+    pub(super) fn continue_revoke(&mut self, context: &mut Context) {
         if let Some(key) = self.credential.get_owner_key()
-            && is_revoking
+            && self.calls.is_revoking()
+            && self.admission.get_close_reason().is_none()
             && self.requests.revoke.try_start(context.environment.now)
         {
             context.batches.queue_revoke(self.get_member(), key);
+            self.calls.count_request(CallKind::Revoke, 1);
         }
-        is_revoking
     }
 
-    pub(super) fn complete_revoke(&mut self, context: &mut Context) {
-        if self.intent == Intent::Revoke {
-            self.intent = Intent::Revoked;
-            let result = match self.get_close_reason() {
-                None | Some(Error::Ended(_) | Error::Conflict(_)) => Ok(()),
-                Some(reason) => Err(reason.clone()),
-            };
-            self.outcomes.emit_result(&mut context.environment, CallResult::Revoked(result));
+    pub(super) fn start_call(&mut self, context: &mut Context, kind: CallKind) {
+        let (delegation, first_poll) = (self.outcomes.delegation, self.requests.next_poll);
+        let call = Call { kind, delegation, first_poll, request_count: 0, has_read: false };
+        if let Err(reason) = self.check_admission() {
+            return self.outcomes.emit_result(&mut context.environment, call.into_result(&reason));
+        }
+        // The call takes over a request that is already in flight.
+        let has_request = match kind {
+            CallKind::Revoke => {
+                let reason = Error::invalid("a later call of revoke cancelled the resume");
+                self.end_calls(context, CallKind::Resume, &reason);
+                self.requests.revoke == Request::Pending
+            }
+            CallKind::Resume => self.requests.is_resuming(),
+        };
+        self.calls.queue.push_back(Call { request_count: has_request.into(), ..call });
+    }
+
+    pub(super) fn has_unconfirmed_call(&self) -> bool {
+        self.calls.queue.back().is_some_and(|it| it.first_poll > self.requests.confirmation.poll)
+    }
+
+    /// The last poll has found the records writable.
+    pub(super) fn complete_revokes(&mut self, context: &mut Context) {
+        let poll = self.requests.confirmation.poll;
+        let is_complete =
+            |call: &mut Call| call.kind == CallKind::Revoke && call.first_poll <= poll;
+        while let Some(call) = self.calls.queue.pop_front_if(is_complete) {
+            self.calls.has_revoked = true;
+            let result = CallResult::Revoked(Ok(call.request_count > 0));
+            self.outcomes.emit_result(&mut context.environment, result);
+        }
+    }
+
+    /// Requests a snapshot for each resume after which the ledger has shown the delegation as active.
+    /// Returns whether a call needs another poll.
+    pub(super) fn continue_resumes(&mut self, context: &mut Context) -> bool {
+        if self.calls.is_resuming() && !self.calls.is_revoking() {
+            if self.requests.is_revoked {
+                return true;
+            }
+            let poll = self.requests.confirmation.poll;
+            for call in self.calls.queue.iter_mut().filter(|call| call.first_poll <= poll) {
+                call.has_read = call.has_read || self.reads.add_read(Reader::Resume).is_ok();
+            }
+            self.send_reads(context);
+        }
+        self.has_unconfirmed_call()
+    }
+
+    pub(super) fn complete_resume(&mut self, context: &mut Context, state: Arc<State>) {
+        if self.calls.queue.pop_front_if(|call| call.has_read).is_some() {
+            self.outcomes.emit_result(&mut context.environment, CallResult::Resumed(Ok(state)));
+        }
+    }
+
+    pub(super) fn end_calls(&mut self, context: &mut Context, kind: CallKind, reason: &Error) {
+        for call in self.calls.take_calls(kind) {
+            self.outcomes.emit_result(&mut context.environment, call.into_result(reason));
         }
     }
 
     /// After a failure, the next poll finds the reason if the delegation is no longer resumable.
     pub(super) fn handle_resumed(&mut self, result: Result<Assignment>) {
+        if let Err(Error::Refused(_)) = result {
+            self.calls.count_request(CallKind::Resume, -1);
+        }
         let Phase::Ended(info) = &mut self.phase else { return };
         match result {
             Ok(successor) => {
@@ -111,10 +167,10 @@ impl Handle {
 
     pub(super) fn handle_revoke_failure(&mut self, context: &mut Context, error: Error) {
         self.requests.revoke.complete(context.environment.now, true);
-        if matches!(error, Error::Refused(protocol::Error::Unauthorized(_)))
-            && std::mem::replace(&mut self.intent, Intent::Default) == Intent::Revoke
-        {
-            self.outcomes.emit_result(&mut context.environment, CallResult::Revoked(Err(error)));
+        let Error::Refused(cause) = &error else { return };
+        self.calls.count_request(CallKind::Revoke, -1);
+        if let protocol::Error::Unauthorized(_) = cause {
+            self.end_calls(context, CallKind::Revoke, &error);
         }
     }
 }

@@ -171,6 +171,10 @@ impl Pipeline {
         self.unapplied_count
     }
 
+    pub fn get_last_number(&self) -> TransactionNumber {
+        self.last_number
+    }
+
     pub fn get_last_committed(&self) -> TransactionNumber {
         self.last_committed
     }

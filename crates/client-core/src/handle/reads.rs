@@ -1,24 +1,35 @@
 //! A handle's reads of the applied state. Snapshots answer them in order.
 
+use std::collections::VecDeque;
+
 use leasehold_protocol::Error;
 use leasehold_protocol::wire::ExecutorRequest;
 
 use super::channel::OpenChannel;
+use super::requests::PollNumber;
 use crate::core::Context;
 
 /// Reads that timed out stay pending until a channel opens.
-const MAX_PENDING_READS: u32 = 1 << 14;
+const MAX_PENDING_READS: usize = 1 << 14;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reader {
+    /// `first_poll` is the first that starts after the read.
+    Application { first_poll: PollNumber },
+    /// The snapshot completes a call of `resume`.
+    Resume,
+}
 
 #[derive(Default)]
 pub(super) struct Reads {
-    pending_count: u32,
+    pending: VecDeque<Reader>,
     /// The pending reads that the current channel has not been sent.
-    unsent_count: u32,
+    unsent_count: usize,
 }
 
 impl Reads {
     pub fn is_empty(&self) -> bool {
-        self.pending_count == 0
+        self.pending.is_empty()
     }
 
     #[inline]
@@ -26,12 +37,12 @@ impl Reads {
         self.unsent_count > 0
     }
 
-    pub fn add_read(&mut self) -> Result<(), Error> {
-        if self.pending_count == MAX_PENDING_READS {
+    pub fn add_read(&mut self, reader: Reader) -> Result<(), Error> {
+        if self.pending.len() == MAX_PENDING_READS {
             let reason = format!("the handle has {MAX_PENDING_READS} pending reads");
             return Err(Error::Overloaded { reason, retry_after_ms: 100 });
         }
-        self.pending_count += 1;
+        self.pending.push_back(reader);
         self.unsent_count += 1;
         Ok(())
     }
@@ -45,15 +56,21 @@ impl Reads {
 
     /// A new channel knows none of the pending reads.
     pub fn repeat_all(&mut self) {
-        self.unsent_count = self.pending_count;
+        self.unsent_count = self.pending.len();
     }
 
-    /// Removes the pending reads, and returns their number.
-    pub fn take_all(&mut self) -> u32 {
-        std::mem::take(self).pending_count
+    /// Removes the reads that preceded `poll`, and returns how many were the application's. No
+    /// channel is open, and no resume is pending.
+    pub fn take_preceding(&mut self, poll: PollNumber) -> usize {
+        self.pending.retain(|reader| *reader != Reader::Resume);
+        let read_count = self.pending.partition_point(
+            |reader| matches!(*reader, Reader::Application { first_poll } if first_poll <= poll),
+        );
+        self.pending.drain(..read_count);
+        read_count
     }
 
-    pub fn complete_one(&mut self) {
-        self.pending_count -= 1;
+    pub fn complete_one(&mut self) -> Option<Reader> {
+        self.pending.pop_front()
     }
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use leasehold_protocol::{DelegationNumber, Height, Query, Time};
 
-use crate::Credential;
 use crate::batches::Member;
 use crate::core::Context;
+use crate::{Credential, TransactionNumber};
 
 /// A new delegation or a new primary normally opens long before its handle would poll.
 const FIRST_POLL_DELAY: Duration = Duration::from_secs(1);
@@ -35,8 +35,25 @@ impl Request {
     }
 }
 
+/// Counts a handle's polls, from 1.
+pub(super) type PollNumber = u64;
+
+/// A linearizable poll. Another client may have resumed or revoked the delegation since any other,
+/// so only this decides the calls, reads and transactions that preceded it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Confirmation {
+    pub poll: PollNumber,
+    pub last_transaction: TransactionNumber,
+}
+
 pub(super) struct Requests {
     pub poll: Request,
+    pub next_poll: PollNumber,
+    /// That of the poll in flight, and the last one that was answered.
+    pub pending_confirmation: Option<Confirmation>,
+    pub confirmation: Confirmation,
+    /// The last poll found a revoke of the active delegation.
+    pub is_revoked: bool,
     /// The least height of the next poll. `None` makes it linearizable.
     pub poll_height: Option<Height>,
     /// Without a channel, the handle polls the ledger from this time on.
@@ -57,6 +74,10 @@ impl Requests {
     pub fn new() -> Self {
         Self {
             poll: Request::DUE,
+            next_poll: 1,
+            pending_confirmation: None,
+            confirmation: Confirmation::default(),
+            is_revoked: false,
             poll_height: None,
             poll_at: Time::ZERO,
             fetch: Request::DUE,
@@ -68,12 +89,21 @@ impl Requests {
         }
     }
 
-    pub fn start_poll(&mut self, context: &mut Context, member: Member) {
+    /// With `last_transaction`, the poll is a [`Confirmation`].
+    pub fn start_poll(
+        &mut self,
+        context: &mut Context,
+        member: Member,
+        last_transaction: Option<TransactionNumber>,
+    ) {
         if self.poll.try_start(context.environment.now) {
             // The client's height is common to all handles, so their polls share queries.
             let known_height = context.ledger.nodes.get_height();
             let min_height = self.poll_height.map(|height| height.max(known_height));
-            context.batches.queue_poll(member, min_height);
+            context.batches.queue_poll(member, min_height.filter(|_| last_transaction.is_none()));
+            self.pending_confirmation = last_transaction
+                .map(|last_transaction| Confirmation { poll: self.next_poll, last_transaction });
+            self.next_poll += 1;
         }
     }
 

@@ -195,7 +195,7 @@ fn completes_a_revoke_only_after_the_reservation_is_cancelled() {
     assert!(fixture.core.poll_call_result().is_none());
     fixture.delegations.get_mut(&1).unwrap().is_reserved = false;
     fixture.advance_time(2 * BLOCK_TIME);
-    assert!(matches!(fixture.core.poll_call_result(), Some((_, CallResult::Revoked(Ok(()))))));
+    assert!(matches!(fixture.core.poll_call_result(), Some((_, CallResult::Revoked(Ok(true))))));
 }
 
 fn take_failovers(fixture: &mut Fixture) -> Vec<[String; 2]> {

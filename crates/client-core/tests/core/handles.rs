@@ -259,7 +259,7 @@ fn completes_a_revoke_only_after_the_successor_of_a_pending_resume_has_ended() {
 
     revert_delegations(&mut fixture, Continuation::Resumable);
     fixture.advance_time(5 * BLOCK_TIME);
-    assert!(matches!(fixture.core.poll_call_result(), Some((_, CallResult::Revoked(Ok(()))))));
+    assert!(matches!(fixture.core.poll_call_result(), Some((_, CallResult::Revoked(Ok(true))))));
     assert_eq!(take_bodies(&mut fixture), []);
 }
 

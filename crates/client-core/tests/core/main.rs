@@ -1,5 +1,6 @@
 //! Message orders that real processes rarely produce, scripted against the core.
 
+mod calls;
 mod delegate_batches;
 mod failover;
 mod fixture;

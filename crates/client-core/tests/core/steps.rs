@@ -58,28 +58,30 @@ pub fn take_opens(fixture: &mut Fixture) -> Vec<Open> {
     })
 }
 
+pub fn create_snapshot(sequence: Sequence, addition_count: u32) -> Snapshot {
+    Snapshot {
+        keys: KeyTable::new(KeyList::new(["count"]).unwrap()).with_addition_count(addition_count),
+        sequence,
+        records: [Some([0; 8])].into_iter().collect(),
+        versions: vec![Version::Ledger { height: Height(0), index: 0 }],
+    }
+}
+
+pub fn create_opened(open: &Open, sequence: Sequence, addition_count: u32) -> Opened {
+    let grant = SlotGrant { epoch: 0, rank: RANK, count: sequence.0, last_sequence: sequence };
+    Opened {
+        standby: None,
+        snapshot: create_snapshot(sequence, addition_count),
+        watermark: Watermark { sequence: Sequence(0), height: Height(0), count: 0 },
+        writer: open.writer.map(|_| grant),
+    }
+}
+
 /// Grants the pending opens at `sequence`, which is also the slot's count. Returns their number.
 pub fn grant_opens(fixture: &mut Fixture, sequence: Sequence) -> usize {
     let opens = take_opens(fixture);
     for open in &opens {
-        let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
-        let opened = Opened {
-            standby: None,
-            snapshot: Snapshot {
-                keys: KeyTable::new(KeyList::new(["count"]).unwrap())
-                    .with_addition_count(fixture.addition_count),
-                sequence,
-                records: [Some([0; 8])].into_iter().collect(),
-                versions,
-            },
-            watermark: Watermark { sequence: Sequence(0), height: Height(0), count: 0 },
-            writer: open.writer.map(|_| SlotGrant {
-                epoch: 0,
-                rank: RANK,
-                count: sequence.0,
-                last_sequence: sequence,
-            }),
-        };
+        let opened = create_opened(open, sequence, fixture.addition_count);
         fixture.send_from_executor(ExecutorResponse::Opened {
             channel: open.channel,
             opened: Box::new(opened),

@@ -212,8 +212,7 @@ impl Delegation {
     /// Fails with [`Error::Conflict`] if its records changed on the ledger.
     pub async fn resume(&self) -> Result<Arc<State>> {
         self.get_client().get_key()?;
-        self.get_driver().update_core(|core, now| core.request_resume(now, self.get_id()));
-        self.read().await
+        self.wait_with_timeout("the resume", self.get_driver().resume_handle(self.get_id())).await
     }
 
     pub fn set_auto_resume(&self, is_enabled: bool) {
@@ -235,14 +234,20 @@ impl Delegation {
     /// Takes the records back, and waits until they are writable. The delegation is then
     /// resumable, and this handle does not resume it automatically.
     pub async fn revoke(&self) -> Result<()> {
+        self.revoke_delegation().await.map(drop)
+    }
+
+    /// Returns false if the call changed nothing on the ledger.
+    async fn revoke_delegation(&self) -> Result<bool> {
         self.get_client().get_key()?;
         self.wait_with_timeout("the revoke", self.get_driver().revoke_handle(self.get_id())).await
     }
 
     /// Revokes the delegation if it is active, and abandons it.
     pub async fn close(&self) -> Result<()> {
-        self.revoke().await?;
-        self.get_client().close(self.get_number()).await
+        let has_revoked = self.revoke_delegation().await?;
+        let result = self.get_client().close(self.get_number()).await;
+        if has_revoked { result.map_err(Error::into_interrupted) } else { result }
     }
 
     /// Waits for the handle's last event, and returns its reason.

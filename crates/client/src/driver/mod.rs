@@ -286,11 +286,20 @@ impl Driver {
         receiver
     }
 
-    pub fn revoke_handle(&self, id: HandleId) -> oneshot::Receiver<Result<()>> {
+    pub fn revoke_handle(&self, id: HandleId) -> oneshot::Receiver<Result<bool>> {
         let (sender, receiver) = oneshot::channel();
         self.update(|shared, now| {
-            shared.waiters[id].get_futures().revokes.push(sender);
+            shared.waiters[id].get_futures().revokes.push_back(sender);
             shared.core.request_revoke(now, id);
+        });
+        receiver
+    }
+
+    pub fn resume_handle(&self, id: HandleId) -> oneshot::Receiver<Result<Arc<crate::State>>> {
+        let (sender, receiver) = oneshot::channel();
+        self.update(|shared, now| {
+            shared.waiters[id].get_futures().resumes.push_back(sender);
+            shared.core.request_resume(now, id);
         });
         receiver
     }
@@ -345,7 +354,10 @@ impl Shared {
                     waiters::send_result(futures.reads.pop_front(), Err(error));
                 }
                 CallResult::Revoked(result) => {
-                    futures.revokes.drain(..).for_each(|sender| drop(sender.send(result.clone())));
+                    waiters::send_result(futures.revokes.pop_front(), result)
+                }
+                CallResult::Resumed(result) => {
+                    waiters::send_result(futures.resumes.pop_front(), result)
                 }
             }
         }

@@ -81,7 +81,8 @@ pub(super) struct Futures {
     open: Option<Sender<Result<Arc<State>>>>,
     tickets: BTreeMap<TransactionNumber, Box<TicketSenders>>,
     pub reads: VecDeque<Sender<Result<Arc<State>>>>,
-    pub revokes: Vec<Sender<Result<()>>>,
+    pub revokes: VecDeque<Sender<Result<bool>>>,
+    pub resumes: VecDeque<Sender<Result<Arc<State>>>>,
     pub closures: Vec<Sender<Result<Infallible>>>,
 }
 

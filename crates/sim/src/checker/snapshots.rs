@@ -94,9 +94,8 @@ impl Checker {
         }
     }
 
-    /// `state` is from an executor, and has the private records too. Returns the last height at which
-    /// its delegation was active with a checkpoint that is not ahead of it.
-    pub fn check_snapshot(&self, state: &State) -> Height {
+    /// `state` is from an executor, and has the private records too.
+    pub fn check_snapshot(&self, state: &State) {
         let (number, sequence) = (state.delegation, state.sequence);
         let info = self.find_delegation(number).expect("it is retained");
         let origin = info.assignment.origin;
@@ -105,12 +104,12 @@ impl Checker {
             let addition_count = self.model.keys.count_covered_additions(origin, height);
             (checkpoint.sequence <= sequence
                 && addition_count <= state.key_table.get_addition_count())
-            .then_some((height, checkpoint, addition_count))
+            .then_some((checkpoint, addition_count))
         };
         // Later blocks have the successor's results of additions, which may differ.
         let end_height = info.end.as_ref().map_or(self.get_height() + 1, |end| end.height);
         let mut heights = (info.assignment.start_height.0..end_height.0).rev().map(Height);
-        let Some((height, checkpoint, addition_count)) = heights.find_map(find_earlier) else {
+        let Some((checkpoint, addition_count)) = heights.find_map(find_earlier) else {
             panic!("snapshots: sequence {sequence} of delegation {number} precedes its start");
         };
         let mut expected: Records =
@@ -118,11 +117,9 @@ impl Checker {
         // The ledger's answer includes the additions that no checkpoint covers.
         for number in (addition_count + 1..=checkpoint.keys.get_addition_count()).rev() {
             let addition = self.model.keys.get_addition(origin, number);
-            for deposit in &addition.deposits {
-                // A checkpoint may have released the target since.
-                if expected.contains_key(&deposit.target) {
-                    add_integer(&mut expected, &deposit.target, -(deposit.amount as i64));
-                }
+            let is_accepted = expected.contains_key(addition.keys.get_key(0));
+            for deposit in addition.deposits.iter().filter(|_| is_accepted) {
+                add_integer(&mut expected, &deposit.target, -(deposit.amount as i64));
             }
             expected.retain(|key, _| addition.keys.iter().all(|it| it != key));
         }
@@ -147,7 +144,6 @@ impl Checker {
                  {expected:?}, not {actual:?}"
             );
         }
-        height
     }
 
     /// Applies `additions` and `sequence_count` transactions to the `records` of the match `name`.

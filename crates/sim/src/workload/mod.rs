@@ -276,6 +276,9 @@ impl Workload {
                     context.checker.record_failed_read((self.process, id));
                     context.increment_counter("client.read_failed");
                 }
+                CallResult::Resumed(result) => {
+                    result.iter().for_each(|state| context.checker.check_snapshot(state));
+                }
                 CallResult::Revoked(_) => {
                     context.increment_counter("client.revoke_completed");
                 }

@@ -274,13 +274,7 @@ impl Workload {
                     context.checker.revokes.record_explicit_revoke(started.assignment.origin);
                     self.core.request_revoke(now, id);
                 }
-                // As in the SDKs, the answer to a read completes the resume.
-                640..660 if is_owner => {
-                    self.core.request_resume(now, id);
-                    if self.core.request_read(id).is_ok() {
-                        context.checker.record_read((self.process, id), number);
-                    }
-                }
+                640..660 if is_owner => self.core.request_resume(now, id),
                 660..662 if is_owner => {
                     let end_height = context.checker.get_height() + context.rng.random_range(1..60);
                     self.submit_body(

@@ -1,0 +1,92 @@
+//! An owner's pending calls of `revoke` and `resume`.
+//!
+//! Invariant: each call gets one result, in the order of the calls of its kind, and an error denies
+//! an effect only if the ledger has refused every request that was sent for the call.
+
+use std::collections::VecDeque;
+
+use leasehold_protocol::DelegationNumber;
+
+use super::requests::PollNumber;
+use crate::{CallResult, Error};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CallKind {
+    Revoke,
+    Resume,
+}
+
+pub(super) struct Call {
+    pub kind: CallKind,
+    /// The delegation that the handle followed at the time of the call.
+    pub delegation: DelegationNumber,
+    /// The first poll that starts after the call.
+    pub first_poll: PollNumber,
+    /// The requests that were sent for the call, and not refused.
+    pub request_count: u32,
+    /// A resume has requested the snapshot that completes it.
+    pub has_read: bool,
+}
+
+/// All revokes precede all resumes, because a revoke cancels the pending resumes.
+#[derive(Default)]
+pub(super) struct Calls {
+    pub queue: VecDeque<Call>,
+    /// The handle has revoked the delegation that it follows, so it neither replays nor resumes it
+    /// automatically.
+    pub has_revoked: bool,
+}
+
+impl CallKind {
+    pub fn to_failure(self, error: Error) -> CallResult {
+        match self {
+            Self::Revoke => CallResult::Revoked(Err(error)),
+            Self::Resume => CallResult::Resumed(Err(error)),
+        }
+    }
+}
+
+impl Call {
+    /// Returns the result of a call that cannot continue because of `reason`.
+    pub fn into_result(self, reason: &Error) -> CallResult {
+        let has_sent = self.request_count > 0;
+        let last_delegation = match reason {
+            Error::Ended(info) => Some(info.assignment.number),
+            Error::Conflict(conflict) => Some(conflict.delegation),
+            _ => None,
+        };
+        match self.kind {
+            CallKind::Revoke if last_delegation.is_some() => CallResult::Revoked(Ok(has_sent)),
+            // Without a successor, no resume has had an effect.
+            kind if has_sent && last_delegation != Some(self.delegation) => {
+                kind.to_failure(reason.clone().into_interrupted())
+            }
+            kind => kind.to_failure(reason.clone()),
+        }
+    }
+}
+
+impl Calls {
+    pub fn is_revoking(&self) -> bool {
+        self.queue.front().is_some_and(|call| call.kind == CallKind::Revoke)
+    }
+
+    pub fn is_resuming(&self) -> bool {
+        self.queue.back().is_some_and(|call| call.kind == CallKind::Resume)
+    }
+
+    /// `step` is 1 for a request that is sent, and -1 for one that the ledger refuses.
+    pub fn count_request(&mut self, kind: CallKind, step: i32) {
+        for call in self.queue.iter_mut().filter(|call| call.kind == kind) {
+            call.request_count = call.request_count.saturating_add_signed(step);
+        }
+    }
+
+    pub fn take_calls(&mut self, kind: CallKind) -> impl Iterator<Item = Call> {
+        let revoke_count = self.queue.partition_point(|call| call.kind == CallKind::Revoke);
+        self.queue.drain(match kind {
+            CallKind::Revoke => 0..revoke_count,
+            CallKind::Resume => revoke_count..self.queue.len(),
+        })
+    }
+}
