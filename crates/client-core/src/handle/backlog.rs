@@ -43,8 +43,12 @@ impl BacklogMeter {
         self.applied_count += applied_count;
     }
 
+    /// Returns whether the backlog is full. An empty one shows that the congestion has ended.
     #[inline]
-    pub fn is_full(&self, backlog_count: usize) -> bool {
+    pub fn check_limit(&mut self, backlog_count: usize) -> bool {
+        if backlog_count == 0 {
+            *self = Self::default();
+        }
         self.limit > 0 && backlog_count >= self.limit
     }
 }
@@ -61,7 +65,7 @@ mod tests {
             now += Duration::from_millis(100);
             let mut refusal_count = 0;
             for _ in 0..submit_count.min(window - backlog_count) {
-                match meter.is_full(backlog_count) {
+                match meter.check_limit(backlog_count) {
                     true => refusal_count += 1,
                     false => backlog_count += 1,
                 }
@@ -87,6 +91,16 @@ mod tests {
     fn refuses_nothing_in_an_outage_or_while_its_backlog_shrinks() {
         let steps = run_steps(10, usize::MAX, &[&[10; 45][..], &[0; 300], &[12; 2000]].concat());
         assert!(steps.iter().all(|step| step.0 == 0));
+    }
+
+    #[test]
+    fn accepts_a_burst_once_the_backlog_has_emptied() {
+        let mut meter = BacklogMeter::default();
+        for step in 1..=2 {
+            meter.record_applied(Time::ZERO + MIN_INTERVAL * step, 1, 10 * step as usize);
+        }
+        assert!(meter.check_limit(19));
+        assert!(!(0..50).any(|backlog_count| meter.check_limit(backlog_count)));
     }
 
     #[test]

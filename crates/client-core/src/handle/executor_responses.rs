@@ -284,6 +284,13 @@ impl Handle {
                 self.reopen_channel(context);
                 return self.follow_primary(context, (group, term), lease);
             }
+            CloseReason::HolderRefused { error, last_sequence: sequence } => {
+                self.admission.start_closing(error.into());
+                if let Admission::Closing { last_sequence, .. } = &mut self.admission {
+                    *last_sequence = Some(sequence);
+                }
+                return self.leave_channel(context, Channel::Finished);
+            }
             CloseReason::Error(error) => error,
         };
         // A primary that is replaced discards its answers, although the standby may have the claim.

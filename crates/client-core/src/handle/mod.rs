@@ -177,7 +177,9 @@ impl Handle {
             && byte_count <= MAX_OPERATION_BYTES
             && self.outcomes.pipeline.has_ample_room(byte_count);
         if !is_ordinary {
-            self.admit_transaction(byte_count, result)?;
+            // A refusal can request a checkpoint.
+            self.admit_transaction(byte_count, result)
+                .inspect_err(|_| self.send_transactions(context))?;
         }
         let number = self.outcomes.pipeline.push(transaction, result);
         self.send_transactions(context);
@@ -300,7 +302,7 @@ impl Handle {
     #[inline]
     fn is_backlog_full(&mut self) -> bool {
         let count = self.outcomes.pipeline.get_unapplied_count();
-        self.phase.get_open_channel().is_some_and(|channel| channel.backlog.is_full(count))
+        self.phase.get_open_channel().is_some_and(|channel| channel.backlog.check_limit(count))
     }
 
     #[inline]

@@ -71,6 +71,8 @@ pub(super) struct Pipeline {
     has_finish: bool,
     has_version_guards: bool,
     is_checkpoint_requested: bool,
+    /// The last transaction for which a checkpoint was requested.
+    last_requested: TransactionNumber,
     /// The limit of `get_buffered_bytes`, and what that adds for each entry of `log`.
     limit_bytes: usize,
     overhead_bytes: usize,
@@ -99,6 +101,7 @@ impl Pipeline {
             has_finish: false,
             has_version_guards: false,
             is_checkpoint_requested: false,
+            last_requested: 0,
             limit_bytes: options.buffer_bytes,
             overhead_bytes: options.transaction_overhead_bytes,
             unapplied_count: 0,
@@ -128,17 +131,21 @@ impl Pipeline {
         let (buffered_bytes, limit) = (self.get_buffered_bytes(), self.limit_bytes);
         let byte_count = byte_count + self.overhead_bytes;
         // An empty buffer takes any transaction, so that a small limit cannot block a handle forever.
-        if is_backlog_full || (buffered_bytes > 0 && buffered_bytes + byte_count > limit) {
-            return Err(Error::BufferFull { buffered_bytes, limit });
-        }
+        let is_full =
+            is_backlog_full || (buffered_bytes > 0 && buffered_bytes + byte_count > limit);
+        let last_number = self.last_number + u64::from(!is_full);
         // Only a checkpoint frees the applied transactions.
-        self.is_checkpoint_requested |=
-            self.retains_applied && buffered_bytes + byte_count > limit / 2;
-        Ok(())
+        if self.retains_applied
+            && buffered_bytes + byte_count > limit / 2
+            && self.last_requested < last_number
+        {
+            (self.is_checkpoint_requested, self.last_requested) = (true, last_number);
+        }
+        if is_full { Err(Error::BufferFull { buffered_bytes, limit }) } else { Ok(()) }
     }
 
     pub fn request_checkpoint(&mut self) {
-        self.is_checkpoint_requested = true;
+        (self.is_checkpoint_requested, self.last_requested) = (true, self.last_number);
     }
 
     /// Returns whether to send a requested checkpoint, which follows the queued transactions.
@@ -283,6 +290,13 @@ impl Pipeline {
     /// Makes the in-flight transactions unsent again. None of them may have been applied.
     pub fn rewind(&mut self) {
         (self.unsent, self.in_flight_count) = (self.unapplied, 0);
+        // The request for a checkpoint may be lost with them, or have preceded their repetition.
+        self.is_checkpoint_requested |=
+            self.get_first_uncommitted().is_some_and(|first| first <= self.last_requested);
+    }
+
+    fn get_first_uncommitted(&self) -> Option<TransactionNumber> {
+        self.applied.first().map(|range| range.start).or(self.get_first_unapplied())
     }
 
     pub fn shrink_window(&mut self) {
@@ -332,14 +346,13 @@ impl Pipeline {
 
     /// Drops the uncommitted transactions. Returns the first and the last of their numbers.
     pub fn roll_back(&mut self) -> (TransactionNumber, TransactionNumber) {
-        let first_applied = self.applied.first().map(|range| range.start);
-        let first = first_applied.or(self.get_first_unapplied()).unwrap_or(self.last_number + 1);
+        let first = self.get_first_uncommitted().unwrap_or(self.last_number + 1);
         // A finish is the last transaction, so it is lost if any is.
         self.has_finish &= first > self.last_number;
         self.log.truncate(self.unapplied);
         self.unapplied_count = 0;
-        self.rewind();
         self.take_uncommitted();
+        self.rewind();
         (first, self.last_number)
     }
 

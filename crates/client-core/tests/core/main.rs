@@ -6,6 +6,7 @@ mod failover;
 mod fixture;
 mod handles;
 mod reachability;
+mod reconnects;
 mod recovery;
 mod requests;
 mod steps;

@@ -277,4 +277,9 @@ pub enum CloseReason {
         term: GroupEpoch,
         lease: LeaseId,
     },
+    /// The slot's holder may not open it again. Whatever it has applied is at or below `last_sequence`.
+    HolderRefused {
+        error: Error,
+        last_sequence: Sequence,
+    },
 }

@@ -53,7 +53,7 @@ impl Opening<'_> {
             Err(error) => Err(error),
         };
         if let Err(error) = result {
-            let reason = Box::new(CloseReason::Error(error));
+            let reason = Box::new(self.refuse_open(error, &mut work_bytes));
             let closed = ExecutorResponse::Closed { channel, reason };
             self.channels.send_through_gate(
                 gate,
@@ -62,6 +62,24 @@ impl Opening<'_> {
             );
         }
         work_bytes
+    }
+
+    /// A holder whose token has ended needs a sequence at which the ledger decides its transactions.
+    fn refuse_open(&mut self, error: Error, work_bytes: &mut usize) -> CloseReason {
+        if let (Error::Unauthorized(_), Some(claim)) = (&error, self.open.writer)
+            && claim.rank.is_some()
+            && let Some(index) = self.delegations.find_index(self.open.assignment.number)
+            && let machine = &self.delegations[index].machine
+            && let Some(slot) = machine.find_slot(claim.slot)
+            && machine.get_slots()[usize::from(slot)].is_held_by(claim.holder_id)
+        {
+            let last_sequence = machine.get_sequence();
+            // Its previous channel must apply nothing more.
+            *work_bytes += self.delegations[index].channels.len() * RULE_KEY_BYTES;
+            self.channels.recheck_tokens(self.delegations, index, self.height);
+            return CloseReason::HolderRefused { error, last_sequence };
+        }
+        CloseReason::Error(error)
     }
 
     /// Returns `None` if the delegation's grant has yet to arrive.
