@@ -131,7 +131,7 @@ impl Update {
     /// Returns the version that the changed records have on `delegation`.
     pub fn get_version(&self, delegation: DelegationNumber) -> Version {
         let own = Version::Executor { delegation, sequence: self.sequence };
-        self.addition.map_or(own, AdditionId::to_version)
+        self.addition.map_or(own, |id| id.version)
     }
 }
 

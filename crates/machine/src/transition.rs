@@ -257,7 +257,8 @@ impl Transition {
                 if let Some(temporary) = constraints.temporary {
                     temporary.check_payment(constraints.get_key(target_index), target_offset)?;
                 }
-                let is_overlapping = record == target && integers_overlap(offset, target_offset);
+                let is_overlapping =
+                    index == target_index && integers_overlap(offset, target_offset);
                 require(
                     !is_overlapping || constraints.allows_overlapping_transfers,
                     OperationFailure::Overlap { offset, target_offset },

@@ -5,6 +5,17 @@ use serde::{Deserialize, Serialize};
 
 const LEDGER_FLAG: u64 = 1 << 63;
 const INDEX_BITS: u32 = 24;
+/// No transaction reaches this sequence, and a double holds those above it exactly.
+const FIRST_ADDITION_SEQUENCE: u64 = 1 << 52;
+
+/// Returns the version of the records that an addition with deposits changes. Their values depend on
+/// uncommitted transactions, so a successor that applies it again must give them another version.
+pub(crate) fn create_deposit_version(delegation: DelegationNumber, addition: u32) -> Version {
+    Version::Executor {
+        delegation,
+        sequence: Sequence(FIRST_ADDITION_SEQUENCE + u64::from(addition)),
+    }
+}
 
 /// A sequence of the record's own delegation, or `LEDGER_FLAG` with a height and an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +34,14 @@ impl CompactVersion {
                 Self(LEDGER_FLAG | height.0 << INDEX_BITS | u64::from(index))
             }
             Version::Executor { .. } => panic!("the ledger granted a record at version {version}"),
+        }
+    }
+
+    /// An executor's `version` must be of the record's own delegation.
+    pub fn from_version(version: Version) -> Self {
+        match version {
+            Version::Ledger { .. } => Self::from_grant(version),
+            Version::Executor { sequence, .. } => Self::from_sequence(sequence),
         }
     }
 

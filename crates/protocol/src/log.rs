@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::SlotClaim;
 use crate::{
-    Error, Height, KeyBinding, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, RecordSet,
+    Error, KeyBinding, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, RecordSet,
     Sequence, SlotIndex, Version, decode_operations,
 };
 
@@ -49,19 +49,11 @@ pub struct AdditionEntry<'a> {
     pub refund_sources: &'a [u8],
 }
 
-/// An addition's number within its name, and the ledger transaction that made it.
+/// An addition's number within its name, and the version of the records that it changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdditionId {
     pub number: u32,
-    pub height: Height,
-    pub index: u32,
-}
-
-impl AdditionId {
-    /// Returns the version of the added records.
-    pub fn to_version(self) -> Version {
-        Version::Ledger { height: self.height, index: self.index }
-    }
+    pub version: Version,
 }
 
 /// What caused a transaction.

@@ -223,7 +223,7 @@ impl PendingBlock {
             _ => self.state.take_refunds(lineage, |it| released_keys.contains(&&*it.source)),
         };
         declined.iter().for_each(|&it| self.state.record_declined_addition(lineage, it));
-        self.pay_refunds(lineage, refunds, deposits, |block| {
+        self.pay_refunds(lineage, refunds, deposits, released_keys, |block| {
             released_keys.iter().for_each(|key| block.apply_released_credit(row, key));
         });
     }

@@ -22,7 +22,8 @@ impl PendingBlock {
             let is_allowed = self.state.get_principal(owner).may_write(target);
             let key =
                 if is_allowed { target } else { row.lineage.table.get_keys().get_key(source) };
-            self.pay_credit(owner, row.lineage.temporary.resolve_target(key), amount);
+            let key = self.state.find_remainder_target(row, key).unwrap_or(key);
+            self.pay_credit(owner, key, amount);
         }
     }
 
@@ -51,8 +52,7 @@ impl PendingBlock {
     pub(super) fn pay_credit(&mut self, payer: PrincipalId, key: &str, amount: impl Into<u128>) {
         let amount = amount.into();
         if amount > 0 {
-            let temporary = self.state.find_temporary_records(key);
-            let key = &temporary.map_or(key, |it| it.resolve_target(key)).to_owned();
+            let key = &self.state.resolve_credit_target(key).to_owned();
             let mut held =
                 self.state.find_held_credit(key).unwrap_or(HeldCredit { payer, amount: 0 });
             held.amount += amount;

@@ -17,7 +17,7 @@ use super::change::Conflicts;
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::payments::{LineageKey, Payment};
+use crate::payments::{LineageKey, Payment, fund_chained_refunds};
 use crate::records::{RecordReader, RecordView, RecordWrite};
 use crate::tables::tasks::Task;
 
@@ -189,10 +189,19 @@ impl PendingBlock {
     fn run_refunds(&mut self, row: &Delegation) {
         let lineage = LineageKey::from(row);
         let mut refunds = self.state.take_refunds(lineage, |_| true);
+        if self.state.uses_rules_of(BlockVersion::Five) {
+            // An absent source under a prefix has been free since the outcome.
+            let mut reader = RecordReader::new(&self.state);
+            refunds.retain(|refund| {
+                let holder = reader.read_record(&refund.source).holder;
+                holder.is_some_and(|it| it.get_number() == row.get_number())
+            });
+        }
+        let added_keys = Vec::from_iter(row.lineage.additions.iter().flat_map(|it| it.keys.iter()));
         let pending = self.state.take_pending_payments(lineage, u32::MAX);
         let deposits = pending.into_iter().flat_map(|payments| payments.deposits).collect();
         let credits = self.delete_temporary_records(row, &mut refunds);
-        self.pay_refunds(lineage, refunds, deposits, |block| {
+        self.pay_refunds(lineage, refunds, deposits, &added_keys, |block| {
             credits
                 .iter()
                 .for_each(|(target, amount)| block.pay_credit(lineage.owner, target, *amount));
@@ -201,17 +210,26 @@ impl PendingBlock {
     }
 
     /// Pays `refunds` from their unlocked sources, and returns `deposits`. `apply_credits` runs after
-    /// the debits, so that only committed balances fund a refund.
+    /// the debits, so that only committed balances fund a refund. `returned_keys` include those of the
+    /// additions that did not happen.
     pub(super) fn pay_refunds(
         &mut self,
         lineage: LineageKey,
         mut refunds: Vec<Payment>,
-        deposits: Vec<Payment>,
+        mut deposits: Vec<Payment>,
+        returned_keys: &[&str],
         apply_credits: impl FnOnce(&mut Self),
     ) {
         self.payment_quota = self.payment_quota.saturating_sub(refunds.len() + deposits.len());
+        let declared_amounts = Vec::from_iter(refunds.iter().map(|refund| refund.amount));
         for Payment { source, amount, .. } in &mut refunds {
             *amount = self.debit_record(lineage.owner, source, *amount);
+        }
+        if self.state.uses_rules_of(BlockVersion::Five) {
+            let returned_keys = BTreeSet::from_iter(returned_keys.iter().copied());
+            let all = refunds.iter_mut().zip(declared_amounts);
+            let returned = all.filter(|(refund, _)| returned_keys.contains(&*refund.source));
+            fund_chained_refunds(returned.collect(), &mut deposits);
         }
         apply_credits(self);
         for Payment { target, amount, .. } in refunds {
@@ -241,6 +259,7 @@ impl PendingBlock {
         self.payment_quota -= keys.len();
         for key in keys {
             self.state.remove_waiting_key(origin, &key);
+            self.forward_held_credit(origin, &key);
             self.retry_credits([key.as_str()]);
         }
     }

@@ -6,18 +6,22 @@
 use std::collections::BTreeMap;
 
 use leasehold_protocol::{
-    Delegate, Error, KeyList, KeyTable, Operation, Remainder, TemporaryRecords, decode_balance,
-    decode_operations, iterate_credits,
+    BlockVersion, Delegate, DelegationNumber, Error, KeyList, KeyTable, Operation, Remainder,
+    TemporaryRecords, decode_balance, decode_operations, iterate_credits,
 };
 
 use super::PendingBlock;
+use super::change::check_permission;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::effects::ChangedRecords;
-use crate::payments::Payment;
+use crate::payments::{HeldCredit, Payment};
+use crate::records::RecordReader;
 
 /// The keys whose balances take as long to sum as one payment.
 const KEYS_PER_PAYMENT: usize = 64;
+/// The remainders that a credit follows at once. They can form a cycle.
+const MAX_REMAINDER_DEPTH: usize = 8;
 
 /// Checks the payments of `request` to its own temporary records. Its operations index `keys`.
 pub(super) fn check_own_payments(request: &Delegate, keys: &KeyList) -> Result<(), Error> {
@@ -33,16 +37,43 @@ pub(super) fn check_own_payments(request: &Delegate, keys: &KeyList) -> Result<(
 }
 
 impl State {
-    /// Returns the temporary records of the delegation that owns a prefix of `key`.
-    pub(super) fn find_temporary_records(&self, key: &str) -> Option<&TemporaryRecords> {
-        Some(&self.find_prefix_owner(key)?.lineage.temporary)
+    /// A remainder has no declared amount, so each payment needs the permission for its target.
+    fn may_pay_remainder(&self, row: &Delegation, remainder: &Remainder) -> bool {
+        !self.uses_rules_of(BlockVersion::Five)
+            || self.get_principal(row.lineage.owner).may_write(&remainder.target)
+    }
+
+    /// Returns the target of the remainder of `row` that has `key`, if its owner may still pay it.
+    pub(super) fn find_remainder_target<'r>(
+        &self,
+        row: &'r Delegation,
+        key: &str,
+    ) -> Option<&'r str> {
+        let temporary = &row.lineage.temporary;
+        let remainder = &temporary.remainders[temporary.find_remainder(key)?];
+        self.may_pay_remainder(row, remainder).then_some(&remainder.target)
+    }
+
+    /// Returns the record that a credit to `key` reaches through the remainders of all delegations.
+    pub(super) fn resolve_credit_target<'a>(&'a self, key: &'a str) -> &'a str {
+        let depth = if self.uses_rules_of(BlockVersion::Five) { MAX_REMAINDER_DEPTH } else { 1 };
+        let find_next = |key: &&str| self.find_remainder_target(self.find_prefix_owner(key)?, key);
+        std::iter::successors(Some(key), find_next).take(1 + depth).last().unwrap_or(key)
     }
 
     /// Checks the credits among `operations` against the temporary records of all delegations.
     pub(super) fn check_credit_targets(&self, operations: &[u8]) -> Result<(), Error> {
         iterate_credits(operations).try_for_each(|credit| {
-            let temporary = self.find_temporary_records(credit.target);
-            temporary.map_or(Ok(()), |it| it.check_payment(credit.target, 0))
+            let Some(row) = self.find_prefix_owner(credit.target) else { return Ok(()) };
+            let temporary = &row.lineage.temporary;
+            let remainder =
+                temporary.find_remainder(credit.target).map(|it| &temporary.remainders[it]);
+            let forbidden = remainder.filter(|it| !self.may_pay_remainder(row, it));
+            check_permission(
+                self.get_principal(row.lineage.owner),
+                forbidden.map(|it| &*it.target),
+            )?;
+            temporary.check_payment(credit.target, 0)
         })
     }
 
@@ -66,6 +97,23 @@ impl State {
 }
 
 impl PendingBlock {
+    /// Continues a credit that stopped at `MAX_REMAINDER_DEPTH` on `key`, a temporary record of the
+    /// name `origin`, which has its outcome.
+    pub(super) fn forward_held_credit(&mut self, origin: DelegationNumber, key: &str) {
+        let state = &self.state;
+        if state.uses_rules_of(BlockVersion::Five)
+            && let Some(row) = state.find_delegation(state.find_latest_number(origin))
+            && let Some(target) = state.find_remainder_target(row, key).map(str::to_owned)
+            && let Some(HeldCredit { payer, amount }) = state.find_held_credit(key)
+            && let holder = RecordReader::new(state).read_record(key).holder
+            && holder.is_none_or(|it| it.assignment.origin == origin)
+        {
+            self.state.store_held_credit(key, &HeldCredit { payer, amount: 0 }, None);
+            self.log.push_write(key);
+            self.pay_credit(payer, &target, amount);
+        }
+    }
+
     /// Deletes the temporary records of `row`, which has its outcome. Removes those of `refunds`
     /// that they fund, and returns the credits that those and their remainders amount to.
     pub(super) fn delete_temporary_records(
@@ -99,9 +147,15 @@ impl PendingBlock {
             *balance -= amount;
             credits.push((target.clone(), amount.into()));
         }
+        let may_pay = |remainder| self.state.may_pay_remainder(row, remainder);
+        let permissions = Vec::from_iter(temporary.remainders.iter().map(may_pay));
         for (key, balance) in balances {
-            if let Some(position) = temporary.find_remainder(key) {
-                credits[position].1 += u128::from(balance);
+            match temporary.find_remainder(key) {
+                Some(position) if permissions[position] => {
+                    credits[position].1 += u128::from(balance)
+                }
+                Some(_) => credits.push((key.to_owned(), balance.into())),
+                None => {}
             }
         }
         let payment_count = credits.len() + row.lineage.count_keys() / KEYS_PER_PAYMENT;

@@ -4,6 +4,7 @@
 //! is only a claim on its source. `execute::credits` and `execute::settlement` move the amounts.
 
 mod additions;
+mod chained_refunds;
 mod deposits;
 mod held_credits;
 mod refunds;
@@ -12,6 +13,7 @@ use leasehold_protocol::{DelegationNumber, PrincipalId, UsageKind};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::additions::AdditionRequest;
+pub(crate) use self::chained_refunds::fund_chained_refunds;
 pub(crate) use self::deposits::PendingPayments;
 pub(crate) use self::held_credits::{HeldAmounts, HeldCredit};
 use crate::delegation::Delegation;

@@ -78,6 +78,19 @@ impl Match {
         self.apply_encoded(&operations, None)
     }
 
+    /// Applies `operations`, in which `FIRST_NAMED_ID` is the first of `names`.
+    pub fn apply_named(
+        &mut self,
+        names: &[&str],
+        operations: &[Operation<'_>],
+        result: Option<&[u8]>,
+    ) -> Result<(), Error> {
+        let mut encoding = Vec::new();
+        KeyPreamble { names: names.into(), ..KeyPreamble::default() }.encode(&mut encoding);
+        encoding.extend(encode_operations(operations));
+        self.apply_encoded(&encoding, result)
+    }
+
     fn apply_encoded(&mut self, operations: &[u8], result: Option<&[u8]>) -> Result<(), Error> {
         let number = self.machine.get_slots()[0].get_count() + 1;
         let submission = Submission { number, operations, result };

@@ -8,7 +8,7 @@ const TOTAL: u64 = 1_000_000;
 /// A block makes 8,192 payments, and each changes up to two records.
 const MAX_CHANGED_RECORDS: usize = 2 * (8192 + 2 * MAX_REFUNDS);
 
-fn create_funded_ledger() -> Ledger {
+pub fn create_funded_ledger() -> Ledger {
     let mut ledger = Ledger::new();
     ledger.register_lease("first");
     ledger.submit(OWNER, create_deposit("bank", TOTAL as i64)).unwrap();
@@ -17,7 +17,7 @@ fn create_funded_ledger() -> Ledger {
 
 /// Checks the total and the last block's work, and returns the sum of the held credits.
 #[track_caller]
-fn audit_block(ledger: &Ledger) -> u64 {
+pub fn audit_block(ledger: &Ledger) -> u64 {
     let changes =
         ledger.get_effects().to_watch_block(&WatchFilter::Prefix(String::new()), Viewer::Anonymous);
     // A watch also reports the credits that the outcome has only queued.
@@ -93,7 +93,7 @@ fn credits_under_a_prefix_are_applied_over_several_blocks_and_before_a_write_or_
 }
 
 /// Returns resumable matches. Each has `MAX_REFUNDS` in its pool, and as many refunds of 1.
-fn revert_matches(ledger: &mut Ledger, match_count: usize) -> Vec<DelegationNumber> {
+pub fn revert_matches(ledger: &mut Ledger, match_count: usize) -> Vec<DelegationNumber> {
     let delegate = |index| {
         let targets: Vec<_> =
             (0..MAX_REFUNDS).map(|player| format!("wallet/{index}/{player}")).collect();

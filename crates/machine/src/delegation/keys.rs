@@ -10,13 +10,13 @@ use leasehold_protocol::wire::{append_value, decode_value};
 use leasehold_protocol::{
     AdditionEntry, AdditionGrant, AdditionId, EncodedKey, Error, FIRST_NAMED_ID, KeyBinding,
     KeyChanges, KeyDifference, KeyIdentity, KeyPreamble, KeyTable, LogEntry, Operation,
-    RecordIndex, RecordSet, Sequence, TemporaryRecords, TransactionEntry, apply_write_set,
+    RecordIndex, RecordSet, Sequence, TemporaryRecords, TransactionEntry, Version, apply_write_set,
     check_limit, decode_balance, iterate_credits,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, DelegationMachine, Submission};
-use crate::version::CompactVersion;
+use crate::version::{CompactVersion, create_deposit_version};
 use crate::{Changes, Constraints, Transition, Writer};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +104,12 @@ impl DelegationMachine {
         append_value(buffer, &if fits { &addition.refund_sources[..] } else { &[] });
         let ((writes, refund_sources), (height, index)) =
             (buffer.split_at(write_length), addition.version);
-        let id = AdditionId { number: self.keys.get_addition_count() + 1, height, index };
+        let number = self.keys.get_addition_count() + 1;
+        let version = match grant.deposits.is_empty() {
+            true => Version::Ledger { height, index },
+            false => create_deposit_version(self.number, number),
+        };
+        let id = AdditionId { number, version };
         let entry = AdditionEntry { id, writes, refund_sources };
         self.replay_addition(&entry).expect("the ledger adds only keys that are not held");
         Some(entry)
@@ -175,7 +180,7 @@ impl DelegationMachine {
                 self.number
             )));
         }
-        self.replay_writes(entry.writes, CompactVersion::from_grant(entry.id.to_version()))?;
+        self.replay_writes(entry.writes, CompactVersion::from_version(entry.id.version))?;
         self.keys = std::mem::take(&mut self.keys).with_addition_count(number);
         self.add_refund_sources(decode_value(entry.refund_sources)?);
         Ok(())

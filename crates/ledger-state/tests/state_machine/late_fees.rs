@@ -1,0 +1,54 @@
+//! The balances of a match on its executor, with late fees and aliased keys.
+
+use crate::credits::*;
+use crate::fixture::*;
+use crate::keys::Match;
+use crate::refunds::create_paid_join;
+
+/// `pool` has 50, and a late fee of 10 that the executor has yet to load.
+fn start_match() -> (Ledger, Match) {
+    let mut ledger = create_ledger();
+    let assignment = ledger.submit_delegate(create_match("pool", 50)).unwrap();
+    let game = Match::load(&ledger, assignment);
+    let join = create_paid_join(&game, (&["seat", "bank", "pool"], 1), &[(1, 2, 10)]);
+    ledger.submit(OWNER, join).unwrap();
+    (ledger, game)
+}
+
+fn start_successor(ledger: &mut Ledger, game: &Match) -> Match {
+    revert_delegations(ledger, game.assignment.lease);
+    let assignment = ledger.resume_delegation(game.assignment.number).unwrap();
+    let mut successor = Match::load(ledger, assignment);
+    successor.load_additions(ledger);
+    successor
+}
+
+fn create_version_guard(game: &Match) -> Operation<'static> {
+    Operation::ExpectVersion { record: 0, version: game.machine.take_snapshot().versions[0] }
+}
+
+#[test]
+fn version_of_a_late_fee_does_not_match_on_a_successor() {
+    let (mut ledger, mut game) = start_match();
+    game.apply_operations(&[Operation::Add { record: 0, offset: 0, delta: 300 }], None).unwrap();
+    game.load_additions(&ledger);
+    assert_matches!(
+        start_successor(&mut ledger, &game).apply_operations(&[create_version_guard(&game)], None),
+        Err(Error::OperationFailed { cause: OperationFailure::VersionMismatch, .. })
+    );
+}
+
+#[test]
+fn transfer_between_two_ids_of_one_record_may_not_overlap() {
+    let (_, mut game) = start_match();
+    game.apply(&[("pool", Some("twelve bytes"))], &[]).unwrap();
+    for record in [0, FIRST_NAMED_ID] {
+        let target = FIRST_NAMED_ID + 1;
+        let transfer =
+            Operation::Transfer { record, offset: 0, target, target_offset: 4, amount: 1 };
+        assert_matches!(
+            game.apply_named(&["pool", "pool"], &[transfer], None),
+            Err(Error::OperationFailed { cause: OperationFailure::Overlap { .. }, .. })
+        );
+    }
+}

@@ -1,0 +1,82 @@
+//! What funds a refund.
+
+use crate::credits::*;
+use crate::fixture::*;
+use crate::keys::{Match, create_addition, delegate_prefix};
+use crate::settlement::{audit_block, create_funded_ledger, revert_matches};
+
+/// Adds the first `added_count` of `keys`. A fee has indexes of `keys` for its source and target.
+pub fn create_paid_join(
+    game: &Match,
+    (keys, added_count): (&[&str], usize),
+    fees: &[(RecordIndex, RecordIndex, u64)],
+) -> Body {
+    let (transfers, refunds): (Vec<_>, Vec<_>) = (fees.iter())
+        .map(|&(source, target, amount)| {
+            let refund = create_credit(target, keys[usize::from(source)], amount);
+            (create_transfer(source, target, amount), refund)
+        })
+        .unzip();
+    Body::AddKeys(AddKeys {
+        unlocked_keys: KeyList::new(&keys[added_count..]).unwrap(),
+        operations: encode_operations(&transfers),
+        refunds: encode_operations(&refunds),
+        ..create_addition(game.assignment.number, &keys[..added_count])
+    })
+}
+
+#[test]
+fn queued_refund_does_not_debit_the_next_match_under_its_prefix() {
+    let mut ledger = create_funded_ledger();
+    let mut numbers = revert_matches(&mut ledger, 250);
+    let first = delegate_prefix(&mut ledger, "first", "table/").unwrap();
+    let mut game = Match::load(&ledger, first);
+    let join = create_paid_join(&game, (&["seat", "bank", "table/stake"], 1), &[(1, 2, 10)]);
+    ledger.submit(OWNER, join).unwrap();
+    game.load_additions(&ledger);
+    let record = FIRST_NAMED_ID;
+    let operations = [create_transfer(record, record + 1, 10), Operation::Delete { record }];
+    game.apply_named(&["table/stake", "seat"], &operations, None).unwrap();
+    game.commit(&mut ledger, None);
+    revert_delegations(&mut ledger, first.lease);
+
+    numbers.push(first.number);
+    let second = Delegate {
+        prefixes: KeyList::new(["table/"]).unwrap(),
+        unlocked_keys: KeyList::new(["bank"]).unwrap(),
+        ..create_match("table/stake", 10)
+    };
+    ledger.submit_all(vec![(OWNER, Body::Close(numbers)), (OWNER, Body::Delegate(second))]);
+    for _ in 0..5 {
+        ledger.advance_blocks(1);
+        audit_block(&ledger);
+        assert_eq!(read_balance(&ledger, "table/stake"), (10, 0));
+        assert_eq!(ledger.read_record("table/stake").1, Some(DelegationNumber(first.number.0 + 1)));
+    }
+}
+
+#[test]
+fn join_that_does_not_happen_refunds_fees_that_were_paid_from_each_other() {
+    for cause in ["decline", "finish", "abandonment"] {
+        let mut ledger = create_ledger();
+        let assignment = ledger.delegate_keys("match", &["pool"]);
+        let mut game = Match::load(&ledger, assignment);
+        let keys = ["stack", "bet", "bank", "pool"];
+        let join = create_paid_join(&game, (&keys, 2), &[(2, 0, 100), (0, 1, 30), (1, 3, 10)]);
+        ledger.submit(OWNER, join).unwrap();
+        match cause {
+            "decline" => {
+                game.apply(&[("pool", Some("short"))], &[]).unwrap();
+                game.load_additions(&ledger);
+                game.commit(&mut ledger, None);
+            }
+            "finish" => game.commit(&mut ledger, create_finish("")),
+            _ => {
+                revert_delegations(&mut ledger, assignment.lease);
+                ledger.submit_batch(OWNER, Body::Close(vec![assignment.number])).unwrap();
+            }
+        }
+        let balances = keys.map(|key| read_balance(&ledger, key));
+        assert_eq!(balances, [(0, 0), (0, 0), (100, 0), (0, 0)], "{cause}");
+    }
+}
