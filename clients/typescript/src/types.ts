@@ -49,6 +49,7 @@ export type OperationFailure = Variants<{
   overlap: { offset: number; targetOffset: number };
   /** The caller may not read the record, so its balance or length is withheld. */
   hidden: null;
+  unguarded_overwrite: null;
 }>;
 
 export interface Assignment {

@@ -196,6 +196,7 @@ fn create_grant(index: usize) -> Grant {
             usize::from(RECORD_COUNT) + 1
         ],
         refund_sources: Vec::new(),
+        deposit_targets: Vec::new(),
         temporary: Default::default(),
     }
 }

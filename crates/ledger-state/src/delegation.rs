@@ -10,7 +10,7 @@ use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionGrant, AdditionNotice, Affinity, Assignment, CommittedState, Continuation,
     DelegationInfo, DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, LeaseId,
-    Outcome, Placement, ProgramStatus, Sequence, SlotState, Terms, count_grant_bytes,
+    Outcome, Placement, ProgramStatus, RecordIndex, Sequence, SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -235,7 +235,7 @@ impl Delegation {
         let (keys, records) = if additions.is_empty() {
             (table.clone(), self.contents.to_record_set())
         } else {
-            let mut machine = DelegationMachine::new(&self.to_grant(Vec::new()));
+            let mut machine = DelegationMachine::new(&self.to_grant(Vec::new(), Vec::new()));
             let buffer = &mut Vec::new();
             for (addition, number) in additions.iter().zip(table.get_addition_count() + 1..) {
                 let deposits = deposits.iter().filter(|it| it.addition == number);
@@ -274,7 +274,11 @@ impl Delegation {
         }
     }
 
-    pub fn to_grant(&self, refund_sources: Vec<String>) -> Grant {
+    pub fn to_grant(
+        &self,
+        refund_sources: Vec<String>,
+        deposit_targets: Vec<RecordIndex>,
+    ) -> Grant {
         Grant {
             assignment: self.assignment,
             owner: self.lineage.owner,
@@ -284,6 +288,7 @@ impl Delegation {
             slots: self.slots.to_vec(),
             keys: self.lineage.table.clone(),
             refund_sources,
+            deposit_targets,
             temporary: self.lineage.temporary.clone(),
             records: self.contents.to_record_set(),
             versions: self.contents.get_versions().iter().map(unpack_version).collect(),

@@ -74,9 +74,8 @@ impl State {
         let refunds = self.list_refunds(row.into());
         // An addition has its own, so that it does not change this encoding.
         let sources = refunds.into_iter().map(|refund| refund.source);
-        Some(
-            row.to_grant(sources.filter(|key| row.lineage.table.find_key(key).is_some()).collect()),
-        )
+        let sources = sources.filter(|key| row.lineage.table.find_key(key).is_some());
+        Some(row.to_grant(sources.collect(), self.list_deposit_targets(row)))
     }
 
     /// Returns `None` as `find_grant` does, and once a checkpoint covers the addition.

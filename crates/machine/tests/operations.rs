@@ -129,6 +129,7 @@ fn create_machine() -> DelegationMachine {
         records: RecordSet::from_iter([Some([1; 16]), None, Some([0; 16]), None]).into(),
         versions: vec![VERSION; RECORD_COUNT.into()],
         refund_sources: Vec::new(),
+        deposit_targets: Vec::new(),
         temporary: Default::default(),
     })
 }

@@ -109,6 +109,10 @@ pub enum OperationFailure {
     Overlap { offset: u32, target_offset: u32 },
     #[error("the cause is withheld, because the caller may not read the record")]
     Hidden,
+    #[error(
+        "the record has taken a late fee, so overwriting its balance needs a guard on its version or value"
+    )]
+    UnguardedOverwrite,
 }
 
 impl Error {

@@ -209,6 +209,8 @@ pub struct Grant {
     pub keys: KeyTable,
     /// The keys from which a declared refund is paid. They cannot be released.
     pub refund_sources: Vec<String>,
+    /// The records into which a committed addition has paid.
+    pub deposit_targets: Vec<crate::RecordIndex>,
     pub temporary: crate::TemporaryRecords,
     pub records: Arc<RecordSet>,
     /// One per record. That of an absent record has no meaning.

@@ -47,6 +47,9 @@ pub struct AdditionEntry<'a> {
     /// The encoding of `KeyAddition::refund_sources`.
     #[serde(with = "serde_bytes")]
     pub refund_sources: &'a [u8],
+    /// The encoding of the keys of `AdditionGrant::deposits`.
+    #[serde(with = "serde_bytes")]
+    pub deposit_targets: &'a [u8],
 }
 
 /// An addition's number within its name, and the version of the records that it changes.

@@ -88,6 +88,7 @@ impl ToValue for OperationFailure {
             }
             Self::Overflow { balance, amount } => ("overflow", describe_amounts(balance, amount)),
             Self::Hidden => ("hidden", Value::Null),
+            Self::UnguardedOverwrite => ("unguarded_overwrite", Value::Null),
             Self::Overlap { offset, target_offset } => ("overlap", map! { offset, target_offset }),
         };
         create_variant(name, &value)

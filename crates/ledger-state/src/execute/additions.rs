@@ -213,7 +213,10 @@ impl PendingBlock {
             if declined.contains(&payments.addition) {
                 deposits.extend(payments.deposits);
             } else {
-                payments.deposits.iter().for_each(|deposit| self.log.push_write(&deposit.target));
+                for Payment { target, .. } in &payments.deposits {
+                    self.log.push_write(target);
+                    self.state.record_deposit_target(lineage, target);
+                }
                 self.declare_refunds(lineage, payments.refunds);
             }
         }

@@ -6,7 +6,7 @@
 use leasehold_protocol::limits::RESUMABLE_BLOCKS;
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
-    AdditionStatus, BlockVersion, DelegationNumber, Error, KeyList, ReturnCause,
+    AdditionStatus, BlockVersion, DelegationNumber, Error, KeyList, RecordIndex, ReturnCause,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,13 +17,15 @@ use crate::store::{Digest, compute_digest};
 
 /// Follows the lineage in an entry's key.
 #[derive(Serialize)]
-enum Subject {
+enum Subject<'a> {
     /// The identity of a request, to [`AdditionRequest`].
     Request([u8; 16]),
     /// The set of the additions that the executor declined.
     Declined(u32),
     /// To the first addition that the lineage's last checkpoint did not cover.
     FirstUncovered,
+    /// The set of the keys into which a covered addition has paid.
+    DepositTarget(&'a str),
     /// The digest of a key, to its last addition that followed another entry of the lineage.
     Key([u8; 16]),
 }
@@ -38,7 +40,7 @@ pub(crate) struct AdditionRequest {
     pub is_refundable: bool,
 }
 
-fn encode_key(lineage: LineageKey, subject: &Subject) -> Vec<u8> {
+fn encode_key(lineage: LineageKey, subject: &Subject<'_>) -> Vec<u8> {
     [lineage.encode(), encode_value(subject)].concat()
 }
 
@@ -74,6 +76,26 @@ impl State {
     pub(crate) fn record_declined_addition(&mut self, lineage: LineageKey, addition: u32) {
         let key = encode_key(lineage, &Subject::Declined(addition));
         self.insert_charged(&ADDITION_HISTORY, &key, &());
+    }
+
+    pub(crate) fn record_deposit_target(&mut self, lineage: LineageKey, target: &str) {
+        if self.uses_rules_of(BlockVersion::Five) {
+            let key = encode_key(lineage, &Subject::DepositTarget(target));
+            self.insert_charged(&ADDITION_HISTORY, &key, &());
+        }
+    }
+
+    /// Returns indexes of the table of `row`.
+    pub(crate) fn list_deposit_targets(&self, row: &Delegation) -> Vec<RecordIndex> {
+        if row.lineage.table.get_addition_count() == 0 {
+            return Vec::new();
+        }
+        let is_target = |target| {
+            let key = encode_key(row.into(), &Subject::DepositTarget(target));
+            self.maps.payments.addition_history.get_value(&key).is_some()
+        };
+        let keys = (0..).zip(row.lineage.table.get_keys().iter());
+        keys.filter_map(|(index, key)| is_target(key).then_some(index)).collect()
     }
 
     /// Follows the outcome of `row`. Returns whether its lineage has any entry.

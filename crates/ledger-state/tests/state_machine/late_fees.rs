@@ -1,5 +1,7 @@
 //! The balances of a match on its executor, with late fees and aliased keys.
 
+use leasehold_machine::{Submission, Transition, Writer};
+
 use crate::credits::*;
 use crate::fixture::*;
 use crate::keys::Match;
@@ -50,5 +52,50 @@ fn transfer_between_two_ids_of_one_record_may_not_overlap() {
             game.apply_named(&["pool", "pool"], &[transfer], None),
             Err(Error::OperationFailed { cause: OperationFailure::Overlap { .. }, .. })
         );
+    }
+}
+
+#[test]
+fn only_a_guarded_transaction_overwrites_a_late_fee() {
+    let put = Operation::Put { record: 0, value: &50_u64.to_le_bytes() };
+    let delete = Operation::Delete { record: 0 };
+    let create_debit = |amount: i64| Operation::Add { record: 0, offset: 0, delta: -amount };
+    for (is_committed, is_reverted) in [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let (mut ledger, mut game) = start_match();
+        game.apply_operations(&[put], None).unwrap();
+        game.load_additions(&ledger);
+        if is_committed {
+            game.commit(&mut ledger, None);
+        }
+        if is_reverted {
+            game = start_successor(&mut ledger, &game);
+        }
+        for operations in [
+            &[put][..],
+            &[Operation::Delete { record: FIRST_NAMED_ID }],
+            &[Operation::Patch { record: 0, offset: 0, bytes: &[50] }],
+            &[create_debit(50), delete],
+            &[put, Operation::ExpectValue { record: 0, value: &50_u64.to_le_bytes() }],
+        ] {
+            assert_matches!(
+                game.apply_named(&["pool"], operations, None),
+                Err(Error::OperationFailed { cause: OperationFailure::UnguardedOverwrite, .. })
+            );
+        }
+        game.apply_operations(&[create_version_guard(&game), put], None).unwrap();
+        game.apply_operations(&[create_debit(50), delete], None).unwrap();
+    }
+}
+
+#[test]
+fn program_overwrites_a_pool_without_a_guard() {
+    let (ledger, mut game) = start_match();
+    game.load_additions(&ledger);
+    let operations = &encode_operations(&[Operation::Put { record: 0, value: &[1; 8] }]);
+    for writer in [Writer::Timer, Writer::Call(game.machine.find_slot(0).unwrap())] {
+        let (submission, transition) =
+            (Submission { number: 1, operations, result: None }, &mut Transition::default());
+        game.machine.apply_transaction(transition, writer, &submission, |_| Ok(())).unwrap();
     }
 }

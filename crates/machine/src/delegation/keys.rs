@@ -2,7 +2,7 @@
 //!
 //! This part of [`DelegationMachine`] has its own file because most transactions never reach it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_RECORDS;
@@ -24,6 +24,8 @@ pub(super) struct KeyState {
     /// By ascending sequence. Until it is unlocked, each counts toward the delegation's limits.
     releases: Vec<Release>,
     refund_sources: Vec<String>,
+    /// See [`super::late_fees`].
+    pub deposit_targets: BTreeSet<String>,
     pub temporary: TemporaryRecords,
 }
 
@@ -102,15 +104,19 @@ impl DelegationMachine {
             (&grant.addition, self.encode_addition(grant, max_bytes, buffer).is_some());
         let write_length = buffer.len();
         append_value(buffer, &if fits { &addition.refund_sources[..] } else { &[] });
+        let source_end = buffer.len();
+        let targets = grant.deposits.iter().filter(|_| fits).map(|(target, _)| target);
+        append_value(buffer, &Vec::from_iter(targets));
         let ((writes, refund_sources), (height, index)) =
-            (buffer.split_at(write_length), addition.version);
+            (buffer[..source_end].split_at(write_length), addition.version);
         let number = self.keys.get_addition_count() + 1;
         let version = match grant.deposits.is_empty() {
             true => Version::Ledger { height, index },
             false => create_deposit_version(self.number, number),
         };
         let id = AdditionId { number, version };
-        let entry = AdditionEntry { id, writes, refund_sources };
+        let entry =
+            AdditionEntry { id, writes, refund_sources, deposit_targets: &buffer[source_end..] };
         self.replay_addition(&entry).expect("the ledger adds only keys that are not held");
         Some(entry)
     }
@@ -183,6 +189,7 @@ impl DelegationMachine {
         self.replay_writes(entry.writes, CompactVersion::from_version(entry.id.version))?;
         self.keys = std::mem::take(&mut self.keys).with_addition_count(number);
         self.add_refund_sources(decode_value(entry.refund_sources)?);
+        self.add_deposit_targets(decode_value(entry.deposit_targets)?);
         Ok(())
     }
 

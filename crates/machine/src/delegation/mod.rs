@@ -1,6 +1,7 @@
 //! One delegation's applied state.
 
 mod keys;
+mod late_fees;
 
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::wire::{SlotClaim, SlotGrant, Snapshot};
@@ -42,6 +43,8 @@ pub struct DelegationMachine {
 #[derive(Clone, Copy, Debug)]
 pub enum Writer {
     Slot(SlotPosition),
+    /// The delegation's program, which this slot has called.
+    Call(SlotPosition),
     /// The timer of the delegation's program.
     Timer,
 }
@@ -88,6 +91,8 @@ impl DelegationMachine {
             machine.key_state.get_or_insert_default().temporary = grant.temporary.clone();
         }
         machine.add_refund_sources(grant.refund_sources.clone());
+        let get_key = |&index| grant.keys.get_keys().get_key(index).to_owned();
+        machine.add_deposit_targets(grant.deposit_targets.iter().map(get_key).collect());
         machine.count_key_bytes();
         machine
     }
@@ -153,7 +158,9 @@ impl DelegationMachine {
     #[inline(always)]
     pub fn check_order(&self, writer: impl Into<Writer>, number: u64) -> Result<(), Error> {
         let expected = match writer.into() {
-            Writer::Slot(slot) => self.get_slots()[usize::from(slot)].get_count() + 1,
+            Writer::Slot(slot) | Writer::Call(slot) => {
+                self.get_slots()[usize::from(slot)].get_count() + 1
+            }
             Writer::Timer => number.max(self.last_tick + 1),
         };
         if number != expected {
@@ -179,6 +186,10 @@ impl DelegationMachine {
         if let Some(result) = result {
             check_limit("the result's size in bytes", result.len(), MAX_RESULT_BYTES)?;
         }
+        // A program has read the current values.
+        if self.has_deposit_targets() && matches!(writer.into(), Writer::Slot(_)) {
+            self.check_overwrites(operations)?;
+        }
         // Only scalars enter and leave the branches. A struct would be copied through memory, and
         // that copy waits until all earlier stores have reached the cache.
         let (writes, credits, write_count) = if KeyPreamble::is_present(operations) {
@@ -191,7 +202,7 @@ impl DelegationMachine {
             self.apply_without_preamble(transition, writer.into(), submission, &check_size)?
         };
         let origin = match writer.into() {
-            Writer::Slot(slot) => {
+            Writer::Slot(slot) | Writer::Call(slot) => {
                 Origin::Slot { slot: self.get_slots()[usize::from(slot)].get_index(), number }
             }
             Writer::Timer => Origin::Timer { tick: number },
@@ -244,7 +255,9 @@ impl DelegationMachine {
             self.stop_applying(Ending::new_finish(result, credits));
         }
         match writer {
-            Writer::Slot(slot) => self.slots.count_transaction(slot, self.sequence),
+            Writer::Slot(slot) | Writer::Call(slot) => {
+                self.slots.count_transaction(slot, self.sequence)
+            }
             Writer::Timer => {
                 self.last_tick = number;
                 Origin::Timer { tick: number }

@@ -1,6 +1,6 @@
 //! The path of a call: a writer's transaction that the delegation's program handles.
 
-use leasehold_machine::{Applied, Submission};
+use leasehold_machine::{Applied, Submission, Writer};
 use leasehold_protocol::wire::{ChannelId, ExecutorResponse};
 use leasehold_protocol::{Error, LogEntry};
 use leasehold_runtime::Cause;
@@ -55,8 +55,12 @@ impl Turn<'_> {
         let result = programs.run_call((index, writer.delegation), cause, self.counters, now);
         let result = result.and_then(|()| {
             let submission = programs.get_submission(number);
-            let Applied { entry, write_count } =
-                writer.apply_transaction(self.transition, position, &submission, now)?;
+            let Applied { entry, write_count } = writer.apply_transaction(
+                self.transition,
+                Writer::Call(position),
+                &submission,
+                now,
+            )?;
             self.counters.applied_transactions += 1;
             self.counters.applied_updates += write_count as u64;
             self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
