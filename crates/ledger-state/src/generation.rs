@@ -6,7 +6,8 @@
 //! and one in the skipped range can only come from another chain. Record versions consist of
 //! heights and delegation numbers, so no guard from the lost history matches either.
 
-use leasehold_protocol::{Counter, Error, Height};
+use leasehold_protocol::limits::RESUMABLE_BLOCKS;
+use leasehold_protocol::{Counter, End, Error, Height};
 
 use crate::State;
 use crate::store::{ByteMap, define_map_set, encode_tuple};
@@ -20,7 +21,7 @@ define_map_set! {
 
 /// 12 years of blocks. A counter that outgrows its range only makes the next restore skip one.
 const GENERATION_HEIGHTS: u64 = 1_000_000_000;
-/// Applies to outcome cursors and delegation numbers.
+/// Applies to outcome cursors, delegation numbers, and lease and group IDs.
 const GENERATION_NUMBERS: u64 = 1000 * GENERATION_HEIGHTS;
 /// Keeps heights within the 39 bits of an executor's versions, and all counters below 2^53.
 const MAX_GENERATION: u32 = 500;
@@ -61,6 +62,34 @@ impl State {
             });
         }
         Ok(())
+    }
+
+    /// Moves the lease and group IDs to the range of the generation. Blocks do that, because a node
+    /// repeats `start_generation` at each start, and must reproduce the hashes of earlier releases.
+    pub(crate) fn skip_lost_ids(&mut self) {
+        let start = u64::from(self.get_generation()) * GENERATION_NUMBERS;
+        self.header.last_lease_id = self.header.last_lease_id.max(start);
+        self.header.last_group_id = self.header.last_group_id.max(start);
+    }
+
+    /// Returns the heights that restores have skipped since `height`. A deadline that is derived from
+    /// that height is later by as many.
+    pub(crate) fn count_skipped_blocks(&self, height: Height) -> u64 {
+        let restores = self.maps.restores.restores.iterate_from(&[]).map(|(key, value)| {
+            let generation = u64::from_be_bytes(key.try_into().expect("the key is a u64"));
+            let (backup_height, _): (u64, u64) = ByteMap::decode_stored(value);
+            if height.0 <= backup_height {
+                generation * GENERATION_HEIGHTS - backup_height
+            } else {
+                0
+            }
+        });
+        restores.sum()
+    }
+
+    /// Returns the height at which `RESUMABLE_BLOCKS` have passed since `end`.
+    pub(crate) fn compute_resume_deadline(&self, end: &End) -> Height {
+        end.height + RESUMABLE_BLOCKS + self.count_skipped_blocks(end.height)
     }
 
     /// Fails with `ChainMismatch` if a restore skipped `position`, and with `BeyondEnd` if this

@@ -127,6 +127,8 @@ pub struct RecordView<'a> {
     /// Both are on their way to the record: see [`crate::payments`].
     pub held_credit: u64,
     pub pending_deposit: u64,
+    /// The delegation that will include or return `pending_deposit`.
+    pub depositor: Option<DelegationNumber>,
 }
 
 impl RecordView<'_> {
@@ -144,7 +146,7 @@ impl RecordView<'_> {
             delegation: (self.holder.filter(|holder| holder.is_locking()))
                 .map(|holder| (holder.get_number(), holder.sequence)),
             held_credit: self.get_held_amount(),
-            hold_reason: (self.get_held_amount() > 0).then(|| state.find_hold_reason(&self)),
+            hold_reason: (self.get_held_amount() > 0).then(|| state.find_reported_reason(&self)),
             is_private: false,
         }
     }
@@ -173,14 +175,20 @@ impl<'a> RecordReader<'a> {
     }
 
     pub fn read_record(&mut self, key: &str) -> RecordView<'a> {
-        let (held_credit, pending_deposit) = self.held_amounts.read_amounts(key.as_bytes());
-        RecordView { held_credit, pending_deposit, ..self.read_value(key) }
+        let view = self.read_value(key);
+        self.add_held_amounts(key.as_bytes(), view)
     }
 
     /// `entry` is that of `key` in the record map.
     pub fn read_entry(&mut self, key: &[u8], entry: &'a [u8]) -> RecordView<'a> {
+        let view = self.resolve_entry(key, entry);
+        self.add_held_amounts(key, view)
+    }
+
+    fn add_held_amounts(&mut self, key: &[u8], view: RecordView<'a>) -> RecordView<'a> {
         let (held_credit, pending_deposit) = self.held_amounts.read_amounts(key);
-        RecordView { held_credit, pending_deposit, ..self.resolve_entry(key, entry) }
+        let depositor = (pending_deposit > 0).then(|| self.state.find_depositor(key)).flatten();
+        RecordView { held_credit, pending_deposit, depositor, ..view }
     }
 
     fn read_value(&mut self, key: &str) -> RecordView<'a> {

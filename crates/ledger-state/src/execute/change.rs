@@ -115,6 +115,7 @@ impl<'a> Change<'a> {
             check_size: |_| Ok(()),
         };
         Transition::default().apply_operations(&mut values, self.operations, &constraints)?;
+        state.check_held_amounts(self.signer, self.operations)?;
         // Only growth moves the charge, so a principal at its quota can still update records.
         let choose_payer = |(old, value): (&RecordView<'_>, Option<&[u8]>)| {
             let has_grown = value.map(<[u8]>::len) > old.value.map(<[u8]>::len);

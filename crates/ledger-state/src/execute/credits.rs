@@ -4,14 +4,51 @@
 //! has no integer that can take it. The rest is held, and is tried again by whatever changes the
 //! target or its lock. [`super::settlement`] does that for the keys of a delegation that has ended.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use leasehold_protocol::{
-    PrincipalId, RecordCredit, decode_balance, encode_balance, iterate_credits,
+    BlockVersion, Error, PrincipalId, RecordCredit, decode_balance, encode_balance, iterate_credits,
 };
 
 use super::PendingBlock;
+use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::HeldCredit;
 use crate::records::{RecordReader, RecordWrite};
+
+impl State {
+    /// Refuses the credits and deposits among `operations` if a target's held amount could exceed the
+    /// 64 bits in which reads report it.
+    pub(super) fn check_held_amounts(
+        &self,
+        signer: PrincipalId,
+        operations: &[u8],
+    ) -> Result<(), Error> {
+        if !self.uses_rules_of(BlockVersion::Five) {
+            return Ok(());
+        }
+        let mut totals = BTreeMap::new();
+        for RecordCredit { target, amount, .. } in iterate_credits(operations) {
+            // A credit follows remainders, and a deposit does not.
+            for key in BTreeSet::from([target, self.resolve_credit_target(target)]) {
+                let read_total = || {
+                    let view = RecordReader::new(self).read_record(key);
+                    // A refusal would reveal the held amount of a private record.
+                    let is_private =
+                        self.hides_record(key, &view, self.get_principal_viewer(signer));
+                    if is_private { 0 } else { view.get_held_amount() }
+                };
+                let total = totals.entry(key).or_insert_with(read_total);
+                *total = total.checked_add(amount).ok_or_else(|| {
+                    Error::Invalid(format!(
+                        "with a payment of {amount}, the held credit of key {key:?} would overflow 64 bits"
+                    ))
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
 
 impl PendingBlock {
     /// Pays the credits of the final checkpoint of `row`, whose sources it has debited. One whose

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
+use leasehold_protocol::limits::{BLOCK_TIME, FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
     AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, End, EndReason,
     LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState,
@@ -75,6 +75,13 @@ impl PendingBlock {
         let origin = predecessor.assignment.origin;
         let (assignment, executor) = self.assign_lease(lease, Some(origin));
         let inherit_slot = |old: &SlotState| SlotState { count: 0, epoch_starts: vec![], ..*old };
+        let skipped_ms = match self.state.uses_rules_of(BlockVersion::Five) {
+            true => {
+                self.state.count_skipped_blocks(predecessor.committed_height)
+                    * BLOCK_TIME.as_millis() as u64
+            }
+            false => 0,
+        };
         self.start_delegation(Delegation {
             lineage: predecessor.lineage.clone(),
             assignment,
@@ -87,6 +94,7 @@ impl PendingBlock {
             sequence: predecessor.sequence,
             last_tick: predecessor.last_tick,
             program_status: (predecessor.get_next_tick_ms())
+                .map(|time| time.saturating_add(skipped_ms))
                 .map(|time| Box::new(ProgramStatus { next_tick_ms: Some(time), error: None })),
             committed_height: assignment.start_height,
             slots: predecessor.slots.iter().map(inherit_slot).collect(),

@@ -96,6 +96,9 @@ impl State {
         if version >= BlockVersion::Four {
             state.header.history_digest = Digest::from_le_bytes(self.get_hash().0);
         }
+        if version >= BlockVersion::Five {
+            state.skip_lost_ids();
+        }
         state.maps.models.index_models();
         if state.uses_rules_of(BlockVersion::Four) {
             state.fleet = FleetLoad::new(&state).into();

@@ -3,7 +3,6 @@
 //! All entries of a lineage have its key as their prefix. They are kept until `RESUMABLE_BLOCKS`
 //! after its outcome. A lineage whose additions were applied and paid nothing has none.
 
-use leasehold_protocol::limits::RESUMABLE_BLOCKS;
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
     AdditionStatus, BlockVersion, DelegationNumber, Error, KeyList, RecordIndex, ReturnCause,
@@ -138,6 +137,14 @@ impl State {
         first.is_some_and(|(key, _)| key.starts_with(&prefix))
     }
 
+    /// Requests sort first and so are removed first: while one remains, the history is complete.
+    fn has_addition_requests(&self, lineage: LineageKey) -> bool {
+        let [first, last] =
+            [0, u8::MAX].map(|byte| encode_key(lineage, &Subject::Request([byte; 16])));
+        let entry = self.maps.payments.addition_history.iterate_from(&first).next();
+        entry.is_some_and(|(key, _)| key <= &last[..])
+    }
+
     /// `number` is that of any delegation of the lineage, which has made `addition`.
     pub(crate) fn get_addition_status(
         &self,
@@ -147,7 +154,10 @@ impl State {
         let origin = self.find_origin(number);
         let latest = self.find_latest_number(origin);
         let info = self.find_info(latest, false).filter(|info| {
-            info.end.as_ref().is_none_or(|end| self.get_height() < end.height + RESUMABLE_BLOCKS)
+            info.end
+                .as_ref()
+                .is_none_or(|end| self.get_height() < self.compute_resume_deadline(end))
+                || self.has_addition_requests(LineageKey { owner: info.owner, origin })
         });
         let info = info.ok_or_else(|| {
             Error::NotFound(format!("the status of addition {addition} of delegation {number}"))

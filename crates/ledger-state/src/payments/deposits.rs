@@ -4,10 +4,13 @@
 //! held, until a checkpoint either includes it or declines the addition. `Maps::deposit_totals` is
 //! the sum of these deposits by target.
 
+use leasehold_protocol::{BlockVersion, DelegationNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{DEPOSIT_TOTALS, HeldCredit, LineageKey, PENDING_PAYMENTS, Payment};
 use crate::State;
+use crate::prefixes::encode_prefix;
+use crate::store::encode_tuple;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PendingPayments {
@@ -19,7 +22,20 @@ pub(crate) struct PendingPayments {
     pub refunds: Vec<Payment>,
 }
 
+/// In an entry of the index of deposits by target, the origin and the addition follow.
+fn encode_index_prefix(target: &[u8]) -> Vec<u8> {
+    [encode_tuple(&[0]).to_vec(), encode_prefix(target)].concat()
+}
+
 impl State {
+    /// Returns a delegation that has a pending deposit for `target`, which it may have released.
+    pub(crate) fn find_depositor(&self, target: &[u8]) -> Option<DelegationNumber> {
+        let prefix = encode_index_prefix(target);
+        let (entry, _) = self.maps.payments.waiting_credits.iterate_from(&prefix).next()?;
+        let origin = u64::from_be_bytes(*entry.strip_prefix(&prefix[..])?.first_chunk()?);
+        Some(self.find_latest_number(DelegationNumber(origin)))
+    }
+
     /// By ascending addition.
     pub(crate) fn list_pending_payments(&self, lineage: LineageKey) -> Vec<PendingPayments> {
         self.maps.payments.pending_payments.get_decoded(&lineage.encode()).unwrap_or_default()
@@ -63,6 +79,14 @@ impl State {
     ) {
         for Payment { target, amount, .. } in &payments.deposits {
             let (key, map) = (target.as_bytes(), &DEPOSIT_TOTALS);
+            if self.uses_rules_of(BlockVersion::Five) {
+                let addition = encode_tuple(&[lineage.origin.0, payments.addition.into()]);
+                let entry = [encode_index_prefix(key), addition.to_vec()].concat();
+                match sign > 0 {
+                    true => self.maps.payments.waiting_credits.insert(&entry, &[]),
+                    false => self.maps.payments.waiting_credits.remove(&entry),
+                }
+            }
             let old = self
                 .maps
                 .payments

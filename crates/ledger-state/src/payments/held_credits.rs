@@ -3,7 +3,6 @@
 //! Each target has one entry. While a delegation is the reason, the target is also in that
 //! delegation's waiting list, so that its end finds the credits without a scan of its keys.
 
-use leasehold_protocol::limits::RESUMABLE_BLOCKS;
 use leasehold_protocol::{CreditHold, DelegationNumber, PrincipalId, decode_balance};
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +104,18 @@ impl State {
         })
     }
 
+    /// Returns the reason that reads report. A deposit is never `Queued`: if its target is free or
+    /// has an outcome, it returns to its source.
+    pub(crate) fn find_reported_reason(&self, view: &RecordView<'_>) -> CreditHold {
+        let reason = self.find_hold_reason(view);
+        let Some(delegation) = view.depositor else { return reason };
+        let is_in_match = view.holder.is_some_and(|it| it.get_number() == delegation);
+        match reason == CreditHold::Queued || (view.held_credit == 0 && !is_in_match) {
+            true => CreditHold::Joining { delegation },
+            false => reason,
+        }
+    }
+
     /// Returns why the ledger would hold a credit to the record, or `Queued` if nothing but the
     /// order of its own work prevents it from applying one.
     pub(crate) fn find_hold_reason(&self, view: &RecordView<'_>) -> CreditHold {
@@ -116,7 +127,7 @@ impl State {
                 }
                 None => return CreditHold::Locked { delegation, until: holder.terms.end_height },
                 Some(end) if holder.is_resumable() => {
-                    let until = end.height + RESUMABLE_BLOCKS;
+                    let until = self.compute_resume_deadline(end);
                     return CreditHold::Resumable { delegation, until };
                 }
                 Some(_) if self.has_due_refunds(holder) => return CreditHold::Queued,

@@ -26,6 +26,7 @@ define_map_set! {
         /// Key to [`HeldCredit`].
         held_credits: ByteMap,
         /// The set of `(origin)` followed by a key of that name's delegations that has a held credit.
+        /// Under the unused origin 0, it indexes the pending deposits: see [`deposits`].
         waiting_credits: ByteMap,
         /// [`LineageKey`] to the list of refunds, until they run.
         refunds: ByteMap,

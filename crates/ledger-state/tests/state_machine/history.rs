@@ -5,7 +5,7 @@ use leasehold_ledger_state::State;
 
 use crate::fixture::*;
 
-fn restore_backup(backup: &State, generation: u32) -> Ledger {
+pub fn restore_backup(backup: &State, generation: u32) -> Ledger {
     let mut state = backup.restore_as_chain(ChainId([generation as u8; 8]));
     state.start_generation(generation).unwrap();
     let mut ledger = Ledger::from_state(state);

@@ -99,3 +99,32 @@ fn program_overwrites_a_pool_without_a_guard() {
         game.machine.apply_transaction(transition, writer, &submission, |_| Ok(())).unwrap();
     }
 }
+
+#[test]
+fn late_fee_for_a_released_key_is_reported_as_joining() {
+    let mut ledger = create_ledger();
+    let assignment = ledger.delegate_keys("match", &["board", "pool"]);
+    let mut game = Match::load(&ledger, assignment);
+    game.apply(&[], &["pool"]).unwrap();
+    let join = create_paid_join(&game, (&["seat", "bank", "pool"], 1), &[(1, 2, 10)]);
+    ledger.submit(OWNER, join).unwrap();
+    game.commit(&mut ledger, None);
+    let expected = Some(CreditHold::Joining { delegation: assignment.number });
+    assert_eq!(get_hold_reason(&ledger, "pool"), expected);
+    ledger.delegate_keys("next", &["pool"]);
+    assert_eq!(get_hold_reason(&ledger, "pool"), expected);
+}
+
+#[test]
+fn payment_that_a_read_could_not_report_is_refused() {
+    let (mut ledger, game) = start_match();
+    let put = Operation::Put { record: 0, value: &[u8::MAX; 8] };
+    ledger
+        .submit(OWNER, create_write(&["mint"], &[put, create_credit(0, "pool", u64::MAX - 10)]))
+        .unwrap();
+    let join = create_paid_join(&game, (&["second", "bank", "pool"], 1), &[(1, 2, 1)]);
+    for request in [join, create_write(&["bank"], &[create_credit(0, "pool", 1)])] {
+        assert_matches!(ledger.submit(OWNER, request), Err(Error::Invalid(_)));
+    }
+    assert_eq!(read_balance(&ledger, "pool"), (50, u64::MAX));
+}

@@ -4,6 +4,7 @@ mod administrator;
 mod blocks;
 mod colliding_checksum;
 mod credits;
+mod deadlines;
 mod delegate_batches;
 mod determinism;
 mod fixture;
