@@ -5,9 +5,9 @@
 //! nobody holds is also withheld under such a prefix, or it would show which keys are held.
 
 use leasehold_protocol::{
-    Access, Body, CommittedState, Continuation, DelegationInfo, DelegationNumber, End, Error,
-    KeyIdentity, KeyList, KeySet, KeyTable, Permission, Principal, PrincipalId, RecordIndex,
-    RecordSet, Records, Token, decode_operations, iterate_credits,
+    Access, BlockVersion, Body, CommittedState, Continuation, DelegationInfo, DelegationNumber,
+    End, Error, KeyIdentity, KeyList, KeySet, KeyTable, Permission, Principal, PrincipalId,
+    RecordIndex, RecordSet, Records, Token, decode_operations, iterate_credits,
 };
 
 use crate::State;
@@ -313,6 +313,30 @@ impl State {
         let mut reader = RecordReader::new(self);
         delegations.into_iter().any(hides_delegation)
             || keys.into_iter().any(|key| self.hides_record(key, &reader.read_record(key), viewer))
+    }
+
+    /// Refuses to lock `claim`, a key or a prefix, if it overlaps a private prefix of the resumable
+    /// `holder` that `signer` may not read. Any later check of the request could depend on the
+    /// presence or the size of a private record, and fail without abandoning `holder`.
+    pub(crate) fn check_private_claim(
+        &self,
+        signer: PrincipalId,
+        holder: &Delegation,
+        claim: &str,
+    ) -> Result<(), Error> {
+        let overlaps = |prefix: &&str| prefix.starts_with(claim) || claim.starts_with(prefix);
+        if self.uses_rules_of(BlockVersion::Five)
+            && !holder.is_locking()
+            && self.is_restricted(holder, self.get_principal_viewer(signer))
+            && let Some(prefix) = holder.lineage.private_prefixes.iter().find(overlaps)
+        {
+            let (name, number) = (&self.get_principal(signer).name, holder.get_number());
+            return Err(Error::Unauthorized(format!(
+                "principal {name:?} may not lock {claim:?}, which overlaps the private prefix \
+                 {prefix:?} of the resumable delegation {number}"
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses operations whose success or error would tell `signer` something about a record that

@@ -10,6 +10,8 @@ mod transition;
 mod undo;
 mod version;
 
-pub use delegation::{Applied, DelegationMachine, Submission, Writer};
+pub use delegation::{
+    Applied, DelegationMachine, DelegationSize, Submission, Writer, count_key_charge,
+};
 pub use slots::{Slot, SlotPosition, SlotProgress};
 pub use transition::{Changes, Constraints, Transition};

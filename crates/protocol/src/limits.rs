@@ -81,6 +81,8 @@ pub const RECEIPT_RETENTION_BLOCKS: u64 = 750;
 pub const MAX_DURATION_BLOCKS: u64 = 1_512_000;
 /// A resumable delegation is abandoned after this many blocks: 10 minutes.
 pub const RESUMABLE_BLOCKS: u64 = 1500;
+/// What a quota is charged for a delegated record, besides its value and twice its key.
+pub const DELEGATED_RECORD_BYTES: usize = 64;
 /// Ended delegations and their outcomes stay queryable for this many blocks: 24 hours.
 pub const OUTCOME_RETENTION_BLOCKS: u64 = 216_000;
 

@@ -1,5 +1,6 @@
 //! The engine against the ledger's real state machine, with scripted blocks and a virtual clock.
 
+mod allowances;
 mod capacity;
 mod channels;
 mod checkpoints;

@@ -57,6 +57,16 @@ impl<'a> Change<'a> {
         check_credits(operations, |key| principal.may_write(key))?;
         // This precedes any trial, on which an abandonment would make private records public.
         state.check_private_operations(signer, keys, operations)?;
+        if state.has_private_records() {
+            let locked_keys = keys.iter().take(locked_count.into());
+            for (view, key) in state.read_views(locked_keys).into_iter().zip(keys.iter()) {
+                if let Some(holder) =
+                    view.holder.filter(|it| it.lineage.private_prefixes.has_prefix_of(key))
+                {
+                    state.check_private_claim(signer, holder, key)?;
+                }
+            }
+        }
         Ok(change)
     }
 

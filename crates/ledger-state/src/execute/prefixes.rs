@@ -1,7 +1,9 @@
 //! How a `Delegate` takes its prefixes.
 
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_RECORDS};
-use leasehold_protocol::{BlockVersion, Delegate, Error, KeyIdentity, KeyTable, check_limit};
+use leasehold_protocol::{
+    BlockVersion, Delegate, Error, KeyIdentity, KeyTable, PrincipalId, check_limit,
+};
 
 use super::change::add_conflict;
 use super::settlement::Prerequisites;
@@ -34,7 +36,11 @@ impl PrefixClaim {
 }
 
 impl State {
-    pub(super) fn claim_prefixes(&self, request: &Delegate) -> Result<PrefixClaim, Error> {
+    pub(super) fn claim_prefixes(
+        &self,
+        signer: PrincipalId,
+        request: &Delegate,
+    ) -> Result<PrefixClaim, Error> {
         let table = KeyTable::with_prefixes(request.keys.clone(), request.prefixes.clone());
         let mut prerequisites = Prerequisites::default();
         if request.prefixes.is_empty() {
@@ -53,6 +59,7 @@ impl State {
         for prefix in request.prefixes.iter() {
             for owner in self.iterate_overlapping_owners(prefix) {
                 add_conflict(conflicts, owner, prefix)?;
+                self.check_private_claim(signer, owner, prefix)?;
                 let subject = format!("the number of delegations under the prefix {prefix:?}");
                 check_limit(&subject, conflicts.len(), MAX_RECORDS)?;
             }
@@ -71,6 +78,9 @@ impl State {
                 if let Some(holder) = view.holder {
                     let is_refused = private_holder.is_some_and(Delegation::is_locking);
                     add_conflict(conflicts, holder, if is_refused { prefix } else { key })?;
+                }
+                if let Some(holder) = private_holder {
+                    self.check_private_claim(signer, holder, prefix)?;
                 }
                 if is_original(key) {
                     continue;

@@ -4,12 +4,19 @@
 //! handler predicts its growth, and a new kind of transaction is covered. Only the leader checks:
 //! a refused transaction is in no block.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use leasehold_protocol::{
     Body, Effect, Error, Parameters, PrincipalId, Quota, QuotaChange, SignedTransaction, Usage,
-    UsageKind,
+    UsageKind, iterate_credits,
 };
 
 use super::PendingBlock;
+use super::change::Change;
+use super::settlement::Prerequisites;
+use crate::State;
+use crate::records::{RecordReader, RecordView, RecordWrite};
 
 /// No transaction adds this much, so none is measured while a quota has more free bytes.
 const TRIAL_FREE_BYTES: u64 = 64 << 20;
@@ -43,15 +50,61 @@ impl PendingBlock {
         let after = [trial.state.get_quota(signer), trial.state.get_chain_quota()];
         let name = &self.state.get_principal(signer).name;
         let subjects = [format!("the state of principal {name:?}"), "the chain's state".to_owned()];
-        for ((subject, before), after) in subjects.into_iter().zip(before).zip(after) {
+        let body = &signed.transaction.body;
+        // A timeout would cause the same payments, and no quota could refuse those.
+        let is_hand_back = matches!(body, Body::Revoke(_) | Body::RevokeLease(_) | Body::Close(_));
+        let settled = LazyCell::new(|| {
+            self.measure_settled_quotas(body, signer, &trial.state).unwrap_or(before)
+        });
+        for (index, (subject, after)) in subjects.into_iter().zip(after).enumerate() {
             let Quota { usage, limit_bytes: limit } = after;
             let reserve = (limit / RESERVE_DIVISOR).max(MIN_RESERVE_BYTES) * u64::from(has_reserve);
             let size = usage.get_total_bytes();
-            if size > limit.saturating_add(reserve) && has_grown(&before.usage, &usage) {
+            let exceeds = |base: &[Quota; 2]| has_grown(&base[index].usage, &usage);
+            if size > limit.saturating_add(reserve)
+                && (has_large_receipt(&before[index].usage, &usage)
+                    || (!is_hand_back && exceeds(&before) && exceeds(&settled)))
+            {
                 return Err(Error::QuotaExceeded { subject, size, limit });
             }
         }
         Ok(())
+    }
+
+    /// Returns the signer's and the chain's quota once ended delegations have handed back the records
+    /// that a `Write` changes. That is no growth of the write, although their rows stay charged for
+    /// those records until they are archived. `result` is the state after the write.
+    fn measure_settled_quotas(
+        &self,
+        body: &Body,
+        signer: PrincipalId,
+        result: &State,
+    ) -> Option<[Quota; 2]> {
+        let Body::Write { keys, operations } = body else { return None };
+        let change = Change::new(&self.state, signer, (keys, 0), operations).ok()?;
+        let (views, viewer) =
+            (self.state.read_views(keys.iter()), self.state.get_principal_viewer(signer));
+        // A refusal must not depend on the size of a private record.
+        if keys.iter().zip(&views).any(|(key, view)| self.state.hides_record(key, view, viewer)) {
+            return None;
+        }
+        let (mut prerequisites, taken_keys) = (Prerequisites::default(), change.list_taken_keys());
+        change.collect_prerequisites(&self.state, &views, &mut prerequisites).ok()?;
+        let mut trial = self.create_trial();
+        trial.meet_prerequisites(&prerequisites, &taken_keys).ok()?;
+        let credited_keys =
+            iterate_credits(operations).map(|it| trial.state.resolve_credit_target(it.target));
+        let changed_keys = BTreeSet::from_iter(taken_keys.iter().copied().chain(credited_keys));
+        let views = trial.state.read_views(changed_keys.iter().copied());
+        let writes = changed_keys.into_iter().zip(views).filter_map(|(key, view)| {
+            let RecordView { holder, value, version, payer, .. } = view;
+            let is_handed_back =
+                holder.is_some() && RecordReader::new(result).read_record(key).holder.is_none();
+            is_handed_back.then_some(RecordWrite { key, value, version, payer })
+        });
+        let mut state = trial.state.clone();
+        state.store_records(&Vec::from_iter(writes));
+        Some([state.get_quota(signer), state.get_chain_quota()])
     }
 
     pub(super) fn apply_quota_change(&mut self, change: &QuotaChange) -> Result<Effect, Error> {
@@ -89,5 +142,8 @@ fn has_grown(before: &Usage, after: &Usage) -> bool {
         usage.get_total_bytes() - usage[UsageKind::Outcomes] - usage[UsageKind::Receipts]
     };
     count_bytes(after) > count_bytes(before)
-        || after[UsageKind::Receipts] > before[UsageKind::Receipts] + ORDINARY_RECEIPT_BYTES
+}
+
+fn has_large_receipt(before: &Usage, after: &Usage) -> bool {
+    after[UsageKind::Receipts] > before[UsageKind::Receipts] + ORDINARY_RECEIPT_BYTES
 }

@@ -148,7 +148,7 @@ impl PendingBlock {
         let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
         let refunds = decode_refunds(principal, (keys, temporary), &request.refunds)?;
         check_own_payments(request, &all_keys)?;
-        let mut claim = self.state.claim_prefixes(request)?;
+        let mut claim = self.state.claim_prefixes(owner, request)?;
         let uncharged_count = self.check_prefix_quota(&claim)?;
         if !prefixes.is_empty() {
             let views = self.state.read_views(all_keys.iter());

@@ -1,6 +1,6 @@
 //! What blocks, receipts and errors show of private records.
 
-use crate::credits::{create_credit, create_deposit, create_transfer};
+use crate::credits::{create_credit, create_deposit, create_transfer, revert_delegations};
 use crate::fixture::*;
 
 const SECRET: &str = "other/hand/ace";
@@ -105,7 +105,7 @@ fn refusal_of_a_prefix_names_no_private_key_under_it() {
     ledger.expire_lease(game.lease);
     let temporary = TemporaryRecords { prefixes: vec!["other/h".into()], remainders: Vec::new() };
     let result = ledger.submit(OTHER_OWNER, Body::Delegate(Delegate { temporary, ..request }));
-    assert_matches!(result, Err(Error::Invalid(text)) if !text.contains(SECRET));
+    assert_matches!(result, Err(Error::Unauthorized(text)) if !text.contains(SECRET));
 }
 
 /// The ledger tries such a request on a copy in which it has abandoned the delegation.
@@ -123,4 +123,32 @@ fn refused_request_does_not_read_the_private_record_of_a_resumable_delegation() 
         assert_matches!(ledger.submit(OTHER_OWNER, body), Err(Error::Unauthorized(_)));
     }
     assert_eq!(ledger.get_end(game.number).2, Continuation::Resumable);
+}
+
+#[test]
+fn lock_of_a_resumable_private_record_is_refused_whether_or_not_it_exists() {
+    let mut ledger = Ledger::new();
+    ledger.register_lease("first");
+    let request = Delegate {
+        prefixes: create_keys("other/hand/"),
+        private_prefixes: create_keys("other/hand/"),
+        ..create_delegate("private", &[SECRET])
+    };
+    let game = ledger.submit_delegate(request.clone()).unwrap();
+    ledger.commit_value(game, "held", None);
+    revert_delegations(&mut ledger, game.lease);
+    for key in [SECRET, "other/hand/king"] {
+        let by_prefix = Delegate {
+            prefixes: create_keys(key),
+            temporary: TemporaryRecords { prefixes: vec![key.into()], remainders: Vec::new() },
+            ..create_delegate("rival", &[""; 0])
+        };
+        for rival in [by_prefix, create_delegate("rival", &[key])] {
+            assert_matches!(
+                ledger.submit(OTHER_OWNER, Body::Delegate(rival)),
+                Err(Error::Unauthorized(_))
+            );
+        }
+    }
+    ledger.submit_delegate(Delegate { name: "again".into(), ..request }).unwrap();
 }

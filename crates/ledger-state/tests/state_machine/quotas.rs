@@ -1,5 +1,6 @@
 //! The chain's state limit, principals' quotas, and growth allowances.
 
+use crate::credits::*;
 use crate::fixture::*;
 
 const LIMIT: u64 = 300_000;
@@ -166,4 +167,34 @@ fn allowances_of_all_leases_fit_the_free_bytes() {
     let total: u64 = renew_leases(&mut ledger).iter().sum();
     let free_bytes = ledger.state.get_chain_quota().get_free_bytes();
     assert!((free_bytes - 8..=free_bytes).contains(&total), "{total} of {free_bytes}");
+}
+
+#[test]
+fn returned_records_are_writable_and_closable_far_above_a_quota() {
+    let mut ledger = create_ledger();
+    for index in 0..300 {
+        let put = create_put(&format!("fill/{index}"), &"x".repeat(MAX_RECORD_BYTES));
+        ledger.submit(OWNER, put).unwrap();
+        ledger.advance_blocks(1);
+    }
+    let [_, closed] = ["written", "closed"].map(|pool| {
+        let refunds = encode_operations(&[create_credit(0, &format!("wallet/{pool}"), 1)]);
+        let keys = KeyList::new([pool, &format!("{pool}/spare")]).unwrap();
+        let operations = encode_operations(&[create_transfer(2, 0, 5), create_transfer(2, 1, 5)]);
+        ledger
+            .submit_delegate(Delegate { refunds, keys, operations, ..create_match(pool, 0) })
+            .unwrap()
+    });
+    ledger.expire_lease(closed.lease);
+    set_quota(&mut ledger, "owner", Some(1));
+
+    let growth = ledger.submit(OWNER, create_put("written/spare", "nine byte"));
+    assert_matches!(growth, Err(Error::QuotaExceeded { .. }));
+    ledger.submit(OWNER, create_put("written/spare", "8 bytes.")).unwrap();
+    ledger.submit_batch(OWNER, Body::Close(vec![closed.number])).unwrap();
+    let operations =
+        [Operation::Put { record: 0, value: &[1; 9] }, create_credit(0, "closed/spare", 0)];
+    let growth = ledger.submit(OWNER, create_write(&["bank"], &operations));
+    assert_matches!(growth, Err(Error::QuotaExceeded { .. }));
+    pay_credit(&mut ledger, "closed/spare", 1);
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use leasehold_protocol::limits::MAX_RECORDS;
+use leasehold_protocol::limits::{DELEGATED_RECORD_BYTES, MAX_RECORDS};
 use leasehold_protocol::wire::{append_value, decode_value};
 use leasehold_protocol::{
     AdditionEntry, AdditionGrant, AdditionId, EncodedKey, Error, FIRST_NAMED_ID, KeyBinding,
@@ -15,7 +15,7 @@ use leasehold_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Applied, DelegationMachine, Submission};
+use super::{Applied, DelegationMachine, DelegationSize, Submission, count_key_charge};
 use crate::version::{CompactVersion, create_deposit_version};
 use crate::{Changes, Constraints, Transition, Writer};
 
@@ -224,7 +224,7 @@ impl DelegationMachine {
         transition: &'a mut Transition,
         writer: Writer,
         &Submission { number, operations, result }: &Submission<'a>,
-        check_size: &dyn Fn(usize) -> Result<(), Error>,
+        check_size: &dyn Fn(DelegationSize) -> Result<(), Error>,
     ) -> Result<Applied<'a>, Error> {
         let binding = KeyBinding::new(operations, &self.keys, false)?;
         let old_count = self.records.len();
@@ -246,7 +246,12 @@ impl DelegationMachine {
             let difference = binding.compute_difference(&self.keys, &self.records);
             self.check_difference(&binding, &difference)?;
             let byte_count = self.records.get_value_bytes() + self.key_bytes as usize;
-            check_size(byte_count.strict_add_signed(difference.key_byte_growth))?;
+            let overhead_bytes = (self.overhead_bytes as usize)
+                .strict_add_signed(count_overhead_growth(&difference));
+            check_size(DelegationSize::new(
+                byte_count.strict_add_signed(difference.key_byte_growth),
+                overhead_bytes,
+            ))?;
             Ok((verbatim, difference))
         });
         let (verbatim, difference) = checked.inspect_err(|_| {
@@ -319,5 +324,15 @@ impl DelegationMachine {
         let released_bytes: u32 =
             self.get_releases().iter().map(|release| release.byte_count).sum();
         self.key_bytes = self.keys.get_named_bytes() as u32 + released_bytes;
+        self.overhead_bytes =
+            (count_key_charge(self.keys.get_keys()) - self.keys.get_named_bytes()) as u32;
     }
+}
+
+/// Returns the change of `count_key_charge` beyond `key_byte_growth`.
+fn count_overhead_growth(difference: &KeyDifference<'_>) -> isize {
+    let &KeyDifference { record_growth, key_byte_growth, .. } = difference;
+    let text_growth =
+        key_byte_growth - record_growth * KeyIdentity::Named("").count_bytes() as isize;
+    2 * text_growth + record_growth * DELEGATED_RECORD_BYTES as isize - key_byte_growth
 }

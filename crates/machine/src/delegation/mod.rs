@@ -3,11 +3,11 @@
 mod keys;
 mod late_fees;
 
-use leasehold_protocol::limits::MAX_RESULT_BYTES;
+use leasehold_protocol::limits::{DELEGATED_RECORD_BYTES, MAX_RESULT_BYTES};
 use leasehold_protocol::wire::{SlotClaim, SlotGrant, Snapshot};
 use leasehold_protocol::{
-    DelegationNumber, Ending, Error, Grant, KeyPreamble, KeyTable, LogEntry, Origin, RecordIndex,
-    RecordSet, Sequence, SlotIndex, TransactionEntry, check_limit,
+    DelegationNumber, Ending, Error, Grant, KeyList, KeyPreamble, KeyTable, LogEntry, Origin,
+    RecordIndex, RecordSet, Sequence, SlotIndex, TransactionEntry, check_limit,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub struct DelegationMachine {
     ending: Option<Box<Ending>>,
     /// What the named keys and the pending releases add to the size of the values.
     key_bytes: u32,
+    /// The keys' charge beyond `key_bytes`.
+    overhead_bytes: u32,
     key_state: Option<Box<KeyState>>,
 }
 
@@ -66,6 +68,26 @@ pub struct Submission<'a> {
     pub result: Option<&'a [u8]>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DelegationSize {
+    /// See [`DelegationMachine::get_byte_count`].
+    pub byte_count: usize,
+    /// What the ledger charges to a quota for the same records.
+    pub charged_bytes: usize,
+}
+
+impl DelegationSize {
+    #[inline]
+    fn new(byte_count: usize, overhead_bytes: usize) -> Self {
+        Self { byte_count, charged_bytes: byte_count + overhead_bytes }
+    }
+}
+
+/// Returns what the ledger charges to a quota for the records of `keys`, besides their values.
+pub fn count_key_charge(keys: &KeyList) -> usize {
+    2 * keys.get_text_bytes() + DELEGATED_RECORD_BYTES * keys.len()
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Applied<'a> {
     pub entry: TransactionEntry<'a>,
@@ -85,6 +107,7 @@ impl DelegationMachine {
             slots: Slots::new(&grant.slots, grant.sequence),
             ending: None,
             key_bytes: 0,
+            overhead_bytes: 0,
             key_state: None,
         };
         if !grant.temporary.is_empty() {
@@ -126,6 +149,11 @@ impl DelegationMachine {
     #[inline]
     pub fn get_byte_count(&self) -> usize {
         self.records.get_value_bytes() + self.key_bytes as usize
+    }
+
+    #[inline]
+    pub fn get_size(&self) -> DelegationSize {
+        DelegationSize::new(self.get_byte_count(), self.overhead_bytes as usize)
     }
 
     /// Returns the memory that a transaction writes besides the values, for prefetching.
@@ -173,14 +201,14 @@ impl DelegationMachine {
     }
 
     /// Applies a transaction, or changes nothing. `check_size` receives the resulting
-    /// [`get_byte_count`](Self::get_byte_count).
+    /// [`get_size`](Self::get_size).
     #[inline(always)]
     pub fn apply_transaction<'a>(
         &mut self,
         transition: &'a mut Transition,
         writer: impl Into<Writer> + Copy,
         &Submission { number, operations, result }: &Submission<'a>,
-        check_size: impl Fn(usize) -> Result<(), Error>,
+        check_size: impl Fn(DelegationSize) -> Result<(), Error>,
     ) -> Result<Applied<'a>, Error> {
         self.check_order(writer, number)?;
         if let Some(result) = result {
@@ -218,7 +246,7 @@ impl DelegationMachine {
         transition: &'a mut Transition,
         writer: Writer,
         &Submission { number, operations, result }: &Submission<'a>,
-        check_size: impl Fn(usize) -> Result<(), Error>,
+        check_size: impl Fn(DelegationSize) -> Result<(), Error>,
     ) -> Result<(&'a [u8], &'a [u8], usize), Error> {
         let has_version = |index: RecordIndex, version| {
             self.versions[usize::from(index)].to_version(self.number) == version
@@ -227,7 +255,12 @@ impl DelegationMachine {
             keys: &self.keys,
             binding: None,
             has_version,
-            check_size: |value_bytes| check_size(value_bytes + self.key_bytes as usize),
+            check_size: |value_bytes| {
+                check_size(DelegationSize::new(
+                    value_bytes + self.key_bytes as usize,
+                    self.overhead_bytes as usize,
+                ))
+            },
             allows_overlapping_transfers: false,
             allows_credits: result.is_some(),
             temporary: self.key_state.as_ref().map(|state| &state.temporary),

@@ -1,24 +1,46 @@
 //! Limits the growth of records: per executor by its capacity, and per owner by the ledger's
 //! allowance. Applied state must be committable, so growth is refused before it is applied.
 
-use leasehold_protocol::{Allowances, Error, PrincipalId};
-use rustc_hash::FxHashMap;
+use leasehold_machine::DelegationSize;
+use leasehold_protocol::{Allowances, Error, PrincipalId, iterate_credits};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A delegation can grow this far beyond its grant on a full executor. So one that another owner
 /// has filled still accepts a match's ordinary changes and its last transaction.
 const RESERVED_GROWTH_BYTES: usize = 4096;
+/// The most that the ledger charges for a credit's target besides twice its key: a held credit.
+const CREDIT_TARGET_BYTES: usize = 112;
+/// The executor cannot know that a target exists. This much, about 60 wallets, needs no allowance, so
+/// that an ordinary finish continues at a full quota.
+const RESERVED_CREDIT_BYTES: usize = 8192;
 
-/// The sums of one delegation's value lengths.
+/// Returns the allowance that the credits among a finish's `operations` use.
+pub(super) fn count_credit_charge(operations: &[u8]) -> usize {
+    let targets = FxHashSet::from_iter(iterate_credits(operations).map(|credit| credit.target));
+    let byte_count: usize = targets.iter().map(|key| 2 * key.len() + CREDIT_TARGET_BYTES).sum();
+    byte_count.saturating_sub(RESERVED_CREDIT_BYTES)
+}
+
+/// The sizes of one delegation.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(in crate::engine) struct Usage {
-    pub applied_bytes: usize,
-    pub committed_bytes: usize,
+    /// Counts toward the executor's capacity.
+    applied_bytes: usize,
+    /// The ledger's charges for the applied and for the committed state.
+    charged_bytes: usize,
+    committed_bytes: usize,
 }
 
 impl Usage {
+    #[inline]
+    pub fn new(size: DelegationSize, credit_bytes: usize, committed_bytes: usize) -> Self {
+        let charged_bytes = size.charged_bytes + credit_bytes;
+        Self { applied_bytes: size.byte_count, charged_bytes, committed_bytes }
+    }
+
     /// Is 0 for a delegation that shrank, since another's growth may commit first.
     fn get_uncommitted_growth(self) -> u64 {
-        self.applied_bytes.saturating_sub(self.committed_bytes) as u64
+        self.charged_bytes.saturating_sub(self.committed_bytes) as u64
     }
 }
 
@@ -68,26 +90,28 @@ impl Capacity {
         self.owners.clear();
     }
 
-    /// Checks that a delegation that started with `granted_bytes` may grow to `new_bytes`.
+    /// Checks that a delegation that started with `granted_bytes` may grow from `usage` to `grown`.
     pub fn check_growth(
         &self,
         owner: PrincipalId,
         granted_bytes: usize,
         usage: Usage,
-        new_bytes: usize,
+        grown: Usage,
     ) -> Result<(), Error> {
         let create_error = |subject: &str, size, limit| {
             Err(Error::QuotaExceeded { subject: subject.to_owned(), size, limit })
         };
-        let used_bytes = self.used_bytes + (new_bytes - usage.applied_bytes) as u64;
+        let used_bytes = self.used_bytes + grown.applied_bytes as u64 - usage.applied_bytes as u64;
         // Replicas have a limit of `max_bytes` too.
         let max_bytes = self.max_bytes.saturating_add(self.promoted_bytes.min(self.max_bytes));
-        if used_bytes > max_bytes && new_bytes > granted_bytes + RESERVED_GROWTH_BYTES {
+        if used_bytes > max_bytes
+            && grown.applied_bytes > usage.applied_bytes.max(granted_bytes + RESERVED_GROWTH_BYTES)
+        {
             let subject = "all records on the executor";
             return create_error(subject, used_bytes, max_bytes);
         }
-        let grown = Usage { applied_bytes: new_bytes, ..usage };
-        let added_bytes = grown.get_uncommitted_growth() - usage.get_uncommitted_growth();
+        let added_bytes =
+            grown.get_uncommitted_growth().saturating_sub(usage.get_uncommitted_growth());
         let Some(&OwnerGrowth { uncommitted_bytes, allowance: Some(allowance) }) =
             self.owners.get(&owner).filter(|_| added_bytes > 0)
         else {
@@ -128,7 +152,7 @@ mod tests {
     const OWNER: PrincipalId = PrincipalId(1);
 
     fn create_usage(applied_bytes: usize, committed_bytes: usize) -> Usage {
-        Usage { applied_bytes, committed_bytes }
+        Usage { applied_bytes, charged_bytes: applied_bytes, committed_bytes }
     }
 
     fn create_allowances(owner_bytes: u64) -> Allowances {
@@ -140,7 +164,7 @@ mod tests {
         let mut capacity = Capacity::new(u64::MAX);
         capacity.set_allowances(&create_allowances(2000));
         let can_grow = |capacity: &Capacity, bytes| {
-            capacity.check_growth(OWNER, 0, Usage::default(), bytes).is_ok()
+            capacity.check_growth(OWNER, 0, Usage::default(), create_usage(bytes, 0)).is_ok()
         };
         assert_eq!([1000, 1001].map(|bytes| can_grow(&capacity, bytes)), [true, false]);
         capacity.update_usage(PrincipalId(2), Usage::default(), create_usage(1000, 0));
@@ -154,14 +178,16 @@ mod tests {
         let (grown, shrunk) = (create_usage(70, 10), create_usage(0, 500));
         capacity.update_usage(OWNER, Usage::default(), grown);
         capacity.update_usage(OWNER, Usage::default(), shrunk);
-        assert!(capacity.check_growth(OWNER, 10, grown, 110).is_ok());
-        assert!(capacity.check_growth(OWNER, 10, grown, 111).is_err());
-        assert!(capacity.check_growth(PrincipalId(2), 10, grown, 111).is_ok());
+        assert!(capacity.check_growth(OWNER, 10, grown, create_usage(110, 10)).is_ok());
+        assert!(capacity.check_growth(OWNER, 10, grown, create_usage(111, 10)).is_err());
+        assert!(capacity.check_growth(PrincipalId(2), 10, grown, create_usage(111, 10)).is_ok());
 
         capacity.set_allowances(&create_allowances(0));
-        assert!(capacity.check_growth(OWNER, 500, shrunk, 500).is_ok());
+        assert!(capacity.check_growth(OWNER, 500, shrunk, create_usage(500, 500)).is_ok());
         capacity.set_allowances(&create_allowances(100));
         capacity.update_usage(OWNER, grown, create_usage(70, 70));
-        assert!(capacity.check_growth(OWNER, 10, create_usage(70, 70), 170).is_ok());
+        assert!(
+            capacity.check_growth(OWNER, 10, create_usage(70, 70), create_usage(170, 70)).is_ok()
+        );
     }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress};
+use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress, count_key_charge};
 use leasehold_model::Change;
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
@@ -26,8 +26,10 @@ pub(in crate::engine) struct CommittedState {
     /// Both are empty from a promotion until the ledger has supplied them.
     keys: KeyTable,
     records: RecordSet,
-    /// The size of the values and of the named keys, or meanwhile an estimate.
-    value_bytes: u32,
+    /// The ledger's charge for both, or meanwhile an estimate.
+    charged_bytes: u32,
+    /// The charge for the additions that were applied since. The ledger has charged them already.
+    added_bytes: u32,
     sequence: Sequence,
     height: Height,
     slots: SlotProgresses,
@@ -38,6 +40,8 @@ pub(in crate::engine) struct PendingState {
     records: PendingRecords,
     /// The new keys if they differ, and the index that each has in the committed ones.
     keys: Option<Box<(KeyTable, Vec<RecordIndex>)>>,
+    /// The part of `CommittedState::added_bytes` that the checkpoint covers.
+    added_bytes: u32,
     sequence: Sequence,
     slots: SlotProgresses,
 }
@@ -61,7 +65,9 @@ impl CommittedState {
                 .iter()
                 .map(|slot| get_progress(slot).unwrap_or_default())
                 .collect(),
-            value_bytes: (grant.records.get_value_bytes() + grant.keys.get_named_bytes()) as u32,
+            charged_bytes: (grant.records.get_value_bytes()
+                + count_key_charge(grant.keys.get_keys())) as u32,
+            added_bytes: 0,
             keys: grant.keys,
             records: Arc::unwrap_or_clone(grant.records),
             sequence: grant.sequence,
@@ -82,7 +88,8 @@ impl CommittedState {
         Self {
             keys: KeyTable::default(),
             records: RecordSet::default(),
-            value_bytes: machine.get_byte_count() as u32,
+            charged_bytes: machine.get_size().charged_bytes as u32,
+            added_bytes: 0,
             sequence: member.committed_sequence,
             height: member.committed_height,
             slots: machine.get_slots().iter().map(get_progress).collect(),
@@ -93,8 +100,12 @@ impl CommittedState {
         *self = Self { height: self.height, ..Self::new(grant, machine) };
     }
 
-    pub fn get_value_bytes(&self) -> usize {
-        self.value_bytes as usize
+    pub fn get_charged_bytes(&self) -> usize {
+        (self.charged_bytes + self.added_bytes) as usize
+    }
+
+    pub fn record_addition(&mut self, charged_bytes: usize) {
+        self.added_bytes += charged_bytes as u32;
     }
 
     fn get_slot_progress(&self, position: usize) -> SlotProgress {
@@ -149,7 +160,7 @@ impl CommittedState {
             Some(_) => PendingRecords::Copy(Box::new(records.to_compact())),
         };
         let keys = sources.map(|sources| Box::new((machine.get_keys().clone(), sources)));
-        let state = PendingState { records, keys, sequence, slots };
+        let state = PendingState { added_bytes: self.added_bytes, records, keys, sequence, slots };
         (checkpoint, state)
     }
 
@@ -166,7 +177,9 @@ impl CommittedState {
             }
             PendingRecords::Copy(records) => self.records = *records,
         }
-        self.value_bytes = (self.records.get_value_bytes() + self.keys.get_named_bytes()) as u32;
+        self.charged_bytes =
+            (self.records.get_value_bytes() + count_key_charge(self.keys.get_keys())) as u32;
+        self.added_bytes = self.added_bytes.saturating_sub(state.added_bytes);
         (self.sequence, self.slots, self.height) = (state.sequence, state.slots, height);
     }
 }

@@ -3,11 +3,13 @@
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
-use leasehold_protocol::{Assignment, PrincipalId, ProgramHash, ProgramStatus, Terms, Time};
+use leasehold_protocol::{
+    Assignment, Ending, PrincipalId, ProgramHash, ProgramStatus, Terms, Time,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::capacity::Usage;
+use super::capacity::{Usage, count_credit_charge};
 use super::committed::CommittedState;
 use super::ids::{ChannelAddress, GateIndex, Membership};
 use super::prefetch::prefetch_record_pages;
@@ -119,8 +121,11 @@ impl Delegation {
 
     #[inline]
     pub fn get_usage(&self) -> Usage {
-        let committed_bytes = self.committed.get_value_bytes();
-        Usage { applied_bytes: self.get_value_bytes(), committed_bytes }
+        let credit_bytes = match self.machine.get_ending() {
+            Some(Ending::FinishedWithCredits { credits, .. }) => count_credit_charge(credits),
+            _ => 0,
+        };
+        Usage::new(self.machine.get_size(), credit_bytes, self.committed.get_charged_bytes())
     }
 
     /// Estimates the work of sending a snapshot, in bytes.

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
-use leasehold_machine::{Applied, DelegationMachine, Submission, Transition, Writer};
+use leasehold_machine::{
+    Applied, DelegationMachine, DelegationSize, Submission, Transition, Writer, count_key_charge,
+};
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_PROGRAM_ERROR_BYTES};
 use leasehold_protocol::{
     AdditionEntry, AdditionGrant, Budget, DelegationNumber, Ending, Error, Grant, Height,
@@ -13,7 +15,7 @@ use leasehold_protocol::{
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::capacity::{Capacity, Usage};
+use super::capacity::{Capacity, Usage, count_credit_charge};
 use super::committed::{CommittedState, PendingState};
 use super::delegation::{Delegation, MemberState};
 pub(in crate::engine) use super::ids::DelegationIndex;
@@ -238,6 +240,12 @@ impl Delegations {
         let delegation = &mut self.table[index];
         let (usage, max_bytes) = (delegation.get_usage(), self.budget.get_max_delegation_bytes());
         let entry = delegation.machine.apply_addition(addition, max_bytes, buffer)?;
+        if !entry.writes.is_empty() {
+            let added = &addition.addition;
+            delegation
+                .committed
+                .record_addition(added.records.get_value_bytes() + count_key_charge(&added.keys));
+        }
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
         if entry.writes.is_empty() || !addition.deposits.is_empty() {
             self.schedule.request_unlock(index, now);
@@ -379,31 +387,33 @@ impl DelegationWriter<'_> {
         submission: &Submission<'a>,
         now: Time,
     ) -> Result<Applied<'a>, Error> {
-        if submission.result.is_some() {
-            self.check_final_credits(submission.operations)?;
-        }
+        let credit_bytes = match submission.result {
+            Some(_) => self.check_final_credits(submission.operations)?,
+            None => 0,
+        };
         self.delegation.recent_work += TRANSACTION_WORK + submission.operations.len() as u64;
         let Delegation { machine, committed, changes, owner, granted_bytes, .. } = self.delegation;
-        let old_bytes = machine.get_byte_count();
+        let old_size = machine.get_size();
         let get_usage =
-            |applied_bytes| Usage { applied_bytes, committed_bytes: committed.get_value_bytes() };
-        let check_size = |new_bytes| {
-            if new_bytes <= old_bytes {
+            |size, credit_bytes| Usage::new(size, credit_bytes, committed.get_charged_bytes());
+        let check_size = |size: DelegationSize| {
+            if size.byte_count > old_size.byte_count {
+                let max_bytes = self.budget.get_max_delegation_bytes();
+                check_limit("the total size of the records in bytes", size.byte_count, max_bytes)?;
+            } else if size.charged_bytes + credit_bytes <= old_size.charged_bytes {
                 return Ok(());
             }
-            let max_bytes = self.budget.get_max_delegation_bytes();
-            check_limit("the total size of the records in bytes", new_bytes, max_bytes)?;
-            self.capacity.check_growth(
-                *owner,
-                *granted_bytes as usize,
-                get_usage(old_bytes),
-                new_bytes,
-            )
+            let (old, new) = (get_usage(old_size, 0), get_usage(size, credit_bytes));
+            self.capacity.check_growth(*owner, *granted_bytes as usize, old, new)
         };
         let applied = machine.apply_transaction(transition, writer, submission, check_size)?;
-        let new_bytes = machine.get_byte_count();
-        if new_bytes != old_bytes {
-            self.capacity.update_usage(*owner, get_usage(old_bytes), get_usage(new_bytes));
+        let size @ DelegationSize { byte_count: new_bytes, .. } = machine.get_size();
+        if size != old_size || credit_bytes > 0 {
+            self.capacity.update_usage(
+                *owner,
+                get_usage(old_size, 0),
+                get_usage(size, credit_bytes),
+            );
         }
         if let Some(min_bytes) = changes.record_transaction(applied.entry.writes.len(), new_bytes) {
             self.schedule.mark_changed(
@@ -422,21 +432,23 @@ impl DelegationWriter<'_> {
     }
 
     /// A credit must not fail on the ledger, so its permission and its size are checked here.
+    /// Returns the result of `count_credit_charge`.
     #[inline(never)]
-    fn check_final_credits(&self, transaction: &[u8]) -> Result<(), Error> {
+    fn check_final_credits(&self, transaction: &[u8]) -> Result<usize, Error> {
         let (_, operations) = KeyPreamble::split(transaction)?;
         let delegation = &*self.delegation;
         let prefixes = self.write_prefixes.get(&delegation.owner).map_or(&[][..], Vec::as_slice);
         let may_write = |key: &str| prefixes.iter().any(|prefix| key.starts_with(prefix));
         let credit_count = check_credits(operations, may_write)?;
         if credit_count == 0 {
-            return Ok(());
+            return Ok(0);
         }
         // An operation adds at most four times its own size to the values.
         let value_bytes = (delegation.get_value_bytes() + 4 * transaction.len())
             .min(self.budget.get_max_delegation_bytes());
         let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
-        self.budget.check_final_credits(value_bytes, credit_bytes, credit_count)
+        self.budget.check_final_credits(value_bytes, credit_bytes, credit_count)?;
+        Ok(count_credit_charge(operations))
     }
 }
 

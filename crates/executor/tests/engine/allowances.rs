@@ -1,0 +1,67 @@
+//! An allowance counts growth as the ledger charges it.
+
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::fixture::*;
+
+/// The match owns `unit/`, its first record has a balance, and its owner has a quota of 50,000 bytes.
+fn start_match() -> (Fixture, Assignment, Writer) {
+    let mut fixture = Fixture::new();
+    fixture.submit(Body::SetQuota(QuotaChange::Default(50_000))).unwrap();
+    let prefixes = KeyList::new(["unit/"]).unwrap();
+    let assignment = fixture.delegate_with(Delegate { prefixes, ..create_delegate("match", 1) });
+    let mut writer = fixture.open_writer(assignment);
+    fixture.apply(&mut writer, &encode_put(0, &[1; 8])).unwrap();
+    fixture.run_blocks(4);
+    (fixture, assignment, writer)
+}
+
+#[test]
+fn counts_the_charge_of_small_records() {
+    let (mut fixture, _, mut writer) = start_match();
+    let create_units = |count: usize| {
+        let keys = Vec::from_iter((0..count).map(|index| format!("unit/{index}")));
+        let (names, mut encoding) = (keys.iter().map(String::as_str).collect(), Vec::new());
+        KeyPreamble { names, ..KeyPreamble::default() }.encode(&mut encoding);
+        encoding.extend((FIRST_NAMED_ID..).take(count).flat_map(|id| encode_put(id, b"x")));
+        encoding
+    };
+    let result = fixture.apply(&mut writer, &create_units(650));
+    assert!(matches!(result, Err(Error::QuotaExceeded { .. })), "{result:?}");
+    fixture.apply(&mut writer, &create_units(550)).unwrap();
+}
+
+#[test]
+fn counts_the_credits_of_a_large_finish_but_not_of_a_small_one() {
+    let (mut fixture, _, mut writer) = start_match();
+    let create_credits = |count: usize| {
+        let mut encoding = Vec::new();
+        for index in 0..count {
+            Operation::Credit { record: 0, target: &format!("wallet/{index}"), amount: 1 }
+                .encode(&mut encoding);
+        }
+        encoding
+    };
+    let result = fixture.finish(&mut writer, &create_credits(1000));
+    assert!(matches!(result, Err(Error::QuotaExceeded { .. })), "{result:?}");
+    fixture.submit(Body::SetQuota(QuotaChange::Default(1))).unwrap();
+    fixture.run_blocks(4);
+    fixture.finish(&mut writer, &create_credits(50)).unwrap();
+}
+
+#[test]
+fn does_not_count_added_records_twice() {
+    let (mut fixture, assignment, mut writer) = start_match();
+    let addition = AddKeys {
+        delegation: assignment.number,
+        keys: KeyList::new(["added"]).unwrap(),
+        unlocked_keys: KeyList::default(),
+        operations: encode_put(0, &[1; 30_000]).into(),
+        refunds: Default::default(),
+        request_id: String::new(),
+    };
+    fixture.submit(Body::AddKeys(addition)).unwrap();
+    fixture.run_blocks(4);
+    fixture.apply(&mut writer, &encode_put(0, &[1; 1000])).unwrap();
+}
