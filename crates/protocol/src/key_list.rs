@@ -1,7 +1,8 @@
 //! The keys of a delegation, a direct write or a read.
 
 use std::fmt;
-use std::sync::Arc;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, OnceLock};
 
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -10,14 +11,33 @@ use smallvec::SmallVec;
 use crate::limits::{MAX_KEY_BYTES, MAX_RECORDS};
 use crate::{Error, RecordIndex, check_limit};
 
+/// A longer list is searched by an index.
+const MAX_SCANNED_KEYS: usize = 64;
+
 /// At most `MAX_RECORDS` valid keys in their caller's order, stored contiguously. Cloning is O(1).
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct KeyList(Arc<Storage>);
 
-#[derive(Default, PartialEq, Eq, Hash)]
+#[derive(Default)]
 struct Storage {
     text: String,
     ends: Vec<u32>,
+    /// The indexes in the order of their keys. The first search of a long list builds it.
+    sorted_indexes: OnceLock<Box<[RecordIndex]>>,
+}
+
+impl PartialEq for Storage {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.text, &self.ends) == (&other.text, &other.ends)
+    }
+}
+
+impl Eq for Storage {}
+
+impl Hash for Storage {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.text, &self.ends).hash(hasher);
+    }
 }
 
 pub fn check_key(key: &str) -> Result<(), Error> {
@@ -56,7 +76,7 @@ impl KeyList {
     /// Allocates the exact size at once.
     pub fn from_slice(keys: &[&str]) -> Result<Self, Error> {
         let text = String::with_capacity(keys.iter().map(|key| key.len()).sum());
-        Storage { text, ends: Vec::with_capacity(keys.len()) }.into_list(keys)
+        Storage { text, ends: Vec::with_capacity(keys.len()), ..Storage::default() }.into_list(keys)
     }
 
     /// Returns the first `kept_count` keys, followed by `keys`. Panics if there are fewer.
@@ -68,7 +88,7 @@ impl KeyList {
         let mut ends = Vec::with_capacity(kept_count + keys.len());
         text.push_str(kept_text);
         ends.extend_from_slice(kept_ends);
-        Storage { text, ends }.into_list(keys)
+        Storage { text, ends, ..Storage::default() }.into_list(keys)
     }
 
     pub fn len(&self) -> usize {
@@ -87,7 +107,7 @@ impl KeyList {
     /// Panics if `index` is out of range.
     #[inline]
     pub fn get_key(&self, index: RecordIndex) -> &str {
-        let Storage { text, ends } = &*self.0;
+        let Storage { text, ends, .. } = &*self.0;
         let index = usize::from(index);
         let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
         &text[start as usize..ends[index] as usize]
@@ -95,6 +115,20 @@ impl KeyList {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &str> + Clone {
         (0..self.len() as RecordIndex).map(|index| self.get_key(index))
+    }
+
+    /// Returns the first index of `key`, in logarithmic time.
+    pub fn find_index(&self, key: &str) -> Option<RecordIndex> {
+        if self.len() <= MAX_SCANNED_KEYS {
+            return self.iter().position(|other| other == key).map(|index| index as RecordIndex);
+        }
+        let indexes = self.0.sorted_indexes.get_or_init(|| {
+            let mut entries: Vec<(&str, RecordIndex)> = self.iter().zip(0..).collect();
+            crate::sort_items(&mut entries);
+            entries.into_iter().map(|(_, index)| index).collect()
+        });
+        let position = indexes.partition_point(|&index| self.get_key(index) < key);
+        indexes.get(position).copied().filter(|&index| self.get_key(index) == key)
     }
 
     /// For a list of prefixes.
@@ -150,5 +184,17 @@ impl<'de> Visitor<'de> for KeyListVisitor {
             check_key_count(borrowed.len()).map_err(serde::de::Error::custom)?;
         }
         KeyList::from_slice(&borrowed).map_err(serde::de::Error::custom)
+    }
+}
+
+#[test]
+fn finds_the_first_index_of_a_key_with_and_without_the_sorted_indexes() {
+    for key_count in [MAX_SCANNED_KEYS, MAX_RECORDS] {
+        let keys = KeyList::new((0..key_count).map(|index| (index * 7 % 900).to_string())).unwrap();
+        for key in (0..1000).map(|number| number.to_string()) {
+            let expected = keys.iter().position(|other| other == key);
+            assert_eq!(keys.find_index(&key).map(usize::from), expected);
+        }
+        assert_eq!(keys, KeyList::new(keys.iter()).unwrap());
     }
 }

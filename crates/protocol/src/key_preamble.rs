@@ -126,9 +126,13 @@ impl<'a> KeyBinding<'a> {
             };
             self.named.push((index, key));
         }
-        let mut new_keys = self.new_keys.clone();
-        crate::sort_items(&mut new_keys);
-        if let Some(pair) = new_keys.windows(2).find(|pair| pair[0] == pair[1]) {
+        // Also a present key is refused, or the error would show which hidden keys are absent.
+        let names = self.named.iter().map(|&(_, key)| key);
+        let mut keys: SmallVec<[_; 8]> =
+            names.filter(|key| table.find_prefix(key).is_some()).collect();
+        keys.extend(self.new_keys.iter().copied().filter(|key| table.find_prefix(key).is_none()));
+        crate::sort_items(&mut keys);
+        if let Some(pair) = keys.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(Error::Invalid(format!("key {:?} is named twice", pair[0])));
         }
         for id in preamble.releases {

@@ -142,10 +142,9 @@ impl KeyTable {
         (0..self.keys.len() as RecordIndex).map(|index| self.get_identity(index))
     }
 
-    /// Takes time in proportion to the number of original keys.
     pub fn identify_key<'a>(&self, key: &'a str) -> KeyIdentity<'a> {
-        let position = self.get_original_keys().iter().position(|original| original == key);
-        position.map_or(KeyIdentity::Named(key), |id| KeyIdentity::Original(id as RecordId))
+        let position = self.get_original_keys().find_index(key);
+        position.map_or(KeyIdentity::Named(key), KeyIdentity::Original)
     }
 
     /// Panics if `identity` has an ID that is out of range.

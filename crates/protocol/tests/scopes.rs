@@ -138,3 +138,50 @@ fn parses_only_the_text_form_of_a_token() {
     assert_eq!(parse_token(format!("{text}\n").as_bytes()).unwrap(), [2, 0xab][..]);
     assert!(matches!(parse_token(&[2, 0xab]), Err(Error::Malformed(_))));
 }
+
+#[test]
+fn deleting_another_record_does_not_raise_max_bytes() {
+    let rules = [Rule::put("wallet"), Rule::delete("world")];
+    let options = TokenOptions { max_bytes: 100, ..TokenOptions::from_rules(rules) };
+    for (length, expected) in [(100, None), (101, Some("too_large"))] {
+        let put = Operation::Put { record: 0, value: &vec![0; length] };
+        let operations = [Operation::Delete { record: 4 }, put];
+        let lengths = [None, None, None, None, Some(1000)];
+        assert_eq!(find_refusal(&options, lengths, &operations), expected);
+    }
+}
+
+#[test]
+fn answers_alike_for_a_present_and_an_absent_hidden_key() {
+    let own_keys = KeySet::from_prefix("hand/ann/");
+    let options = TokenOptions {
+        readable: Some(own_keys.clone()),
+        ..TokenOptions::from_rules([Rule::put(own_keys)])
+    };
+    let scope = options.to_scope().unwrap().resolve_keys(&KeyList::default());
+    let empty = KeyTable::with_prefixes(KeyList::default(), KeyList::new(["hand/"]).unwrap());
+    // With 895 records, a token can create exactly one more.
+    for record_count in [1, 895, 900] {
+        let keys = Vec::from_iter((0..record_count).map(|index| format!("hand/bob/{index}")));
+        let inserted = Vec::from_iter(keys.iter().map(|key| KeyIdentity::Named(key)));
+        let table = empty.change_keys(&[], &inserted).unwrap().0;
+        let records: RecordSet = keys.iter().map(|_| Some([1])).collect();
+        for mention_count in [1, 2] {
+            let [present, absent] = ["hand/bob/0", "hand/bob/x"].map(|key| {
+                let names = std::iter::once("hand/ann/0").chain(vec![key; mention_count]).collect();
+                let mut transaction = Vec::new();
+                KeyPreamble { names, ..KeyPreamble::default() }.encode(&mut transaction);
+                Operation::Put { record: FIRST_NAMED_ID, value: b"1" }.encode(&mut transaction);
+                let result = scope.check_transaction(&transaction, &records, &table, usize::MAX);
+                format!("{result:?}").replace(key, "KEY")
+            });
+            assert_eq!(present, absent);
+        }
+    }
+    let [first, second] = [11, 12].map(|size| {
+        let mut error = check_limit("the total size", size, 10).unwrap_err();
+        scope.get_read_filter().unwrap().filter_error(&mut error);
+        error
+    });
+    assert_eq!(first, second);
+}

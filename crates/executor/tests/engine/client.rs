@@ -61,6 +61,7 @@ impl Fixture {
     pub fn send_requests(&mut self, connection: ConnectionId, requests: &[ExecutorRequest<'_>]) {
         let payload: Vec<u8> = requests.iter().flat_map(encode_value).collect();
         self.engine.handle_client_payload(connection, &payload, Duration::ZERO, self.now);
+        self.engine.record_input(connection, payload.len(), self.now);
     }
 
     pub fn send_on_new_connection(&mut self, request: ExecutorRequest<'_>) {
@@ -124,6 +125,10 @@ impl Fixture {
         request: ExecutorRequest<'_>,
     ) -> Result<Sequence, Error> {
         self.send_requests(writer.connection, &[request]);
+        // A transaction with a large fan-out runs from the backlog.
+        if !self.engine.is_accepting_input(writer.connection) {
+            self.engine.run_tasks(self.now);
+        }
         match self.receive_responses(writer.connection).pop() {
             Some(Response::Applied { number, sequence, .. }) => {
                 writer.count = number;

@@ -22,3 +22,4 @@ mod subscriptions;
 mod switches;
 mod timers;
 mod tokens;
+mod work_limits;

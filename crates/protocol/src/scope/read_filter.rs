@@ -56,10 +56,16 @@ impl ReadFilter {
 
     /// Removes the balance or the length of an unreadable record from `error`.
     pub fn filter_error(&self, error: &mut Error) {
-        if let Error::OperationFailed { key, cause, .. } = error
-            && !self.is_readable(key)
-        {
-            *cause = OperationFailure::Hidden;
+        match error {
+            Error::OperationFailed { key, cause, .. } if !self.is_readable(key) => {
+                *cause = OperationFailure::Hidden;
+            }
+            // A total includes the unreadable records.
+            Error::TooLarge { subject, size, limit } => {
+                subject.insert_str(0, "a lower bound of ");
+                *size = limit.saturating_add(1);
+            }
+            _ => {}
         }
     }
 

@@ -141,19 +141,16 @@ impl ResolvedScope {
                 )));
             }
         }
-        pending
-            .compute_growth()
-            .map_or(Ok(()), |growth| self.check_growth(&pending, growth, max_bytes))
+        if pending.lengths.is_empty() { Ok(()) } else { self.check_growth(&pending, max_bytes) }
     }
 
     fn check_growth(
         &self,
         pending: &PendingRecords<'_, '_>,
-        growth: usize,
         max_bytes: usize,
     ) -> Result<(), Error> {
         let PendingRecords { records, table, binding, .. } = pending;
-        let record_count = records.len() + binding.get_new_key_count();
+        let indexes = 0..(records.len() + binding.get_new_key_count()) as RecordIndex;
         let is_own = |&index: &RecordIndex| {
             let (key, is_created) = (pending.identify_index(index), pending.is_created(index));
             self.rules.iter().any(|(set, action)| match action {
@@ -167,13 +164,22 @@ impl ResolvedScope {
                 _ => false,
             })
         };
-        let own_records = (0..record_count as RecordIndex).filter(is_own);
+        let growth = pending.compute_growth(|_| true);
+        // Deleting another record must not pay for the token's own.
+        if growth.is_none() && pending.compute_growth(is_own).is_none() {
+            return Ok(());
+        }
+        let own_records = indexes.clone().filter(is_own);
         check_limit(
             "the size in bytes of the records that the token may put, which its max_bytes limits,",
             own_records.map(|index| pending.count_bytes(index, pending.get_length(index))).sum(),
             self.max_bytes,
         )?;
-        if binding.get_new_key_count() > 0 {
+        let Some(growth) = growth else { return Ok(()) };
+        // A key that is only named does not count, or the result would show that it is absent.
+        let new_count = indexes.skip(records.len()).filter_map(|it| pending.get_length(it)).count();
+        if new_count > 0 {
+            let record_count = records.len() + new_count;
             let subject = "the number of records to which a token may grow the delegation";
             check_limit(subject, record_count, MAX_RECORDS - MAX_RECORDS / OWNER_RESERVE_DIVISOR)?;
         }
@@ -319,11 +325,11 @@ impl<'a> PendingRecords<'a, '_> {
         }
     }
 
-    /// Returns `None` unless the total size, or the number of created records, grows.
+    /// Returns `None` unless the counted records grow in size, or more of them are created.
     #[inline]
-    fn compute_growth(&self) -> Option<usize> {
+    fn compute_growth(&self, is_counted: impl Fn(&RecordIndex) -> bool) -> Option<usize> {
         let (mut byte_growth, mut record_growth) = (0, 0);
-        for (&index, &length) in &self.lengths {
+        for (&index, &length) in self.lengths.iter().filter(|(index, _)| is_counted(index)) {
             let old = self.get_old_length(index);
             byte_growth +=
                 self.count_bytes(index, length) as isize - self.count_bytes(index, old) as isize;

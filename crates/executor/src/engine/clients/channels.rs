@@ -26,6 +26,9 @@ use crate::engine::state::delegations::{DelegationIndex, Delegations};
 /// A subscriber may get an input's update together with the next tick, if that is this near.
 const MAX_AWAITED_TICK_NS: u64 = 100_000_000;
 const MAX_PREFETCHED_SUBSCRIBERS: usize = 16;
+/// Bounds the memory and the time that the copies of one update take, since nothing interrupts
+/// them. Every observer of a delegation can get a record of the maximum size.
+const MAX_FAN_OUT_BYTES: usize = 96 * 1024 * 1024;
 
 pub(in crate::engine) struct Channels {
     pub connections: Connections,
@@ -120,7 +123,10 @@ impl Channels {
         if connection.find_overflow().is_some() {
             self.overflowing.push(address.connection);
         }
-        if !is_held {
+        if connection.is_output_full() {
+            // The driver counts a connection's buffers toward their total when it serves it.
+            self.connections.queue_output(address.connection, Priority::Response);
+        } else if !is_held {
             self.connections.queue_output(address.connection, kind.into());
         }
     }
@@ -237,7 +243,11 @@ impl Channels {
         let subscribers = delegation.subscribers.iter().take(MAX_PREFETCHED_SUBSCRIBERS);
         let connections = subscribers.map(|address| &self.connections[address.connection]);
         prefetch_subscribers(connections, writes.len());
+        let mut work_bytes = 0;
         for &address in &delegation.subscribers {
+            if !self.admit_update(address, writes, &mut work_bytes) {
+                continue;
+            }
             let (channel, writes) =
                 (address.channel, &*self.filter_writes(delegation, address, writes));
             self.send_as_kind(
@@ -247,7 +257,26 @@ impl Channels {
                 MessageKind::Update { cost: get_update_cost(writes), priority },
             );
         }
-        delegation.subscribers.len() * get_update_cost(writes) as usize
+        work_bytes
+    }
+
+    /// Adds one copy of `writes` to `work_bytes`. If it returns false, the subscriber must not get
+    /// the copy, and `close_slow_consumers` closes its channel.
+    #[inline(always)]
+    fn admit_update(
+        &mut self,
+        address: ChannelAddress,
+        writes: &[u8],
+        work_bytes: &mut usize,
+    ) -> bool {
+        *work_bytes += get_update_cost(writes) as usize;
+        let connection = &mut self.connections[address.connection];
+        let is_admitted = *work_bytes <= MAX_FAN_OUT_BYTES && !connection.exceeds_output_limit();
+        if !is_admitted {
+            connection.skip_channel(address.channel);
+            self.overflowing.push(address.connection);
+        }
+        is_admitted
     }
 
     pub fn publish_addition(
@@ -258,7 +287,11 @@ impl Channels {
     ) {
         let delegation @ Delegation { subscribers, machine, .. } = &delegations[index];
         let (sequence, &AdditionEntry { id, writes, .. }) = (machine.get_sequence(), entry);
+        let mut work_bytes = 0;
         for &address @ ChannelAddress { channel, .. } in subscribers {
+            if !self.admit_update(address, writes, &mut work_bytes) {
+                continue;
+            }
             let writes = &*self.filter_writes(delegation, address, writes);
             self.send_message(
                 address,

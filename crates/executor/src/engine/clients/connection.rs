@@ -108,6 +108,10 @@ pub(in crate::engine) struct Connection {
     channels: Vec<Option<Channel>>,
     output: Vec<u8>,
     blocked: BlockedChannels,
+    /// Those that have missed an update. They get no further state, and are about to be closed.
+    skipped_channels: Vec<ChannelId>,
+    /// The work of the earlier frames of the current read, which share one turn.
+    pub read_work_bytes: usize,
     /// Whole requests that were received but not handled yet.
     pub backlog: Bytes,
     /// Encoded `Open` requests for delegations that the feed has not reached.
@@ -155,6 +159,7 @@ impl Connection {
     #[inline]
     pub fn record_input(&mut self, byte_count: usize, now: Time) {
         self.received_bytes += byte_count as u64;
+        self.read_work_bytes = 0;
         self.contact_time = self.contact_time.map(|_| now);
     }
 
@@ -184,6 +189,7 @@ impl Connection {
     /// Removes the channel, and passes its queue to the output. The caller sends `Closed`.
     pub fn remove_channel(&mut self, channel: ChannelId, reason: &CloseReason) -> Option<Channel> {
         let removed = self.channels.get_mut(channel as usize)?.take()?;
+        self.skipped_channels.retain(|&other| other != channel);
         let keeps_updates =
             !matches!(reason, CloseReason::Requested | CloseReason::Error(Error::SlowConsumer));
         self.blocked.flush_channel(channel, keeps_updates, &mut self.output);
@@ -193,6 +199,7 @@ impl Connection {
     /// Removes all channels without a `Closed`, and all requests that wait.
     pub fn take_channels(&mut self) -> impl Iterator<Item = (ChannelId, Channel)> + use<> {
         let channels = std::mem::take(&mut self.channels);
+        self.skipped_channels.clear();
         for id in 0..channels.len() as ChannelId {
             self.blocked.flush_channel(id, false, &mut self.output);
         }
@@ -214,6 +221,9 @@ impl Connection {
         kind: MessageKind,
         append_encoding: impl FnOnce(&mut Vec<u8>),
     ) {
+        if kind.reveals_state() && self.skipped_channels.contains(&id) {
+            return;
+        }
         if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
             self.blocked.send_message((id, window), kind, append_encoding, &mut self.output);
         } else if !kind.reveals_state() && !self.is_disconnecting {
@@ -233,14 +243,27 @@ impl Connection {
         self.output.len() >= PAUSE_OUTPUT_BYTES || self.held_bytes >= PAUSE_HELD_BYTES
     }
 
+    /// Makes `find_overflow` report a channel that does not get an update.
+    #[cold]
+    pub fn skip_channel(&mut self, id: ChannelId) {
+        if !self.skipped_channels.contains(&id) {
+            self.skipped_channels.push(id);
+        }
+    }
+
+    #[inline]
+    pub fn exceeds_output_limit(&self) -> bool {
+        self.output.len() + self.held_bytes > MAX_OUTPUT_BYTES
+    }
+
     #[inline]
     pub fn find_overflow(&self) -> Option<Overflow> {
-        if self.output.len() + self.held_bytes > MAX_OUTPUT_BYTES && !self.is_disconnecting {
+        if self.exceeds_output_limit() && !self.is_disconnecting {
             Some(Overflow::Connection)
         } else if self.blocked.count_bytes() > MAX_BLOCKED_BYTES {
             self.blocked.find_longest().map(Overflow::Channel)
         } else {
-            None
+            self.skipped_channels.last().copied().map(Overflow::Channel)
         }
     }
 

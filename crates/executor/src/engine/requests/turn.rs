@@ -6,7 +6,7 @@ use leasehold_machine::{Applied, Submission, Transition};
 use leasehold_protocol::wire::{
     ChannelId, CloseReason, ExecutorRequest, ExecutorResponse, Open, OpenStream,
 };
-use leasehold_protocol::{Error, Height, LeaseId, LogEntry, Time, parse_call};
+use leasehold_protocol::{Error, Height, KeyPreamble, LeaseId, LogEntry, Time, parse_call};
 
 use super::lookahead::Lookahead;
 use super::opening::Opening;
@@ -17,12 +17,17 @@ use crate::engine::clients::connection::{Channel, ChannelAddress, ConnectionId};
 use crate::engine::clients::connections::Priority;
 use crate::engine::ledger::loader::Loader;
 use crate::engine::programs::Programs;
+use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationWriter, Delegations};
 
 /// A transaction that waited longer than this before it was read is refused as overload.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The work of one turn, in bytes of requests. The rest waits for the connection's next turn.
 const TURN_BYTES: usize = 128 * 1024;
+/// A transaction whose size times its subscribers reaches this runs from the backlog.
+const LARGE_FAN_OUT_BYTES: usize = 1024 * 1024;
+/// A transaction that creates or deletes a key copies all keys of its delegation.
+const COPIED_BYTES_PER_WORK_BYTE: usize = 16;
 
 pub(in crate::engine) struct Turn<'a> {
     pub connection: ConnectionId,
@@ -51,10 +56,16 @@ pub(in crate::engine) fn find_refusal(is_suspended: bool, queue_delay: Duration)
     })
 }
 
+#[inline(always)]
+fn has_large_fan_out(delegation: &Delegation, operations: &[u8]) -> bool {
+    delegation.subscribers.len() * operations.len() >= LARGE_FAN_OUT_BYTES
+}
+
 impl Turn<'_> {
     /// Returns the requests that must wait for a later turn.
     pub fn handle_requests(mut self, mut requests: &[u8]) -> &[u8] {
-        let mut work_bytes = 0;
+        let earlier_bytes = self.channels.connections[self.connection].read_work_bytes;
+        let mut work_bytes = if self.is_backlog { 0 } else { earlier_bytes };
         // A refusal touches no record, and must be cheaper than the work that it sheds.
         let mut lookahead = Lookahead::new(if self.refusal.is_none() { requests } else { &[] });
         while !requests.is_empty() && work_bytes < TURN_BYTES {
@@ -74,6 +85,11 @@ impl Turn<'_> {
                 {
                     break;
                 }
+                Ok((
+                    ExecutorRequest::Apply { channel, operations, .. }
+                    | ExecutorRequest::Finish { channel, operations, .. },
+                    _,
+                )) if self.must_defer_fan_out(channel, operations) => break,
                 Ok((request, rest)) => {
                     work_bytes += requests.len() - rest.len();
                     requests = self.handle_request(request, rest, &mut work_bytes);
@@ -84,7 +100,18 @@ impl Turn<'_> {
             }
         }
         self.channels.close_slow_consumers(self.delegations);
-        if self.channels.connections[self.connection].is_disconnecting { &[] } else { requests }
+        let connection = &mut self.channels.connections[self.connection];
+        connection.read_work_bytes = if self.is_backlog { 0 } else { work_bytes };
+        if connection.is_disconnecting { &[] } else { requests }
+    }
+
+    /// As `must_defer_call`, for a transaction whose updates take long.
+    #[inline]
+    fn must_defer_fan_out(&self, id: ChannelId, operations: &[u8]) -> bool {
+        !self.is_backlog
+            && self.refusal.is_none()
+            && (self.get_channel(id))
+                .is_some_and(|it| has_large_fan_out(&self.delegations[it.delegation], operations))
     }
 
     /// Returns the requests of `rest` that it did not handle too. Adds to `work_bytes` the work
@@ -179,6 +206,10 @@ impl Turn<'_> {
         let needs_admission = needs_admission || self.channels.is_congested(writer.delegation);
         let (mut run_length, mut update_count) = (0, 0);
         let failure = loop {
+            if KeyPreamble::is_present(operations) {
+                let keys = writer.delegation.machine.get_keys().get_keys();
+                *work_bytes += keys.len() + keys.get_text_bytes() / COPIED_BYTES_PER_WORK_BYTE;
+            }
             if needs_admission
                 && let Err(error) = admit_submission(
                     self.channels,
@@ -213,6 +244,7 @@ impl Turn<'_> {
                     next,
                 )) if channel == id
                     && *work_bytes < TURN_BYTES
+                    && !has_large_fan_out(writer.delegation, next_operations)
                     && parse_call(next_operations).is_none() =>
                 {
                     *work_bytes += rest.len() - next.len();

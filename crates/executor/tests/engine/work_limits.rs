@@ -1,0 +1,50 @@
+//! The bounds on the work and the memory that one read of a connection causes.
+
+use std::time::Duration;
+
+use leasehold_protocol::limits::MAX_RECORD_BYTES;
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::fixture::*;
+
+#[test]
+fn frames_of_one_read_share_one_turn() {
+    const OPEN_COUNT: usize = 100;
+    let mut fixture = Fixture::new();
+    let open = create_open(fixture.delegate("m", 1));
+    let mut token = open.token.to_vec();
+    *token.last_mut().unwrap() ^= 1;
+    let frame = encode_value(&ExecutorRequest::Open(Open { token: token.into(), ..open }.into()));
+    let (connection, now) = (fixture.engine.open_connection(fixture.now), fixture.now);
+    for _ in 0..OPEN_COUNT {
+        fixture.engine.handle_client_payload(connection, &frame, Duration::ZERO, now);
+    }
+    fixture.engine.record_input(connection, OPEN_COUNT * frame.len(), now);
+    assert_eq!(fixture.receive_responses(connection).len(), 4);
+    fixture.run_blocks(1);
+    assert_eq!(fixture.receive_responses(connection).len(), OPEN_COUNT - 4);
+}
+
+#[test]
+fn large_update_waits_for_other_clients_and_closes_the_subscribers_beyond_its_limit() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let writer = fixture.open_writer(assignment).connection;
+    let open = Open { writer: None, is_subscribed: true, ..create_open(assignment) };
+    let subscribers = [(); 200].map(|()| fixture.open_channel(open.clone()).unwrap().0.connection);
+    let operations = &encode_put(0, &[1; MAX_RECORD_BYTES]).repeat(8);
+    fixture.send_requests(writer, &[ExecutorRequest::Apply { channel: 0, number: 1, operations }]);
+    assert_eq!(fixture.receive_responses(writer), []);
+    fixture.engine.run_tasks(fixture.now);
+    let responses = fixture.receive_responses(writer);
+    assert!(matches!(responses[..], [Response::Applied { .. }]), "{responses:?}");
+
+    let served_count = (96 << 20) / get_update_cost(operations) as usize;
+    for (index, connection) in subscribers.into_iter().enumerate() {
+        let [response] = &fixture.receive_responses(connection)[..] else { panic!("{index}") };
+        let expected = (index >= served_count).then_some(CloseReason::Error(Error::SlowConsumer));
+        assert_eq!(find_close_reason(response), expected, "{index}");
+    }
+}
