@@ -3,8 +3,8 @@
 use leasehold_protocol::limits::{MAX_SLOT_EPOCHS, MAX_SLOTS};
 use leasehold_protocol::wire::{SlotClaim, SlotGrant};
 use leasehold_protocol::{
-    DelegationNumber, Error, HolderRank, Origin, Sequence, SlotIndex, SlotState, SlotUpdate,
-    check_limit,
+    Assignment, DelegationNumber, Error, HolderRank, Origin, Sequence, SlotIndex, SlotState,
+    SlotUpdate, check_limit,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -68,6 +68,20 @@ impl Slot {
 
     pub fn is_held_by(&self, holder_id: u64) -> bool {
         self.epochs.last().is_some_and(|epoch| epoch.holder_id == holder_id)
+    }
+
+    /// Whether `claim` needs no new epoch.
+    pub fn is_continued_by(&self, claim: &SlotClaim) -> bool {
+        self.is_held_by(claim.holder_id) || (self.is_released && claim.rank.is_none())
+    }
+
+    /// Whether a successor of the checkpoint with `committed` could admit a holder that the present
+    /// one has fenced. Only the first holder in a lineage's first delegation fences nobody: the
+    /// holder of a reverted predecessor may be in no checkpoint.
+    pub fn has_uncommitted_fence(&self, committed: SlotProgress, assignment: &Assignment) -> bool {
+        self.rank.delegation == assignment.number
+            && self.rank != HolderRank { delegation: assignment.origin, epoch: 0 }
+            && committed.epoch_count <= self.rank.epoch as usize
     }
 
     pub fn get_progress(&self) -> SlotProgress {
@@ -168,11 +182,9 @@ impl Slots {
         let Some(slot) = self.0.iter().find(|slot| slot.index == claim.slot) else {
             return Ok(());
         };
-        let is_continuing =
-            slot.is_held_by(claim.holder_id) || (slot.is_released && claim.rank.is_none());
         // A holder that was displaced must still be told so.
         let is_displaced = claim.rank.is_some_and(|rank| rank < slot.rank);
-        if is_continuing || is_displaced || slot.epochs.len() < MIN_EPOCHS_PER_SLOT {
+        if slot.is_continued_by(claim) || is_displaced || slot.epochs.len() < MIN_EPOCHS_PER_SLOT {
             return Ok(());
         }
         let limit = MAX_SLOT_EPOCHS - RESERVED_EPOCHS;

@@ -66,7 +66,7 @@ fn continues_the_epoch_of_a_returning_holder_and_fences_a_displaced_one() {
     let assignment = fixture.delegate("m", 1);
     let open_slot = |fixture: &mut Fixture, holder_id, attempt| {
         let writer = Some(create_claim(holder_id, attempt));
-        let result = fixture.open_channel(Open { writer, ..create_open(assignment) });
+        let result = fixture.open_with_fence(Open { writer, ..create_open(assignment) });
         result.map(|(writer, opened)| (writer, opened.writer.unwrap()))
     };
     let (mut first, _) = open_slot(&mut fixture, 1, 1).unwrap();
@@ -98,7 +98,7 @@ fn continues_a_released_epoch_unless_an_earlier_open_of_its_holder_can_still_arr
     let mut apply_and_release = |holder_id, attempt| {
         let writer = Some(create_claim(holder_id, attempt));
         let (mut writer, opened) =
-            fixture.open_channel(Open { writer, ..create_open(assignment) }).unwrap();
+            fixture.open_with_fence(Open { writer, ..create_open(assignment) }).unwrap();
         fixture.apply(&mut writer, &encode_put(0, b"a")).unwrap();
         fixture.send_requests(writer.connection, &[ExecutorRequest::Release { channel: 0 }]);
         assert_eq!(fixture.expect_close(&writer), CloseReason::Requested);
@@ -129,6 +129,7 @@ fn refuses_a_conditional_open_while_another_holder_is_connected() {
     assert_eq!(fixture.apply(&mut holder, &encode_put(0, b"a")), Ok(Sequence(1)));
     fixture.engine.close_connection(holder.connection);
     fixture.send_requests(connection, &request);
+    fixture.run_blocks(1);
     assert!(matches!(fixture.receive_responses(connection)[..], [Response::Opened { .. }]));
 }
 

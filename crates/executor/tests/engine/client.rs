@@ -7,7 +7,7 @@ use leasehold_executor::engine::ConnectionId;
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
 
-use crate::fixture::{CHAIN_ID, Fixture, get_owner_key};
+use crate::fixture::{CHAIN_ID, Fixture, get_owner_key, seal_block};
 
 pub type Response = ExecutorResponse<'static>;
 
@@ -91,14 +91,45 @@ impl Fixture {
         self.await_opened(connection)
     }
 
+    /// Sends `open` on a new connection, and checks that it waits for the commit of its fence.
+    pub fn start_fencing_open(&mut self, open: Open) -> ConnectionId {
+        let connection = self.engine.open_connection(self.now);
+        self.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+        assert_eq!(self.receive_responses(connection), []);
+        connection
+    }
+
+    /// As `open_channel`, but adds blocks until the open is answered. The first one takes no time.
+    pub fn open_with_fence(&mut self, open: Open) -> Result<(Writer, Opened), Error> {
+        let connection = self.engine.open_connection(self.now);
+        self.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+        for block_count in 0..6 {
+            if let Some(result) = self.poll_opened(connection) {
+                return result;
+            } else if block_count == 0 {
+                self.send_credit();
+                self.advance_time(Duration::ZERO);
+                seal_block(std::slice::from_mut(self), None);
+            } else {
+                self.run_blocks(1);
+            }
+        }
+        self.await_opened(connection)
+    }
+
     pub fn await_opened(&mut self, connection: ConnectionId) -> Result<(Writer, Opened), Error> {
+        self.poll_opened(connection).expect("the open has no answer")
+    }
+
+    fn poll_opened(&mut self, connection: ConnectionId) -> Option<Result<(Writer, Opened), Error>> {
         match self.receive_responses(connection).as_slice() {
+            [] => None,
             [Response::Opened { opened, .. }] => {
                 let count = opened.writer.map_or(0, |grant| grant.count);
-                Ok((Writer { connection, count }, (**opened).clone()))
+                Some(Ok((Writer { connection, count }, (**opened).clone())))
             }
             [Response::Closed { reason, .. }] if let CloseReason::Error(error) = &**reason => {
-                Err(error.clone())
+                Some(Err(error.clone()))
             }
             responses => panic!("expected one answer to the open, not {responses:?}"),
         }

@@ -6,6 +6,7 @@ mod channels;
 mod checkpoints;
 mod client;
 mod cluster;
+mod fences;
 mod fixture;
 mod leases;
 mod life_cycle;

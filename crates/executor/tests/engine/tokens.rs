@@ -49,7 +49,7 @@ fn keeps_slot_epochs_for_the_owner_and_other_slots_when_one_token_opens_without_
     let mut open_slot = |slot: u8, holder_id| {
         let writer = Some(SlotClaim { slot, ..create_claim(holder_id, 1) });
         let token = tokens[usize::from(slot) - 1].clone();
-        fixture.open_channel(Open { token, writer, ..base.clone() }).is_ok()
+        fixture.open_with_fence(Open { token, writer, ..base.clone() }).is_ok()
     };
     assert_eq!((0..).take_while(|&holder_id| open_slot(1, holder_id)).count(), 768);
     assert!(open_slot(2, 0));
@@ -166,7 +166,7 @@ fn limits_the_rate_of_a_slot_across_connections_and_tokens() {
     fixture.engine.close_connection(player.connection);
     let mut open = create_player_open(assignment, 1, Scope { may_finish: true, ..create_scope(0) });
     open.writer = Some(SlotClaim { slot: 1, ..create_claim(2, 1) });
-    let (mut player, _) = fixture.open_channel(open).unwrap();
+    let (mut player, _) = fixture.open_with_fence(open).unwrap();
     assert_eq!(count_admitted(&mut fixture, &mut player, &small), 0);
     fixture.advance_time(Duration::from_millis(100));
     assert_eq!(count_admitted(&mut fixture, &mut player, &small), 25);

@@ -39,6 +39,8 @@ struct CommitContext {
     version: PackedVersion,
     max_delegation_bytes: usize,
     models: SlotModels,
+    /// A new slot epoch counts as progress, so that a fence commits without a transaction.
+    accepts_fences: bool,
 }
 
 impl CommitContext {
@@ -49,6 +51,7 @@ impl CommitContext {
             version: pack_version(state.get_height(), index),
             max_delegation_bytes: state.get_parameters().budget.get_max_delegation_bytes(),
             models: state.maps.models.get_slot_models(lease),
+            accepts_fences: state.uses_rules_of(BlockVersion::Five),
         }
     }
 }
@@ -167,13 +170,14 @@ fn prepare_checkpoint(
     row: Option<&SharedRow<Delegation>>,
     checkpoint: &Checkpoint,
 ) -> Result<PreparedCheckpoint, Error> {
-    let &CommitContext { lease, version, max_delegation_bytes, ref models } = context;
+    let &CommitContext { lease, version, max_delegation_bytes, ref models, accepts_fences } =
+        context;
     let height = get_version_height(&version);
     let base = row
         .filter(|row| row.is_active() && row.assignment.lease == lease)
         .ok_or(Error::StaleDelegation(checkpoint.delegation))?;
     let checkpoint = &*checkpoint.unfold_base(base.sequence);
-    check_progress(height, base, checkpoint)?;
+    check_progress(height, base, checkpoint, accepts_fences)?;
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
     let decode = |records: &RecordSet| models.decode_checkpoint(lease, checkpoint, records);
     let (lineage, contents, changed, locks) = match &checkpoint.key_changes {
@@ -241,11 +245,20 @@ fn apply_delta(
     Ok((Contents::new(records, checksum, versions, find_unchanged), changed))
 }
 
-fn check_progress(height: Height, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {
+fn check_progress(
+    height: Height,
+    row: &Delegation,
+    checkpoint: &Checkpoint,
+    accepts_fences: bool,
+) -> Result<(), Error> {
     let Checkpoint { delegation, base_sequence, transaction_count, ending, .. } = checkpoint;
     let credits = checkpoint.get_credits();
     let covers_addition = (checkpoint.key_changes.as_ref())
         .is_some_and(|changes| changes.addition_count > row.lineage.table.get_addition_count());
+    let adds_epoch = |update: &SlotUpdate| {
+        update.new_epochs.as_ref().is_some_and(|(starts, _)| !starts.is_empty())
+    };
+    let has_fence = accepts_fences && checkpoint.slots.iter().any(adds_epoch);
     let error_bytes = checkpoint.get_program_error().map(str::len);
     check_limit(
         "the program error's size in bytes",
@@ -259,7 +272,11 @@ fn check_progress(height: Height, row: &Delegation, checkpoint: &Checkpoint) -> 
         _ if checkpoint.last_tick < row.last_tick => {
             format!("has tick {}, but the ledger has {}", checkpoint.last_tick, row.last_tick)
         }
-        None if *transaction_count == 0 && !covers_addition && error_bytes.is_none() => {
+        None if *transaction_count == 0
+            && !covers_addition
+            && !has_fence
+            && error_bytes.is_none() =>
+        {
             "is not final and has no transaction".to_owned()
         }
         Some(Ending::Finished { result } | Ending::FinishedWithCredits { result, .. }) => {

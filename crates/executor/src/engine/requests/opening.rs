@@ -13,6 +13,7 @@ use crate::engine::clients::channel_output::Window;
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::connection::{Channel, ChannelAddress, ConnectionId};
 use crate::engine::ledger::loader::Loader;
+use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
 
 /// Per connection. The opens of one block's resumed delegations take a fraction of it.
@@ -152,7 +153,12 @@ impl Opening<'_> {
                 authorization.check_observer_count(observers.map(|other| &other.authorization))?;
             }
         }
-        authorization.admit_read(&mut tokens.limiter, snapshot_bytes, self.now)?;
+        // An open that waits for its fence has paid for the snapshot at its first try.
+        if claim.is_none_or(|claim| {
+            claim.rank.is_some() || !delegation.waiting_slots.contains_key(&claim.slot)
+        }) {
+            authorization.admit_read(&mut tokens.limiter, snapshot_bytes, self.now)?;
+        }
         Ok(authorization)
     }
 
@@ -162,6 +168,11 @@ impl Opening<'_> {
         authorization: Authorization,
     ) -> Result<(), Error> {
         let &Open { channel: id, writer: claim, is_subscribed, .. } = &*self.open;
+        if let Some(claim) = &claim
+            && !self.poll_fence(index, claim)?
+        {
+            return self.defer_open();
+        }
         let (slot, writer) = claim.map(|claim| self.take_slot(index, &claim)).transpose()?.unzip();
         let delegation = &mut self.delegations[index];
         let address = ChannelAddress { connection: self.connection, channel: id };
@@ -187,6 +198,35 @@ impl Opening<'_> {
         Ok(())
     }
 
+    /// Fences the slot's previous holder, if `claim` is the first to. Returns whether the ledger has
+    /// that fence: before, a revert would let the fenced holder write on the successor.
+    fn poll_fence(&mut self, index: DelegationIndex, claim: &SlotClaim) -> Result<bool, Error> {
+        let Delegation { machine, assignment, .. } = &self.delegations[index];
+        let slot = machine.find_slot(claim.slot).map(|it| &machine.get_slots()[usize::from(it)]);
+        // A holder learns its rank only from an open that has completed.
+        if claim.rank.is_some() || (slot.is_none() && assignment.number == assignment.origin) {
+            return Ok(true);
+        }
+        if !slot.is_some_and(|slot| slot.is_continued_by(claim)) {
+            // The open's own attempt stays unused, so that its retry continues this epoch.
+            let attempt = claim.attempt.saturating_sub(1);
+            self.take_slot(index, &SlotClaim { attempt, ..*claim })?;
+            self.delegations.schedule.request_fence_commit(index, self.now);
+        }
+        let delegation = &mut self.delegations[index];
+        let is_committed = delegation.iterate_uncommitted_fences().all(|it| it != claim.slot);
+        if is_committed {
+            delegation.waiting_slots.remove(&claim.slot);
+        } else {
+            delegation.waiting_slots.insert(claim.slot, self.height);
+            // A writer that waits here does reach the executor.
+            let contact_time = self.channels.connections[self.connection].contact_time;
+            delegation.former_writer_contact =
+                delegation.former_writer_contact.max(contact_time.unwrap_or_default());
+        }
+        Ok(is_committed)
+    }
+
     /// Claims the slot, and closes the channel that held it.
     fn take_slot(
         &mut self,
@@ -202,7 +242,14 @@ impl Opening<'_> {
             let address = delegation.channels.iter().copied().find(is_holder)?;
             Some((address, !slot.is_held_by(claim.holder_id)))
         });
-        if self.needs_vacancy && previous.is_some_and(|(_, is_other_holder)| is_other_holder) {
+        // Every block retries a waiting open, for as long as its connection exists.
+        let is_awaited = delegation
+            .waiting_slots
+            .get(&claim.slot)
+            .is_some_and(|&height| self.height <= height + 1);
+        let is_occupied =
+            is_awaited || previous.is_some_and(|(_, is_other_holder)| is_other_holder);
+        if self.needs_vacancy && is_occupied {
             return Err(Error::Unavailable(format!("slot {} has another holder", claim.slot)));
         }
         let (entry, position, grant) = delegation.machine.claim_slot(claim)?;

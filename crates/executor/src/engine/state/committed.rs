@@ -108,7 +108,7 @@ impl CommittedState {
         self.added_bytes += charged_bytes as u32;
     }
 
-    fn get_slot_progress(&self, position: usize) -> SlotProgress {
+    pub fn get_slot_progress(&self, position: usize) -> SlotProgress {
         self.slots.get(position).copied().unwrap_or_default()
     }
 

@@ -1,10 +1,12 @@
 //! What the executor keeps per delegation.
 
+use std::collections::BTreeMap;
+
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
-    Assignment, Ending, PrincipalId, ProgramHash, ProgramStatus, Terms, Time,
+    Assignment, Ending, Height, PrincipalId, ProgramHash, ProgramStatus, SlotIndex, Terms, Time,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -55,6 +57,8 @@ pub(in crate::engine) struct Delegation {
     pub(super) serial: u64,
     /// The last contact on a writer's channel that has since closed.
     pub former_writer_contact: Time,
+    /// The slots whose holder's open waits for its fence to commit, with the height of its last retry.
+    pub waiting_slots: BTreeMap<SlotIndex, Height>,
 }
 
 impl Delegation {
@@ -83,6 +87,7 @@ impl Delegation {
             is_promoted: false,
             serial: 0,
             former_writer_contact: Time::ZERO,
+            waiting_slots: BTreeMap::new(),
         }
     }
 
@@ -108,6 +113,14 @@ impl Delegation {
             error: self.program_error.as_deref().map(str::to_owned),
         };
         (status != ProgramStatus::default()).then(|| Box::new(status))
+    }
+
+    /// Returns the slots whose holder has fenced another one since the last committed checkpoint.
+    pub fn iterate_uncommitted_fences(&self) -> impl Iterator<Item = SlotIndex> {
+        self.machine.get_slots().iter().enumerate().filter_map(|(position, slot)| {
+            let committed = self.committed.get_slot_progress(position);
+            slot.has_uncommitted_fence(committed, &self.assignment).then(|| slot.get_index())
+        })
     }
 
     pub fn get_gate(&self) -> Option<GateIndex> {

@@ -178,6 +178,9 @@ impl Delegations {
         let usage = delegation.get_usage();
         delegation.committed.install_base(grant, &delegation.machine);
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
+        if delegation.iterate_uncommitted_fences().next().is_some() {
+            self.schedule.request_fence_commit(index, now);
+        }
         self.schedule.set_awaiting_base(index, false);
         index
     }

@@ -229,6 +229,13 @@ impl Schedule {
         self.request_explicit(index, now);
     }
 
+    /// Requests an explicit checkpoint for a new slot epoch. Any writer can start one, so the rate
+    /// limit applies.
+    pub fn request_fence_commit(&mut self, index: DelegationIndex, now: Time) {
+        self.mark_changed(index, 0, now);
+        self.request_explicit(index, now);
+    }
+
     pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
         let entry = &mut self.entries[index];
         (entry.milliwrites, entry.cost_source) = (milliwrites, CostSource::LastCheckpoint);

@@ -1,0 +1,80 @@
+//! Once an open has completed, no earlier holder of its slot writes again, on any successor.
+
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::fixture::*;
+use crate::standby::{PRIMARY, STANDBY, start_match};
+
+fn create_holder_open(assignment: Assignment, holder_id: u64, rank: Option<HolderRank>) -> Open {
+    Open {
+        writer: Some(SlotClaim { rank, ..create_claim(holder_id, 1) }),
+        ..create_open(assignment)
+    }
+}
+
+/// Restarts the executor, and returns the successor of the reverted delegation.
+fn revert_and_resume(fixture: &mut Fixture, assignment: Assignment) -> Assignment {
+    fixture.restart_engine();
+    fixture.run_blocks(30);
+    let (placement, program_change) = Default::default();
+    match fixture.submit(Body::Resume {
+        delegations: vec![assignment.number],
+        placement,
+        program_change,
+    }) {
+        Ok(Effect::Resumed(mut results)) => results.remove(0).unwrap(),
+        result => panic!("expected Resumed, not {result:?}"),
+    }
+}
+
+/// Returns a delegation, and the rank of holder 1, which no checkpoint has.
+fn start_first_holder() -> (Fixture, Assignment, HolderRank) {
+    let mut fixture = Fixture::new();
+    let delegate = Delegate { checkpoint_interval_ms: 60_000, ..create_delegate("m", 1) };
+    let assignment = fixture.delegate_with(delegate);
+    let opened = fixture.open_channel(create_open(assignment)).unwrap().1;
+    (fixture, assignment, opened.writer.unwrap().rank)
+}
+
+#[test]
+fn refuses_a_fenced_holder_on_the_successor() {
+    for is_fenced_on_successor in [false, true] {
+        let (mut fixture, mut assignment, rank) = start_first_holder();
+        if is_fenced_on_successor {
+            assignment = revert_and_resume(&mut fixture, assignment);
+        }
+        fixture.open_with_fence(create_holder_open(assignment, 2, None)).unwrap();
+        let successor = revert_and_resume(&mut fixture, assignment);
+        let result = fixture.open_channel(create_holder_open(successor, 1, Some(rank)));
+        assert_eq!(result.err(), Some(Error::Displaced));
+    }
+}
+
+#[test]
+fn keeps_the_slot_occupied_until_a_lost_fence_has_committed() {
+    let (mut fixture, assignment, _) = start_first_holder();
+    fixture.holds_commits = true;
+    let connection = fixture.start_fencing_open(create_holder_open(assignment, 2, None));
+    fixture.run_blocks(5);
+    assert_eq!(fixture.receive_responses(connection), []);
+    let other = fixture.engine.open_connection(fixture.now);
+    let open = Box::new(create_holder_open(assignment, 3, None));
+    fixture.send_requests(other, &[ExecutorRequest::OpenIfVacant(open)]);
+    assert!(matches!(fixture.await_opened(other), Err(Error::Unavailable(_))));
+    fixture.holds_commits = false;
+    fixture.run_blocks(6);
+    assert_eq!(fixture.await_opened(connection).unwrap().1.writer.unwrap().epoch, 1);
+    assert_eq!(fixture.engine.get_status(fixture.now).counters.failed_checkpoints, 0);
+}
+
+#[test]
+fn commits_a_pending_fence_after_a_failover() {
+    let (mut cluster, assignment, _) = start_match(2);
+    cluster.executors[PRIMARY].start_fencing_open(create_holder_open(assignment, 2, None));
+    cluster.exchange_messages();
+    cluster.kill_executor(PRIMARY);
+    cluster.run_blocks(4);
+    assert_eq!(cluster.executors[STANDBY].get_info(assignment).slots[0].rank.epoch, 1);
+}
