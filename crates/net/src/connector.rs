@@ -1,12 +1,14 @@
 //! Outgoing connections.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
@@ -15,8 +17,10 @@ use crate::resolver::Resolver;
 use crate::socket::SignalFreeSocket;
 use crate::{NodeIdentity, Stream, add_context, configure_socket};
 
-/// Covers name resolution, the TCP handshake and the TLS handshake together.
+/// Covers the TCP handshake and the TLS handshake together.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The attempts on all addresses of a host start within this time, because executors wait about 1 s.
+const STAGGER_DURATION: Duration = Duration::from_millis(500);
 
 /// Cheap to clone. The default connects without TLS.
 #[derive(Clone, Debug, Default)]
@@ -44,25 +48,35 @@ impl Connector {
         self.connect_with_timeout(address, Some(identity)).await
     }
 
+    /// For a caller with its own TLS and timeout. The socket is bound to `source`, unless that is
+    /// unspecified or of another address family.
+    pub async fn connect_socket(&self, address: &str, source: IpAddr) -> io::Result<TcpStream> {
+        connect_to_any(self.resolver.resolve_address(address).await?, Some(source)).await
+    }
+
     async fn connect_with_timeout(
         &self,
         address: &str,
         identity: Option<NodeIdentity>,
     ) -> io::Result<Stream> {
-        tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream(address, identity))
+        let connection = async {
+            let targets = self.resolver.resolve_address(address).await?;
+            tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream(address, targets, identity))
+                .await
+                .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
+        };
+        connection
             .await
-            .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
             .map_err(|error| add_context(error, format_args!("cannot connect to {address}")))
     }
 
     async fn open_stream(
         &self,
         address: &str,
+        targets: Vec<SocketAddr>,
         identity: Option<NodeIdentity>,
     ) -> io::Result<Stream> {
-        let socket = SignalFreeSocket(
-            TcpStream::connect(&*self.resolver.resolve_address(address).await?).await?,
-        );
+        let socket = SignalFreeSocket(connect_to_any(targets, None).await?);
         configure_socket(&socket.0)?;
         let Some(tls) = &self.tls else { return Ok(Stream::new(Either::Left(socket), None)) };
         let host = parse_server_name(address)?;
@@ -77,6 +91,37 @@ impl Connector {
     }
 }
 
+/// Returns the first of overlapping attempts that succeeds, so that a silent address hides no other.
+/// An attempt starts after a delay, or when an earlier one fails. `targets` must not be empty.
+async fn connect_to_any(targets: Vec<SocketAddr>, source: Option<IpAddr>) -> io::Result<TcpStream> {
+    let delay = STAGGER_DURATION / targets.len() as u32;
+    let (mut targets, mut attempts) = (targets.into_iter(), JoinSet::new());
+    let mut last_error = io::ErrorKind::NotFound.into();
+    loop {
+        if let Some(target) = targets.next() {
+            attempts.spawn(connect_to_target(target, source));
+        }
+        tokio::select! {
+            result = attempts.join_next() => match result.transpose()? {
+                Some(Ok(socket)) => return Ok(socket),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(delay), if targets.len() > 0 => {}
+        }
+    }
+}
+
+async fn connect_to_target(target: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
+    let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if let Some(source) =
+        source.filter(|it| !it.is_unspecified() && it.is_ipv4() == target.is_ipv4())
+    {
+        socket.bind(SocketAddr::new(source, 0))?;
+    }
+    socket.connect(target).await
+}
+
 /// Returns the host of `HOST:PORT`, which the server's certificate must name.
 pub fn parse_server_name(address: &str) -> io::Result<ServerName<'static>> {
     let parse = || {
@@ -88,4 +133,18 @@ pub fn parse_server_name(address: &str) -> io::Result<ServerName<'static>> {
     parse().ok_or_else(|| {
         io::Error::new(io::ErrorKind::InvalidInput, format!("address {address:?} is not HOST:PORT"))
     })
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn connects_to_the_second_address_while_the_first_is_silent() {
+    // Linux drops the connection requests of a listener whose queue is full.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let silent_listener = socket.listen(0).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let targets = [&silent_listener, &listener].map(|listener| listener.local_addr().unwrap());
+    let _queued_socket = TcpStream::connect(targets[0]).await.unwrap();
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, connect_to_any(targets.into(), None)).await;
+    assert_eq!(socket.unwrap().unwrap().peer_addr().unwrap(), targets[1]);
 }

@@ -5,16 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use leasehold_net::rustls::ClientConfig;
 use leasehold_net::rustls::pki_types::ServerName;
-use leasehold_net::{NodeIdentity, configure_socket, parse_server_name};
+use leasehold_net::{Connector, NodeIdentity, configure_socket, parse_server_name};
 use leasehold_protocol::wire::Hello;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use tokio::net::{TcpSocket, lookup_host};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
@@ -45,6 +44,7 @@ pub(super) struct Streams {
     streams: BTreeMap<StreamId, Stream>,
     /// That of the listener. On a host with several, it selects the network of the executors.
     source: IpAddr,
+    connector: Connector,
     tls: Option<Arc<ClientConfig>>,
     runtime: Handle,
     sender: EventSender,
@@ -57,7 +57,14 @@ impl Streams {
         runtime: Handle,
         sender: EventSender,
     ) -> Self {
-        Self { streams: BTreeMap::new(), source, tls, runtime, sender }
+        Self {
+            streams: BTreeMap::new(),
+            source,
+            connector: Connector::default(),
+            tls,
+            runtime,
+            sender,
+        }
     }
 
     /// Returns the stream that `token` belongs to, unless it is a client's.
@@ -88,8 +95,10 @@ impl Streams {
 
     fn start_connecting(&mut self, id: StreamId, address: String) {
         let (source, sender, target) = (self.source, self.sender.clone(), address.clone());
+        let connector = self.connector.clone();
         let task = self.runtime.spawn(async move {
-            let socket = connect_from(source, &target).await;
+            let socket =
+                connector.connect_socket(&target, source).await.and_then(|it| it.into_std());
             // This fails only if the event loop has ended.
             let _ = sender.send_event(Event::StreamSocket { id, socket }).await;
         });
@@ -206,19 +215,4 @@ fn check_result(id: StreamId, result: io::Result<()>, context: &mut Context) -> 
     }
     context.engine.handle_stream_closed(id, context.now);
     false
-}
-
-async fn connect_from(source: IpAddr, address: &str) -> io::Result<std::net::TcpStream> {
-    let mut last_error = io::ErrorKind::NotFound.into();
-    for target in lookup_host(address).await? {
-        let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        if !source.is_unspecified() && source.is_ipv4() == target.is_ipv4() {
-            socket.bind(SocketAddr::new(source, 0))?;
-        }
-        match socket.connect(target).await {
-            Ok(stream) => return stream.into_std(),
-            Err(error) => last_error = error,
-        }
-    }
-    Err(last_error)
 }
