@@ -59,6 +59,7 @@ pub struct FrameReader<R> {
     buffer: BytesMut,
     max_frame_bytes: usize,
     frame_timeout: Option<Duration>,
+    idle_timeout: Option<Duration>,
     budget: Option<FrameBudget>,
     /// These two belong to the incomplete frame at the start of `buffer`.
     deadline: Option<Instant>,
@@ -72,6 +73,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             buffer: BytesMut::new(),
             max_frame_bytes,
             frame_timeout: None,
+            idle_timeout: None,
             budget: None,
             deadline: None,
             permits: Vec::new(),
@@ -81,6 +83,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Limits the time by which a frame may fall behind `MIN_FRAME_BYTES_PER_S`. An idle connection never times out.
     pub fn set_frame_timeout(&mut self, frame_timeout: Option<Duration>) {
         self.frame_timeout = frame_timeout;
+    }
+
+    /// Limits the time for which `read_frame` waits without receiving a byte, in or between frames.
+    pub fn set_idle_timeout(&mut self, idle_timeout: Duration) {
+        self.idle_timeout = Some(idle_timeout);
     }
 
     /// A server sets a budget on anonymous connections and removes it after authentication, so
@@ -173,7 +180,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         if self.buffer.capacity() < frame_bytes.min(allowed_bytes) {
             self.buffer.reserve(allowed_bytes - self.buffer.len());
         }
-        match self.input.read_buf(&mut self.buffer).await {
+        let read = self.input.read_buf(&mut self.buffer);
+        let result = match self.idle_timeout {
+            Some(timeout) => tokio::time::timeout(timeout, read).await?,
+            None => read.await,
+        };
+        match result {
             // A peer that exits sends no TLS close_notify. Lengths reveal truncation without it.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(0),
             result => result,

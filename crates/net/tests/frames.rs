@@ -129,3 +129,20 @@ async fn a_frame_outlasts_its_timeout_only_at_the_minimum_rate() {
         assert_eq!(reader.read_frame().await.is_ok(), is_expected, "{piece_count} pieces");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_timeout_ends_silence_but_not_a_slow_frame() {
+    let (mut output, mut reader) = create_pair(100);
+    reader.set_idle_timeout(FRAME_TIMEOUT);
+    let send_slowly = async {
+        for byte in [2, 0, 0, 0, 7, 7, 2] {
+            sleep(FRAME_TIMEOUT / 2).await;
+            output.write_all(&[byte]).await.unwrap();
+        }
+    };
+    let ((), frame) = tokio::join!(send_slowly, reader.read_frame());
+    assert_eq!(frame.unwrap().unwrap(), [7, 7][..]);
+    let start = Instant::now();
+    assert_eq!(reader.read_frame().await.unwrap_err().kind(), ErrorKind::TimedOut);
+    assert_eq!(start.elapsed(), FRAME_TIMEOUT);
+}

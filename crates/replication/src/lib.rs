@@ -9,6 +9,7 @@ mod handshake;
 mod raft_thread;
 mod replication;
 mod segment;
+mod send_queue;
 mod snapshot;
 mod snapshot_transfer;
 mod storage;

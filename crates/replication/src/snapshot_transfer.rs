@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_consensus::{LogPosition, SnapshotKind};
-use leasehold_net::write_frame;
+use leasehold_net::{compute_frame_extension, write_frame};
 use leasehold_protocol::NodeIndex;
 use leasehold_protocol::wire::{decode_value, encode_value};
 use tokio::runtime::Handle;
@@ -18,17 +18,21 @@ use crate::raft_thread::Input;
 use crate::snapshot::{CHUNK_BYTES, SnapshotReader, WrittenSnapshot};
 use crate::transport::{Connection, Lane, Transport, read_frame};
 
+/// A frame's write may take this long, plus a chunk's time at the minimum rate. The socket hides
+/// the progress of megabytes, and the receiver is the one that detects silence and starts again.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Sends the bytes of each write as one frame.
 struct FrameWriter<'a> {
     runtime: &'a Handle,
     connection: Connection,
-    timeout: Duration,
 }
 
 impl FrameWriter<'_> {
     fn send_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         let write = write_frame(&mut self.connection.writer, frame);
-        self.runtime.block_on(async { timeout(self.timeout, write).await? })
+        let duration = WRITE_TIMEOUT + compute_frame_extension(CHUNK_BYTES);
+        self.runtime.block_on(async { timeout(duration, write).await? })
     }
 }
 
@@ -53,8 +57,7 @@ impl Transport {
         connection: Connection,
         kind: SnapshotKind,
     ) -> io::Result<()> {
-        let timeout = Lane::Snapshot(kind).get_timeout();
-        let mut output = FrameWriter { runtime: &self.bulk_runtime, connection, timeout };
+        let mut output = FrameWriter { runtime: &self.bulk_runtime, connection };
         match kind {
             SnapshotKind::RestartPoint => self.send_restart_point(&mut output)?,
             SnapshotKind::AgreedState => {
@@ -107,7 +110,7 @@ impl Transport {
     ) -> io::Result<(WrittenSnapshot, SnapshotReader)> {
         let runtime = &self.bulk_runtime;
         let mut connection = runtime.block_on(self.connect(from, lane))?;
-        let mut receive_frame = || runtime.block_on(read_frame(&mut connection.reader, lane));
+        let mut receive_frame = || runtime.block_on(read_frame(&mut connection.reader));
         let position: LogPosition = decode_value(&receive_frame()?).map_err(io::Error::other)?;
         let snapshot = self.snapshots.write(position, |output| {
             loop {

@@ -13,28 +13,22 @@ use bytes::Bytes;
 use leasehold_consensus::{Message, Routes, SnapshotKind};
 use leasehold_net::{Connector, FrameReader, Listener, NodeIdentity, Stream, write_frame};
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::wire::{append_value, decode_messages};
+use leasehold_protocol::wire::decode_messages;
 use leasehold_protocol::{ChainId, NodeIndex, StateHash};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::StateSource;
 use crate::files::lock;
 use crate::handshake::{GenesisMismatch, Hello};
 use crate::raft_thread::{Input, InputSender};
+use crate::send_queue::{Queue, create_queue};
 use crate::snapshot::SnapshotStore;
 
 const MAX_HELLO_BYTES: usize = 256;
 const MAX_FRAME_BYTES: usize = 256 << 20;
-/// Queued messages join one frame until it has this size.
-const FRAME_BATCH_BYTES: usize = 64 << 10;
-const QUEUE_LENGTH: usize = 1024;
-/// An append is dropped behind this many messages, because Raft repeats it anyway.
-const APPEND_QUEUE_LENGTH: usize = 64;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,7 +40,7 @@ pub(crate) enum Lane {
 
 impl Lane {
     /// A silent connection is replaced, because TCP's backoff would outlast a healed partition.
-    pub(crate) fn get_timeout(self) -> Duration {
+    fn get_timeout(self) -> Duration {
         Duration::from_secs(match self {
             Self::Control => 2,
             Self::Bulk => 5,
@@ -65,24 +59,22 @@ impl Connection {
         let (reader, writer) = tokio::io::split(stream);
         Self { reader: FrameReader::new(reader, MAX_HELLO_BYTES), writer }
     }
+
+    async fn read_hello(&mut self) -> io::Result<Bytes> {
+        timeout(Lane::Control.get_timeout(), read_frame(&mut self.reader)).await?
+    }
+
+    /// From now on only silence times out: a large frame on a slow link can take any time.
+    fn complete_handshake(&mut self, lane: Lane) {
+        self.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+        self.reader.set_idle_timeout(lane.get_timeout());
+    }
 }
 
 pub(crate) async fn read_frame(
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
-    lane: Lane,
 ) -> io::Result<Bytes> {
-    let frame = timeout(lane.get_timeout(), reader.read_frame()).await??;
-    frame.ok_or_else(|| io::Error::other("the peer closed the connection"))
-}
-
-/// The messages to send on one connection.
-#[derive(Clone)]
-pub(crate) struct Queue(mpsc::Sender<Message>);
-
-impl PartialEq for Queue {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.same_channel(&other.0)
-    }
+    reader.read_frame().await?.ok_or_else(|| io::Error::other("the peer closed the connection"))
 }
 
 pub(crate) struct Transport {
@@ -103,10 +95,8 @@ pub(crate) struct Transport {
 impl Transport {
     pub(crate) fn send(&self, to: NodeIndex, message: Message) {
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
-        if let Some(Queue(queue)) = lock(&self.routes).find_connection(&(to, lane))
-            && (!message.is_append() || QUEUE_LENGTH - queue.capacity() < APPEND_QUEUE_LENGTH)
-        {
-            drop(queue.try_send(message));
+        if let Some(queue) = lock(&self.routes).find_connection(&(to, lane)) {
+            queue.push_message(message);
         }
     }
 
@@ -163,7 +153,7 @@ impl Transport {
         let stream = self.connector.connect_to_node(address, NodeIdentity::Ledger(voter)).await?;
         let mut connection = Connection::new(stream);
         write_frame(&mut connection.writer, &hello.encode()).await?;
-        let peer = Hello::decode(&read_frame(&mut connection.reader, Lane::Control).await?)?;
+        let peer = Hello::decode(&connection.read_hello().await?)?;
         if peer.node != voter {
             return Err(io::Error::other(format!(
                 "the node at {address} has index {}, not {voter}",
@@ -171,7 +161,7 @@ impl Transport {
             )));
         }
         hello.check_peer(&peer)?;
-        connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+        connection.complete_handshake(lane);
         Ok(connection)
     }
 
@@ -190,7 +180,7 @@ impl Transport {
     async fn serve_peer(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let certificate = stream.get_peer_certificate();
         let mut connection = Connection::new(stream);
-        let frame = read_frame(&mut connection.reader, Lane::Control).await?;
+        let frame = connection.read_hello().await?;
         let hello = self.create_hello(Lane::Control);
         // The answer precedes the checks, so that the peer can report a mismatch.
         write_frame(&mut connection.writer, &hello.encode()).await?;
@@ -200,7 +190,7 @@ impl Transport {
             NodeIdentity::Ledger(node).check_certificate(certificate)?;
         }
         hello.check_peer(&peer)?;
-        connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+        connection.complete_handshake(lane);
         if let Lane::Snapshot(kind) = lane {
             let runtime = self.bulk_runtime.clone();
             return runtime.spawn_blocking(move || self.send_snapshot(connection, kind)).await?;
@@ -226,14 +216,13 @@ impl Transport {
         lane: Lane,
         is_outgoing: bool,
     ) -> io::Error {
-        let (sender, mut queue) = mpsc::channel(QUEUE_LENGTH);
-        let sender = Queue(sender);
+        let (sender, receiver) = create_queue();
         if is_outgoing {
             lock(&self.routes).add_connection((peer, lane), sender.clone());
         }
         let Err(error) = tokio::select! {
             result = self.receive_messages(&mut reader, peer, lane, &sender) => result,
-            result = send_messages(&mut writer, &mut queue) => result,
+            result = receiver.send_messages(&mut writer) => result,
         };
         lock(&self.routes).remove_connection(&(peer, lane), &sender);
         error
@@ -247,28 +236,11 @@ impl Transport {
         queue: &Queue,
     ) -> io::Result<std::convert::Infallible> {
         loop {
-            let frame = read_frame(reader, lane).await?;
+            let frame = read_frame(reader).await?;
             lock(&self.routes).record_frame(&(peer, lane), queue);
             for message in decode_messages(&frame) {
                 self.inputs.send_message(peer, message.map_err(io::Error::other)?);
             }
         }
-    }
-}
-
-/// An empty frame is a keepalive.
-async fn send_messages(
-    writer: &mut WriteHalf<Stream>,
-    queue: &mut mpsc::Receiver<Message>,
-) -> io::Result<std::convert::Infallible> {
-    let mut frame = Vec::new();
-    loop {
-        frame.clear();
-        let mut next = timeout(KEEPALIVE_INTERVAL, queue.recv()).await.ok().flatten();
-        while let Some(message) = next {
-            append_value(&mut frame, &message);
-            next = (frame.len() < FRAME_BATCH_BYTES).then(|| queue.try_recv().ok()).flatten();
-        }
-        write_frame(writer, &frame).await?;
     }
 }
