@@ -30,6 +30,9 @@ pub struct LedgerArguments {
     // operator can know that the other disks are current: see `journal/restart-rules.md`.
     #[arg(long = "unsafe-poll-answers", value_name = "N", value_parser = value_parser!(u8).range(2..=3))]
     poll_answers: Option<u8>,
+    /// Save the state of this stopped node as a backup, and exit. For a chain that cannot continue.
+    #[arg(long = "save-backup", value_name = "FILE", conflicts_with = "poll_answers")]
+    backup_path: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -49,6 +52,9 @@ pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
     crate::allocator::retain_freed_memory();
     prepare_process(&arguments.node)?;
     let config = LedgerConfig::load(&arguments.node.config_path)?;
+    if let Some(path) = &arguments.backup_path {
+        return crate::operator::save_offline_backup(&config, path);
+    }
     leasehold_ledger::run_ledger(config, arguments.poll_answers.map(usize::from))
 }
 

@@ -50,6 +50,7 @@ pub enum Body {
         term: Term,
         last_position: LogPosition,
         leads: bool,
+        has_chain_started: bool,
     },
     /// From the leader: a voter's stored barrier, or for a replica the last committed entry.
     Minimum(LogPosition),

@@ -153,13 +153,15 @@ impl Consensus {
                 round,
                 needs_minimum,
             ),
-            Body::PollAnswer { round, term, last_position, leads } if is_for_this_process => {
+            Body::PollAnswer { round, term, last_position, leads, has_chain_started }
+                if is_for_this_process =>
+            {
                 let answer = Answer {
                     process_id,
                     term,
                     last_position,
                     is_corrupt: false,
-                    has_chain_started: false,
+                    has_chain_started,
                 };
                 self.recovery.handle_poll_answer(&mut self.local, from, round, answer, leads);
             }

@@ -28,8 +28,6 @@ pub(crate) struct Answer {
 pub(crate) struct Recovery {
     /// This node discarded corrupt data or found its data missing, and its log has not reached `minimum` since.
     is_corrupt: bool,
-    /// This node started with an entry or a snapshot.
-    has_entry: bool,
     minimum: Option<LogPosition>,
     /// The last index of the log when it reached `minimum`.
     pub(crate) completion_index: Option<LogIndex>,
@@ -44,21 +42,29 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     pub(crate) fn new(stored: &StoredState) -> Self {
-        let has_entry = stored.restart_point.position.index > 0 || !stored.entries.is_empty();
-        Self { is_corrupt: stored.is_corrupt, has_entry, ..Self::default() }
+        Self { is_corrupt: stored.is_corrupt, ..Self::default() }
     }
 
-    /// Three intact voters include a member of every quorum. With fewer, a committed entry may
-    /// exist only in the corrupt files, and to continue without it is an operator's decision.
-    /// If one voter knows that the chain has started and no log has an entry, all have lost theirs.
+    /// Three intact voters include a member of every quorum. With fewer, a committed entry may be
+    /// lost. The chain would then issue its heights, delegation numbers and lease IDs again, to
+    /// executors and clients that still use them, so only a restore as a new chain is safe.
     fn has_intact_quorum(&self, local: &LocalNode) -> bool {
-        let answers = || self.answers.values();
-        let intact_count =
-            answers().filter(|answer| !answer.is_corrupt).count() + usize::from(!self.is_corrupt);
-        let has_entry = answers().any(|answer| answer.last_position.index > 0) || self.has_entry;
-        let has_started =
-            answers().any(|answer| answer.has_chain_started) || local.config.has_chain_started;
-        intact_count >= QUORUM && (has_entry || !has_started)
+        self.answers.len() + 1 - self.list_voters_with_loss(local).len() >= QUORUM
+    }
+
+    /// If one voter knows that the chain has started, an empty log counts as a lost one.
+    fn list_voters_with_loss(&self, local: &LocalNode) -> Vec<NodeIndex> {
+        let has_started = has_chain_started(local)
+            || self.answers.values().any(|answer| answer.has_chain_started);
+        let is_lost = |is_corrupt, last_index| is_corrupt || (has_started && last_index == 0);
+        let has_loss = |voter: &NodeIndex| match self.answers.get(voter) {
+            Some(answer) => is_lost(answer.is_corrupt, answer.last_position.index),
+            None => {
+                *voter == local.config.node
+                    && is_lost(self.is_corrupt, local.get_log().get_last_index())
+            }
+        };
+        list_voters().filter(has_loss).collect()
     }
 
     pub(crate) fn has_minimum(&self) -> bool {
@@ -123,15 +129,11 @@ impl Recovery {
         let leads = local.is_leader();
         if is_voter(from) {
             let (term, last_position) = (local.raft.term, local.get_log().get_last_position());
+            let has_chain_started = has_chain_started(local);
             let answer = if self.is_corrupt {
-                Body::CorruptPollAnswer {
-                    round,
-                    term,
-                    last_position,
-                    has_chain_started: local.config.has_chain_started,
-                }
+                Body::CorruptPollAnswer { round, term, last_position, has_chain_started }
             } else {
-                Body::PollAnswer { round, term, last_position, leads }
+                Body::PollAnswer { round, term, last_position, leads, has_chain_started }
             };
             local.send(from, answer);
             if leads && needs_minimum {
@@ -214,11 +216,7 @@ impl Recovery {
         {
             return Vec::new();
         }
-        let is_corrupt = |voter: &NodeIndex| match self.answers.get(voter) {
-            Some(answer) => answer.is_corrupt,
-            None => *voter == local.config.node && self.is_corrupt,
-        };
-        list_voters().filter(is_corrupt).collect()
+        self.list_voters_with_loss(local)
     }
 
     pub(crate) fn list_silent_voters(&self, local: &LocalNode, peers: &Peers) -> Vec<NodeIndex> {
@@ -227,4 +225,8 @@ impl Recovery {
         }
         local.list_other_voters().filter(|voter| !peers.is_responsive(local, *voter)).collect()
     }
+}
+
+fn has_chain_started(local: &LocalNode) -> bool {
+    local.config.has_chain_started || local.raft.raft_log.committed > 0
 }

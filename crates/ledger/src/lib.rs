@@ -11,6 +11,7 @@ mod handle;
 mod http;
 mod metrics;
 mod node;
+mod offline;
 mod operations;
 mod prefault;
 mod published_digest;
@@ -23,3 +24,4 @@ mod validator;
 
 use handle::{NodeHandle, SubmitError};
 pub use node::run_ledger;
+pub use offline::load_last_state;

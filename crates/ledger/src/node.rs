@@ -145,7 +145,7 @@ fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> Replic
 }
 
 /// Also returns the hash of the chain's first state, if it is known.
-fn load_checked_state(
+pub(crate) fn load_checked_state(
     config: &LedgerConfig,
     genesis: &GenesisFile,
     storage: &mut Storage,

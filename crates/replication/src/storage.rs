@@ -121,14 +121,28 @@ impl Storage {
         self.is_lost = self.is_empty();
     }
 
+    /// Whether data is known to be missing. Removing the quarantine by hand does not change that.
+    pub fn has_lost_data(&self) -> bool {
+        let is_log_discarded =
+            lock(&self.reader.0).is_empty() && self.quarantine.is_recovery_pending();
+        self.quarantine.is_active() || self.is_lost || is_log_discarded
+    }
+
+    /// Yields the entries after the restart point, committed or not.
+    pub fn read_entries(&self) -> impl Iterator<Item = io::Result<Entry>> {
+        (self.restart_point.position.index + 1..)
+            .map_while(|index| self.reader.read_entry(index).transpose())
+    }
+
     pub(crate) fn get_stored_state(&self) -> StoredState {
+        let is_corrupt = self.has_lost_data();
         let locations = lock(&self.reader.0);
         let entries = locations.range(self.restart_point.position.index + 1..);
         StoredState {
             hard_state: self.hard_state,
             restart_point: self.restart_point,
             entries: entries.map(|(_, location)| location.metadata).collect(),
-            is_corrupt: self.quarantine.is_active() || self.is_lost,
+            is_corrupt,
         }
     }
 
@@ -150,7 +164,7 @@ impl Storage {
         if let Some(index) = write.compact_through {
             self.compact_log(index)?;
         }
-        if write.is_recovered && self.quarantine.is_active() {
+        if write.is_recovered && self.quarantine.is_recovery_pending() {
             self.sync_log()?;
             self.quarantine.remove_files()?;
         }

@@ -1,7 +1,7 @@
-// Follows the last paragraph of "Corrupt files" in docs/operations.md, which accepts the loss of the last blocks.
-// The chain keeps its ID and its leases, and issues the lost delegation numbers again. The executor still runs
-// the lost delegation 1, and commits its values to the records of the new delegation 1 (P1, P2).
-// A read replica that has the lost blocks never advances again.
+// Three voters lose their disks, and with them the blocks that started delegation 1. The executor still runs it.
+// No later match may get that number, or the executor commits one match's values to the other's records (P1, P2).
+// The voters must refuse to continue the chain, also without their `started/` markers. After the recovery of
+// "Corrupt files" in docs/operations.md, a read replica that had the lost blocks must serve again.
 // --control leaves the two intact voters running until the others fail, so that no block is lost.
 import {
   GAME,
@@ -43,6 +43,19 @@ await runCase(async () => {
     "systemctl stop leasehold-ledger-$n.service && rm /etc/leasehold/ledger-$n/started/*",
   );
   await runOnEmptyVoters("systemctl restart leasehold-ledger-$n.service");
+  const continuation = await printCommand(
+    `leasehold put --integer wallet/eve 1 --timeout 8s ${GAME}`,
+  );
+  if (continuation.status === 0)
+    return { isPassed: false, message: "the chain continued without three voters' logs" };
+
+  await runCommand(`set -e
+    deployment/manage kill $(ls deployment/nodes)
+    ssh root@ledger-4.example.net leasehold ledger --config /etc/leasehold/ledger-4/node.toml --save-backup /var/lib/leasehold/last.backup
+    ssh root@ledger-4.example.net cat /var/lib/leasehold/last.backup >last.backup
+    leasehold restore last.backup
+    deployment/manage install $(ls deployment/nodes)
+    deployment/manage wait $(ls deployment/nodes)`);
   const { number } = await readJson(`leasehold delegate wallet/bob --name match/bob ${GAME}`);
   log(`match/bob is delegation ${number}`);
   await waitUntil(
@@ -60,7 +73,7 @@ await runCase(async () => {
     (record) => record.integer,
   );
   return {
-    isPassed: bob === bobBalance && (status !== 0 || ann === "8"),
+    isPassed: number !== 1 && bob === bobBalance && (status !== 0 || ann === "8"),
     message: `wallet/ann=8 was ${status === 0 ? "" : "not "}committed; wallet/ann is ${ann}; wallet/bob, which no client wrote, was ${bobBalance} and is ${bob}`,
   };
 });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use leasehold_config::Profile;
+use leasehold_config::{LedgerConfig, Profile};
 use leasehold_deployment::{
     HostList, diff_principals, generate_deployment, list_restored_principals, read_generation,
     restore_genesis,
@@ -48,10 +48,7 @@ pub struct RestoreArguments {
 }
 
 pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
-    let path = std::path::absolute(&arguments.file)?;
-    ensure!(!path.try_exists()?, "{} exists already", path.display());
-    let directory = path.parent().context("the path names no file")?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let mut backup = PendingBackup::create(&arguments.file)?;
     let profile = arguments.profile.load_profile()?;
     let mut nodes = connect_to_nodes(&profile).await?;
     let preference =
@@ -60,15 +57,46 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     let source_name = arguments.source.unwrap_or_else(|| nodes[0].status.name.clone());
     let source = take_named_node(&mut nodes, &source_name)?;
 
-    let expected_hash = download_state(source, &profile, &mut file).await?;
-    file.as_file().sync_all()?;
-    let state = load_backup(file.path())?;
-    let hash = state.get_hash();
-    ensure!(hash == expected_hash, "the backup has state hash {hash}, not {expected_hash}");
-    file.persist_noclobber(&path)?;
-    File::open(directory)?.sync_all()?;
-    print_line!("saved height {} with state hash {hash} from {source_name}", state.get_height());
-    Ok(())
+    let expected_hash = download_state(source, &profile, &mut backup.file).await?;
+    backup.verify_and_save(expected_hash, &source_name)
+}
+
+/// Saves the state in the data directory of a stopped ledger node.
+pub fn save_offline_backup(config: &LedgerConfig, path: &Path) -> Result<()> {
+    let mut backup = PendingBackup::create(path)?;
+    let (position, state) = leasehold_ledger::load_last_state(config)?;
+    state.write_snapshot(&mut backup.file)?;
+    let expected_hash = state.get_hash();
+    drop(state);
+    let source = format!("{} at term {}, index {}", config.name, position.term, position.index);
+    backup.verify_and_save(expected_hash, &source)
+}
+
+/// A backup that gets its name only once it is verified.
+struct PendingBackup {
+    file: tempfile::NamedTempFile,
+    path: PathBuf,
+    directory: PathBuf,
+}
+
+impl PendingBackup {
+    fn create(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        ensure!(!path.try_exists()?, "{} exists already", path.display());
+        let directory = path.parent().context("the path names no file")?.to_owned();
+        Ok(Self { file: tempfile::NamedTempFile::new_in(&directory)?, path, directory })
+    }
+
+    fn verify_and_save(self, expected_hash: StateHash, source: &str) -> Result<()> {
+        self.file.as_file().sync_all()?;
+        let state = load_backup(self.file.path())?;
+        let hash = state.get_hash();
+        ensure!(hash == expected_hash, "the backup has state hash {hash}, not {expected_hash}");
+        self.file.persist_noclobber(&self.path)?;
+        File::open(self.directory)?.sync_all()?;
+        print_line!("saved height {} with state hash {hash} from {source}", state.get_height());
+        Ok(())
+    }
 }
 
 async fn download_state(

@@ -12,6 +12,8 @@ use clap::{Args, Subcommand};
 use leasehold_client::Client;
 use leasehold_config::Profile;
 
+pub use self::backup::save_offline_backup;
+
 #[derive(Subcommand)]
 pub enum OperatorCommand {
     /// List principals, and give or withdraw their permissions and keys.

@@ -27,12 +27,12 @@ const LOAD: MatchOptions = MatchOptions {
     has_standby: false,
 };
 
-fn snapshot_often(options: &mut ClusterOptions) {
+pub fn snapshot_often(options: &mut ClusterOptions) {
     options.snapshot_interval_bytes = Some(256 * 1024);
 }
 
 /// Returns the files of a node's data directory whose names end with `suffix`, oldest first.
-fn list_files(system: &System, node: NodeId, suffix: &str) -> Result<Vec<PathBuf>> {
+pub fn list_files(system: &System, node: NodeId, suffix: &str) -> Result<Vec<PathBuf>> {
     let entries = fs::read_dir(system.get_node(node).data_dir.as_ref().unwrap())?;
     let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     paths.retain(|path| path.to_string_lossy().ends_with(suffix));
@@ -107,7 +107,7 @@ fn recovers_two_nodes_from_an_old_and_an_empty_disk_after_a_power_loss() {
 }
 
 /// Runs a node's command after the shell commands in `setup`.
-fn create_node_command(system: &System, node: NodeId, setup: &str) -> tokio::process::Command {
+pub fn create_node_command(system: &System, node: NodeId, setup: &str) -> tokio::process::Command {
     let mut command: Command = leasehold_os::create_node_command("sh");
     command
         .args(["-c", &format!("{setup}\nexec \"$@\""), "sh"])
@@ -160,7 +160,7 @@ fn wiped_voter_and_replica_exit_if_their_genesis_differs_from_that_of_the_voters
 }
 
 /// Changes one bit in the middle of the newest file whose name ends with `suffix`.
-fn corrupt_file(system: &System, node: NodeId, suffix: &str) -> Result<()> {
+pub fn corrupt_file(system: &System, node: NodeId, suffix: &str) -> Result<()> {
     let path = list_files(system, node, suffix)?.pop().context("no such file")?;
     let mut bytes = fs::read(&path)?;
     let middle = bytes.len() / 2;

@@ -18,6 +18,7 @@ mod http_api;
 mod key_encoding;
 mod keys;
 mod models;
+mod offline_backup;
 mod overload;
 mod payments;
 mod private_records;

@@ -113,9 +113,14 @@ fn three_corrupt_voters_keep_the_others_from_continuing_without_their_entry() {
         assert_eq!(cluster.get_consensus(a).get_status().corrupt_voters, corrupt_nodes);
         ALL.into_iter().for_each(|node| cluster.restart_node(node));
     }
-    // The operator accepts the loss.
-    cluster.wipe_node(a);
-    cluster.wait_for_leader(&ALL);
+    // Voters that know nothing of their loss learn from the others that the chain has started.
+    cluster.has_chain_started = true;
+    cluster.restart_node(d);
+    cluster.has_chain_started = false;
+    corrupt_nodes.into_iter().for_each(|node| cluster.wipe_node(node));
+    cluster.run_for_seconds(10);
+    assert_eq!(cluster.find_leader(&ALL), None);
+    assert_eq!(cluster.get_consensus(a).get_status().corrupt_voters, corrupt_nodes);
 }
 
 #[test]
@@ -129,7 +134,7 @@ fn one_voter_that_knows_of_lost_data_keeps_empty_voters_from_starting_again() {
     cluster.run_for_seconds(10);
     assert_eq!(cluster.find_leader(&ALL), None);
     for node in ALL {
-        assert_eq!(cluster.get_consensus(node).get_status().corrupt_voters, [leader]);
+        assert_eq!(cluster.get_consensus(node).get_status().corrupt_voters, ALL);
     }
 }
 
@@ -198,6 +203,7 @@ fn peer_that_restarts_between_rounds_invalidates_them() {
                 term: 7,
                 last_position: Default::default(),
                 leads: false,
+                has_chain_started: false,
             };
             let message =
                 leasehold_consensus::Message { sender_process, receiver_process: Some(1), body };

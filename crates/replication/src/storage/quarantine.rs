@@ -11,6 +11,8 @@ use crate::files::{PathContext, close_in_background, sync_directory};
 const QUARANTINE_NAME: &str = "quarantine";
 /// The file that caused the last quarantine. It stays after the recovery, for diagnosis.
 const CORRUPT_FILE_NAME: &str = "damaged";
+/// An empty file that exists from a quarantine until the recovery.
+const MARKER_NAME: &str = "recovery-pending";
 
 pub(super) struct Quarantine {
     data_directory: PathBuf,
@@ -29,6 +31,11 @@ impl Quarantine {
         self.is_active
     }
 
+    /// Whether no recovery has followed the last quarantine, even if its directory was removed.
+    pub fn is_recovery_pending(&self) -> bool {
+        self.is_active || self.data_directory.join(MARKER_NAME).exists()
+    }
+
     /// Moves the last of `paths` first, so that a crash leaves a prefix of the data.
     pub fn add_files(&mut self, paths: &[PathBuf], corrupt_path: Option<&Path>) -> io::Result<()> {
         tracing::error!(
@@ -38,6 +45,8 @@ impl Quarantine {
         );
         let was_active = std::mem::replace(&mut self.is_active, true);
         fs::create_dir_all(&self.path).with_path(&self.path)?;
+        let marker_path = self.data_directory.join(MARKER_NAME);
+        File::create(&marker_path).with_path(&marker_path)?;
         sync_directory(&self.data_directory)?;
         for path in paths.iter().rev() {
             let target = self.path.join(path.file_name().expect("the path is that of a file"));
@@ -58,9 +67,15 @@ impl Quarantine {
     pub fn remove_files(&mut self) -> io::Result<()> {
         let items = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let files: Vec<_> = items.filter_map(|item| File::open(item.path()).ok()).collect();
-        match fs::remove_dir_all(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result.with_path(&self.path)?,
+        let marker_path = self.data_directory.join(MARKER_NAME);
+        for (result, path) in [
+            (fs::remove_file(&marker_path), &marker_path),
+            (fs::remove_dir_all(&self.path), &self.path),
+        ] {
+            match result {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result.with_path(path)?,
+            }
         }
         sync_directory(&self.data_directory)?;
         close_in_background(files);

@@ -1,0 +1,37 @@
+//! Reads the state of a stopped node, for the backup of a chain that cannot continue.
+
+use anyhow::ensure;
+use leasehold_config::LedgerConfig;
+use leasehold_consensus::LogPosition;
+use leasehold_ledger_state::State;
+use leasehold_protocol::Block;
+use leasehold_replication::Storage;
+
+use crate::node::load_checked_state;
+
+/// Executes the node's whole log, because its last entries may have committed without its knowledge.
+pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, State)> {
+    let genesis = config.load_genesis()?;
+    let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
+    let (mut position, mut state, _) =
+        load_checked_state(config, &genesis, &mut storage, snapshot)?;
+    ensure!(
+        !storage.is_empty() && !storage.has_lost_data(),
+        "the data in {} is corrupt or missing; use another ledger node",
+        config.data_dir.display()
+    );
+    for entry in storage.read_entries() {
+        let entry = entry?;
+        if !entry.data.is_empty() {
+            let block = Block::decode(&entry.data)?;
+            ensure!(
+                block.parent_hash.is_none_or(|hash| hash == state.get_hash()),
+                "the state at height {} differs from the one that the next block records",
+                state.get_height()
+            );
+            state = state.continue_block(None, &block)?.0;
+        }
+        position = entry.position;
+    }
+    Ok((position, state))
+}
