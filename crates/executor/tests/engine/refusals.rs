@@ -146,3 +146,19 @@ fn revokes_after_refusals_of_whole_commits_unless_they_report_overload() {
         assert_eq!(get_end_reason(&fixture, assignment), expected);
     }
 }
+
+#[test]
+fn names_the_base_sequence_in_every_checkpoint() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    for expected_sequence in 0..3 {
+        fixture.apply(&mut writer, &encode_put(0, b"a")).unwrap();
+        fixture.run_blocks(1);
+        let base_sequence = fixture.sent_commits.iter().rev().find_map(|(_, sent)| {
+            let Body::Commit(commit) = &sent.transaction.body else { return None };
+            Some(commit.checkpoints.first()?.base_sequence)
+        });
+        assert_eq!(base_sequence, Some(Sequence(expected_sequence)));
+    }
+}

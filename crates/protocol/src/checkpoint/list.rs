@@ -1,11 +1,14 @@
 //! The serialized form of a commit's checkpoints: one byte string, in which each is
 //!
 //! - `GENERAL_FORM` and the serialized [`Checkpoint`], or
-//! - after [`Checkpoint::fold_base`], its transaction count and model in one number, and then its
-//!   delegation, checksum and delta.
+//! - for a sole writer's periodic checkpoint, its transaction count and model in one number, and
+//!   then its delegation, base sequence, checksum and delta.
+//!
+//! That short form has its base sequence only after an odd number of `BASE_TOGGLE`s in the list.
+//! Blocks before version 5 have none: see [`Checkpoint::fold_base`].
 //!
 //! A delegation is written as the difference from the previous one, so ascending order is shortest.
-//! The usual header then has 7 bytes instead of 13: see `journal/checkpoint-bytes.md`.
+//! The usual header then has 9 bytes instead of 13: see `journal/checkpoint-bytes.md`.
 
 use std::borrow::Cow;
 
@@ -18,14 +21,16 @@ use crate::wire::append_value;
 use crate::{DelegationNumber, Sequence};
 
 const GENERAL_FORM: u64 = 0;
+/// It would be the short form of a checkpoint without a transaction, which is invalid.
+const BASE_TOGGLE: u8 = 1;
 const MODELS: [Option<ModelSlot>; 3] = [None, Some(ModelSlot::First), Some(ModelSlot::Second)];
 /// The `base_sequence` of a checkpoint whose base is in its checksum. No delegation reaches it.
 const FOLDED_BASE: Sequence = Sequence(u64::MAX);
 
 impl Checkpoint {
     /// Moves the base sequence of a sole writer's periodic checkpoint into its checksum, by XOR.
-    /// On another base, the checksum then fails even if the delta yields the same records.
-    /// Any other checkpoint stays as it is.
+    /// Any other checkpoint stays as it is. Only blocks before version 5 have this form, because a
+    /// 32-bit checksum detects a wrong base only with high probability.
     pub fn fold_base(&mut self) {
         if self.is_periodic_of_sole_writer() && !self.is_folded() {
             self.replace_base(FOLDED_BASE, self.base_sequence);
@@ -52,7 +57,7 @@ impl Checkpoint {
         matches!(
             self,
             Self { last_tick: 0, program_status: None, ending: None, key_changes: None, .. }
-        ) && u32::try_from(self.transaction_count).is_ok()
+        ) && (1..=u32::MAX.into()).contains(&self.transaction_count)
             && self.slots == [sole_writer]
     }
 
@@ -61,7 +66,7 @@ impl Checkpoint {
     }
 
     fn compute_form(&self) -> u64 {
-        if !self.is_folded() {
+        if !self.is_periodic_of_sole_writer() {
             return GENERAL_FORM;
         }
         1 + self.transaction_count * MODELS.len() as u64 + self.model.map_or(0, |it| 1 + it as u64)
@@ -78,6 +83,7 @@ impl Checkpoint {
             form => {
                 let varints = [form, self.delta.len() as u64];
                 varints.map(get_varint_length).iter().sum::<usize>()
+                    + if self.is_folded() { 0 } else { get_varint_length(self.base_sequence.0) }
                     + self.checksum.len()
                     + self.delta.len()
             }
@@ -90,17 +96,24 @@ pub(crate) fn serialize<S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     let mut output = Vec::with_capacity(checkpoints.iter().map(|it| it.delta.len() + 16).sum());
-    let mut previous_number = 0;
+    let (mut previous_number, mut has_bases) = (0, false);
     for checkpoint in checkpoints {
         let number = checkpoint.delegation.0;
         let difference = number.wrapping_sub(std::mem::replace(&mut previous_number, number));
         let form = checkpoint.compute_form();
+        if form != GENERAL_FORM && has_bases == checkpoint.is_folded() {
+            output.push(BASE_TOGGLE);
+            has_bases = !has_bases;
+        }
         write_varint(&mut output, form);
         if form == GENERAL_FORM {
             let delegation = DelegationNumber(difference);
             append_value(&mut output, &Checkpoint { delegation, ..checkpoint.clone() });
         } else {
             write_varint(&mut output, difference);
+            if has_bases {
+                write_varint(&mut output, checkpoint.base_sequence.0);
+            }
             output.extend_from_slice(&checkpoint.checksum);
             write_bytes(&mut output, &checkpoint.delta);
         }
@@ -113,8 +126,12 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
 ) -> Result<Vec<Checkpoint>, D::Error> {
     let encoding = Bytes::deserialize(deserializer)?;
     let (mut reader, mut checkpoints, mut number) = (Reader(&encoding), Vec::new(), 0u64);
+    let mut has_bases = false;
     while !reader.0.is_empty() {
-        let checkpoint = read_checkpoint(&mut reader, &encoding)
+        if let [BASE_TOGGLE, rest @ ..] = reader.0 {
+            (reader.0, has_bases) = (rest, !has_bases);
+        }
+        let checkpoint = read_checkpoint(&mut reader, &encoding, has_bases)
             .map_err(|_| de::Error::custom("a checkpoint is malformed"))?;
         number = number.wrapping_add(checkpoint.delegation.0);
         checkpoints.push(Checkpoint { delegation: DelegationNumber(number), ..checkpoint });
@@ -123,7 +140,11 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
 }
 
 /// The result's `delegation` is the difference. `reader` is over a part of `encoding`.
-fn read_checkpoint(reader: &mut Reader<'_>, encoding: &Bytes) -> Result<Checkpoint, DecodeError> {
+fn read_checkpoint(
+    reader: &mut Reader<'_>,
+    encoding: &Bytes,
+    has_base: bool,
+) -> Result<Checkpoint, DecodeError> {
     let Some(form) = reader.read_varint::<u64>()?.checked_sub(GENERAL_FORM + 1) else {
         let (checkpoint, rest) = postcard::take_from_bytes(reader.0).map_err(|_| DecodeError)?;
         reader.0 = rest;
@@ -131,13 +152,15 @@ fn read_checkpoint(reader: &mut Reader<'_>, encoding: &Bytes) -> Result<Checkpoi
     };
     let transaction_count = form / MODELS.len() as u64;
     let delegation = DelegationNumber(reader.read_varint()?);
+    let base_sequence = if has_base { Sequence(reader.read_varint()?) } else { FOLDED_BASE };
+    let count = base_sequence.0.saturating_add(transaction_count);
     Ok(Checkpoint {
         delegation,
-        base_sequence: FOLDED_BASE,
+        base_sequence,
         transaction_count,
         last_tick: 0,
         program_status: None,
-        slots: vec![SlotUpdate { slot: 0, count: FOLDED_BASE.0, new_epochs: None }],
+        slots: vec![SlotUpdate { slot: 0, count, new_epochs: None }],
         checksum: reader.read_slice(4)?.try_into().expect("the slice has that length"),
         ending: None,
         key_changes: None,
@@ -156,6 +179,15 @@ mod tests {
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct List(#[serde(with = "super")] Vec<Checkpoint>);
+
+    #[test]
+    fn keeps_the_base_sequence_of_a_short_form_beside_folded_ones() {
+        let folded: List = decode_value(&[7, 13, 5, 1, 2, 3, 4, 0]).unwrap();
+        let explicit = folded.0[0].unfold_base(Sequence(2000)).into_owned();
+        assert_eq!(explicit.count_listed_bytes(), folded.0[0].count_listed_bytes() + 2);
+        let list = List(vec![explicit.clone(), explicit.clone(), folded.0[0].clone(), explicit]);
+        assert_eq!(decode_value::<List>(&encode_value(&list)).unwrap(), list);
+    }
 
     #[test]
     fn round_trips_each_form_at_its_length() {

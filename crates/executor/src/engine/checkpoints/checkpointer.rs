@@ -381,7 +381,6 @@ impl Checkpointer {
         if context.delegations.schedule.is_ending(index) {
             checkpoint.ending.get_or_insert(Ending::Moved);
         }
-        checkpoint.fold_base();
         let size = CheckpointSize::new(&checkpoint);
         context.delegations.schedule.set_cost(index, size.count_milliwrites(&budget));
         if plan.packer.is_oversized_with(&budget, size) {
