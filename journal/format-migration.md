@@ -36,3 +36,11 @@ The fixture of `a5ade5c` has 164 random blocks and 8 snapshots. It continues fro
 A restored chain was identified by the state hash of its backup after the change of principals and counters. Computing that in the old format would need
 a backward conversion of every row, and the old sizes of all charged values. It is now identified by the backup's own hash and the changes, which no format
 affects. The cost: on the upgrade, a node of a restored chain records its identity anew instead of checking it.
+
+## Block version 5
+
+Logs of 310bec8 record state hashes, so its blocks must keep theirs exactly. `310bec8.replay.gz` has that release's hash after each of 22,934 blocks:
+random payments, random requests around a restore, and the scenarios of the tests of the new rules. Removing any one of the 13 gates fails the replay.
+
+One encoding changed without a gate. `BASE_TOGGLE` was the short form of a checkpoint with a sole writer's slot update and no transaction.
+The ledger refused that checkpoint, and the release's executor cannot produce it, because it reports only slots that changed.

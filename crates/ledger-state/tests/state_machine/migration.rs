@@ -1,5 +1,6 @@
-//! Replays the blocks of each release, and compares with the snapshots that its followers wrote.
+//! Replays the blocks of each release, and compares with its followers' snapshots or hashes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
 use bytes::Bytes;
@@ -11,11 +12,20 @@ use crate::snapshots::write_snapshot;
 /// `scripts/record-replay-fixture` records them.
 const A4B9BBC: &[u8] = include_bytes!("../fixtures/a4b9bbc.replay.gz");
 const A5ADE5C: &[u8] = include_bytes!("../fixtures/a5ade5c.replay.gz");
+const RELEASE_310BEC8: &[u8] = include_bytes!("../fixtures/310bec8.replay.gz");
 
 /// A number of empty blocks, one more block, and sometimes the resulting snapshot.
 type Step = (u64, Bytes, Option<Bytes>);
 
+/// The parent state's hash unless it is the previous step's, the chain ID and generation with which
+/// that state is restored first, a block, and the resulting hash.
+type HashedStep = (Option<StateHash>, Option<(ChainId, u32)>, Bytes, StateHash);
+
 fn load_steps(file: &[u8]) -> Vec<Step> {
+    decode_fixture(file)
+}
+
+fn decode_fixture<T: serde::de::DeserializeOwned>(file: &[u8]) -> T {
     let mut encoding = Vec::new();
     flate2::read::GzDecoder::new(file).read_to_end(&mut encoding).unwrap();
     wire::decode_value(&encoding).unwrap()
@@ -50,6 +60,33 @@ fn replaying_the_blocks_of_a4b9bbc_gives_each_migrated_snapshot() {
 #[test]
 fn replaying_the_blocks_of_a5ade5c_gives_each_migrated_snapshot() {
     replay_and_compare(A5ADE5C);
+}
+
+/// Logs record these hashes, so a failure means that no node could replay its log after an upgrade.
+#[test]
+fn replaying_the_blocks_of_310bec8_gives_each_recorded_hash() {
+    let steps: Vec<HashedStep> = decode_fixture(RELEASE_310BEC8);
+    assert!(steps.iter().any(|(_, restore, ..)| restore.is_some()), "the fixture has no restore");
+    let parent_hashes = BTreeSet::from_iter(steps.iter().filter_map(|step| Some(step.0?.0)));
+    let mut state = Ledger::new().state;
+    let mut parents = BTreeMap::from([(state.get_hash().0, state.clone())]);
+    for (index, (parent_hash, restore, block, expected_hash)) in steps.into_iter().enumerate() {
+        if let Some(hash) = parent_hash {
+            state = parents.get(&hash.0).expect("the genesis has its recorded hash").clone();
+        }
+        if let Some((chain_id, generation)) = restore {
+            let backup = State::read_snapshot(&write_snapshot(&state)[..]).unwrap();
+            state = backup.restore_as_chain(chain_id);
+            state.start_generation(generation).unwrap();
+        }
+        let block = Block::decode(&block).unwrap();
+        assert_eq!(block.version, BlockVersion::Four);
+        state = state.apply_block(&block).unwrap_or_else(|error| panic!("step {index}: {error}")).0;
+        assert_eq!(state.get_hash(), expected_hash, "step {index}, at height {}", block.height);
+        if parent_hashes.contains(&expected_hash.0) {
+            parents.insert(expected_hash.0, state.clone());
+        }
+    }
 }
 
 /// Makes the common differences readable.
