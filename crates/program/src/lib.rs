@@ -13,6 +13,8 @@ mod host;
 #[path = "wasm.rs"]
 mod host;
 
+use std::hash::Hasher;
+
 #[cfg(not(target_arch = "wasm32"))]
 pub use host::TestMatch;
 #[cfg(target_arch = "wasm32")]
@@ -49,7 +51,8 @@ pub struct Tick {
 pub struct Context {
     host: host::Host,
     sequence: u64,
-    random_state: u64,
+    random_seed: u64,
+    draw_count: u64,
 }
 
 impl Context {
@@ -129,14 +132,15 @@ impl Context {
         self.sequence
     }
 
-    /// Returns the next number of SplitMix64. Each call has a new seed, which only the executor
+    /// Returns a number that reveals no other draw. Each call has a new seed, which only the executor
     /// knows, unless the delegation has a public `random_seed`.
     pub fn draw_random(&mut self) -> u64 {
-        self.random_state = self.random_state.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mut value = self.random_state;
-        value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        value ^ (value >> 31)
+        // The sequence in the key keeps one search for a seed from covering all calls of a match.
+        #[expect(deprecated, reason = "its replacement has no key, and no fixed algorithm")]
+        let mut hasher = std::hash::SipHasher::new_with_keys(self.random_seed, self.sequence);
+        hasher.write(&self.draw_count.to_le_bytes());
+        self.draw_count += 1;
+        hasher.finish()
     }
 
     /// Returns the fuel that this call has left, so that a search can stop before it traps.

@@ -71,7 +71,8 @@ impl<P: Program> TestMatch<P> {
         }
         let sequence = self.sequence + 1;
         self.state.remaining_fuel.set(self.fuel);
-        let mut context = Context { host: self.state.clone(), sequence, random_state: sequence };
+        let mut context =
+            Context { host: self.state.clone(), sequence, random_seed: sequence, draw_count: 0 };
         handle(&mut context)?;
         context.host.apply_effects()?;
         (self.state, self.sequence) = (context.host, sequence);

@@ -76,7 +76,7 @@ pub unsafe fn handle_call<P: Program>(frame: *mut u8) {
         (&*header, slice::from_raw_parts_mut(header.add(1).cast(), (*header).record_count))
     };
     let &Frame { sequence, random_seed, tick: number, elapsed_periods, period_ms, .. } = frame;
-    let mut context = Context { host: Host { records }, sequence, random_state: random_seed };
+    let mut context = Context { host: Host { records }, sequence, random_seed, draw_count: 0 };
     let result = match frame.slot {
         TIMER_SLOT => P::handle_tick(&mut context, Tick { number, elapsed_periods, period_ms }),
         slot => P::handle_input(&mut context, slot as u8, frame.input.get_bytes().unwrap_or(&[])),
