@@ -26,8 +26,7 @@ use leasehold_config::{
     CONFIG_VERSION, GenesisFile, HashedFile, PUBLIC_FILE_MODE, write_durable_file,
 };
 use leasehold_protocol::{ChainId, Height, Parameters, Principal};
-use principal_log::remove_rights;
-pub use principal_log::{PrincipalEdit, PrincipalLog};
+pub use principal_log::{PrincipalEdit, PrincipalLog, remove_rights};
 pub use principals::diff_principals;
 
 const GENESIS_FILE: &str = "genesis.toml";

@@ -12,6 +12,8 @@ run_on_host() {
 install_node() {
     run_on_host 'cd /usr/local/bin && cat >leasehold.new && chmod 755 leasehold.new &&
         mv leasehold.new leasehold' <"$(command -v leasehold)"
+    # A backup has private records.
+    is_secret="-type f \( -name '*.key' -o -name 'backup-*' \)"
     # The pattern excludes the keys that a rotation has replaced. An executor of another chain is
     # killed, because it would wait forever to hand its delegations back.
     tar -C "$nodes" --exclude='signing.*.key' --mode=go= -chf - "$name" | run_on_host "set -e
@@ -19,8 +21,9 @@ install_node() {
         id $user >/dev/null 2>&1 || useradd --system --shell /usr/sbin/nologin $user
         install -d -o root -g root -m 755 /etc/leasehold /var/lib/leasehold
         tar -C /etc/leasehold --no-same-owner -xf -
-        find $target -type d -exec chmod 755 {} + -o -type f ! -name '*.key' -exec chmod 644 {} +
-        find $target \( -name '*.key' -o -name started \) -exec chown -hR $user: {} +
+        find $target -type d -exec chmod 755 {} + -o $is_secret -exec chmod 600 {} + \
+            -o -type f -exec chmod 644 {} +
+        find $target \( $is_secret -o -name started \) -exec chown -hR $user: {} +
         cp $target/$unit /etc/systemd/system/
         systemctl daemon-reload
         systemctl enable $unit

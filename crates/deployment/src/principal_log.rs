@@ -114,7 +114,7 @@ impl PrincipalLog {
 }
 
 /// Removes the keys and permissions that `rights` has.
-pub(crate) fn remove_rights(principal: &mut Principal, rights: &Principal) {
+pub fn remove_rights(principal: &mut Principal, rights: &Principal) {
     principal.keys.retain(|key| !rights.keys.contains(key));
     principal.permissions.retain(|permission| !rights.permissions.contains(permission));
 }

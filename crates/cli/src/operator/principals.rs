@@ -5,7 +5,7 @@ use std::slice;
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, Subcommand};
 use leasehold_client::Client;
-use leasehold_deployment::{PrincipalEdit, PrincipalLog};
+use leasehold_deployment::{PrincipalEdit, PrincipalLog, remove_rights};
 use leasehold_protocol::{Body, Permission, Principal, PrincipalChange, PrincipalInfo, PublicKey};
 
 use super::ProfileArguments;
@@ -75,8 +75,9 @@ pub async fn submit_edit(
 ) -> Result<()> {
     use PrincipalChange::{AddKey, Grant, RemoveKey, Withdraw};
     let log = PrincipalLog::find_for_profile(&profile.profile_path)?;
-    let record_edits =
-        |edits, height| log.as_ref().map_or(Ok(()), |log| log.save_with_edits(edits, height));
+    let record_edits = |edits: &[PrincipalEdit], height| {
+        log.as_ref().map_or(Ok(()), |log| log.save_with_edits(edits, height))
+    };
     match &edit {
         PrincipalEdit::Grant(principal) => {
             let changes = list_changes(principal, Grant, AddKey);
@@ -91,15 +92,30 @@ pub async fn submit_edit(
             if result.as_ref().is_err_and(is_wrong_request) {
                 record_edits(&[], None)?;
             }
+            if result.as_ref().is_err_and(|error| error.get_code() == "not_found") {
+                // What the principal lacks may have been withdrawn elsewhere, after the last backup.
+                let absent = find_absent_rights(client, principal).await?;
+                record_edits(&[PrincipalEdit::Withdraw(absent)], None)?;
+            }
             result?;
             recording.context("the withdrawal took effect, but a restore would not repeat it")
         }
     }
 }
 
-/// Any other error says only that the ledger is not available, and leaves the intent standing.
+/// Any other error leaves the intent standing: the ledger is not available, or a right is absent.
 fn is_wrong_request(error: &leasehold_client::Error) -> bool {
-    matches!(error.get_code(), "unauthorized" | "invalid" | "not_found" | "too_large")
+    matches!(error.get_code(), "unauthorized" | "invalid" | "too_large")
+}
+
+/// Returns the keys and permissions of `rights` that its principal lacks on the ledger.
+async fn find_absent_rights(client: &Client, rights: &Principal) -> Result<Principal> {
+    let mut absent = rights.clone();
+    let principals = client.list_principals().await?;
+    if let Some(info) = principals.iter().find(|info| info.principal.name == rights.name) {
+        remove_rights(&mut absent, &info.principal);
+    }
+    Ok(absent)
 }
 
 fn list_changes(
