@@ -356,7 +356,9 @@ static inline const LeaseholdValue *leasehold_find_record(const LeaseholdValue *
                                                           const char *key) {
   const LeaseholdValue *keys = leasehold_get_field(records, "keys");
   for (size_t index = 0; index < leasehold_get_length(keys); index++) {
-    if (strcmp(leasehold_get_text(leasehold_get_item(keys, index)), key) == 0)
+    const LeaseholdValue *item = leasehold_get_item(keys, index);
+    // A key may contain a zero byte, at which strcmp stops.
+    if (leasehold_get_length(item) == strlen(key) && strcmp(leasehold_get_text(item), key) == 0)
       return leasehold_get_item(leasehold_get_field(records, "values"), index);
   }
   return NULL;

@@ -1,6 +1,6 @@
 //! One client behind the ABI: its calls in progress, its objects, and the order of its events.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::ManuallyDrop;
 use std::task::{Context, Poll, Waker};
 
@@ -34,6 +34,10 @@ pub struct Session {
     /// A handle or a stream has the ID of the call that created it.
     handles: FxHashMap<u64, Handle>,
     streams: FxHashMap<u64, ItemStream>,
+    /// The stream of each call of `next` whose result the application has not received.
+    stream_calls: BTreeMap<u64, u64>,
+    /// For each stream, the results of cancelled calls. They precede its other items.
+    unread_items: FxHashMap<u64, VecDeque<Event>>,
     event_stream: EventStream,
     untranslated_events: VecDeque<TaggedEvent>,
     /// The results that have to wait for the handles' earlier events.
@@ -58,6 +62,8 @@ impl Session {
             cancellers: FxHashMap::default(),
             handles: FxHashMap::default(),
             streams: FxHashMap::default(),
+            stream_calls: BTreeMap::new(),
+            unread_items: FxHashMap::default(),
             untranslated_events: VecDeque::new(),
             results: Vec::new(),
             reserved_calls: Vec::new(),
@@ -97,6 +103,14 @@ impl Session {
         let id = self.last_id;
         match self.create_call(id, target, method, input) {
             Ok(call) => {
+                if self.streams.contains_key(&target) {
+                    self.stream_calls.insert(id, target);
+                }
+                if let Some(item) = self.unread_items.get_mut(&target).and_then(VecDeque::pop_front)
+                {
+                    self.push_result(id, item);
+                    return id;
+                }
                 let (call, canceller) = abortable(call);
                 self.cancellers.insert(id, canceller);
                 self.calls.push(Box::pin(async move { (id, call.await.ok()) }));
@@ -139,12 +153,46 @@ impl Session {
     pub fn release(&mut self, id: u64) {
         self.handles.remove(&id);
         self.streams.remove(&id);
+        self.unread_items.remove(&id);
+        self.requeue_item(id);
         self.results.retain(|event| event.id != id);
         self.reserved_calls.retain(|&call| call != id);
         if let Some(canceller) = self.cancellers.remove(&id) {
             canceller.abort();
             self.poll_calls();
         }
+    }
+
+    /// If cancelled call `id` has taken an item from a stream, each later call of that stream gets
+    /// the item of the call before it, so that none is skipped or reordered.
+    fn requeue_item(&mut self, id: u64) {
+        let Some(stream) = self.stream_calls.remove(&id) else { return };
+        let Some(mut item) = self.take_result(id) else { return };
+        let later_calls = self.stream_calls.range(id..).filter(|(_, target)| **target == stream);
+        for call in Vec::from_iter(later_calls.map(|(&call, _)| call)) {
+            let next_item = self.take_result(call);
+            self.push_result(call, item);
+            self.cancellers.remove(&call).inspect(AbortHandle::abort);
+            let Some(next_item) = next_item else { return };
+            item = next_item;
+        }
+        if self.streams.contains_key(&stream) {
+            self.unread_items.entry(stream).or_default().push_front(item);
+        }
+    }
+
+    /// `id` must not be that of a handle, whose notices have it too.
+    fn take_result(&mut self, id: u64) -> Option<Event> {
+        match self.results.iter().position(|event| event.id == id) {
+            Some(index) => Some(self.results.remove(index)),
+            None => self.events.remove(self.events.iter().position(|event| event.id == id)?),
+        }
+    }
+
+    fn push_result(&mut self, id: u64, mut result: Event) {
+        result.id = id;
+        self.results.push(result);
+        self.waker.wake_by_ref();
     }
 
     #[inline]
@@ -170,7 +218,9 @@ impl Session {
             let is_public = |result: &mut Event| !self.reserved_calls.contains(&result.id);
             self.events.extend(self.results.extract_if(.., is_public));
         }
-        self.events.pop_front()
+        let event = self.events.pop_front()?;
+        self.stream_calls.remove(&event.id);
+        Some(event)
     }
 
     /// Keeps the result of call `id` for [`poll_result`](Self::poll_result).
@@ -182,6 +232,7 @@ impl Session {
         self.poll_calls();
         let index = self.results.iter().rposition(|event| event.id == id)?;
         self.reserved_calls.retain(|&call| call != id);
+        self.stream_calls.remove(&id);
         Some(self.results.remove(index))
     }
 
@@ -210,8 +261,7 @@ impl Session {
         if result.is_err() {
             self.handles.remove(&id);
         }
-        self.results.push(Event::from_result(id, result));
-        self.waker.wake_by_ref();
+        self.push_result(id, Event::from_result(id, result));
     }
 
     fn translate_events(&mut self) {

@@ -137,6 +137,10 @@ impl Waiters {
         else {
             return;
         };
+        if matches!(event, Event::Opened(_) | Event::Snapshot(_) | Event::RolledBack { .. }) {
+            // The subscriber is current again, so it must be told of the next dropped update.
+            self.is_dropping_updates = false;
+        }
         if let Event::Update(update) = &event {
             let is_dropping = stream.is_full || stream.update_bytes > MAX_UPDATE_BYTES;
             match (std::mem::replace(&mut self.is_dropping_updates, is_dropping), is_dropping) {
