@@ -61,6 +61,17 @@ fn opens_a_deployment_and_a_backup_of_a5ade5c() -> Result<()> {
     open_deployment("a5ade5c", 16)
 }
 
+/// Its log also records state hashes, which the replay must reproduce.
+#[test]
+fn continues_a_chain_of_310bec8() -> Result<()> {
+    continue_chain("310bec8", 17)
+}
+
+#[test]
+fn opens_a_deployment_and_a_backup_of_310bec8() -> Result<()> {
+    open_deployment("310bec8", 16)
+}
+
 fn continue_chain(release: &str, delegation_count: usize) -> Result<()> {
     let directory = extract_fixture(release)?;
     let read_text = |name: &str| fs::read_to_string(directory.path().join(name)).unwrap();
@@ -159,7 +170,7 @@ fn open_deployment(release: &str, active_count: usize) -> Result<()> {
 
     let expected = format!("updated the deployment of chain {} in deployment\n", genesis.chain_id);
     let (tls, old_ca) = (ledger.tls.unwrap(), path.join("old-ca.pem"));
-    let had_identities = release == "a5ade5c";
+    let had_identities = matches!(release, "a5ade5c" | "310bec8");
     assert_eq!(tls.check_identity(NodeIdentity::Ledger(0)).is_ok(), had_identities);
     fs::copy(&tls.ca, &old_ca)?;
     let output = run_leasehold(path, "init").unwrap();
