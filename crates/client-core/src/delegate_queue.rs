@@ -101,6 +101,13 @@ impl DelegateQueue {
                     fields.map(|(assignment, is_new)| Ok(Effect::Delegated { assignment, is_new }))
                 }
                 Err(Error::Refused(_)) if is_batch && has_time => None,
+                // The batch's receipt would also confirm a request that failed in it.
+                Err(Error::OutcomeUnknown { .. }) if is_batch => {
+                    let name = &request.delegate.name;
+                    Some(Err(Error::Timeout(format!(
+                        "the request for delegation {name:?} got no answer; repeat it to learn its outcome"
+                    ))))
+                }
                 _ => Some(reply.clone()),
             };
             match result {

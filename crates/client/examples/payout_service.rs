@@ -11,13 +11,14 @@ const CURSOR: &str = "payout/cursor";
 #[tokio::main]
 async fn main() -> Result<()> {
     let profile = std::env::var("LEASEHOLD_PROFILE").expect("LEASEHOLD_PROFILE names a profile");
-    run_service(&Client::from_file(profile)?).await
+    run_service(&Client::from_file(profile)?, "wallet/").await
 }
 
-pub async fn run_service(client: &Client) -> Result<()> {
+/// Pays only to keys under `wallet_prefix`.
+pub async fn run_service(client: &Client, wallet_prefix: &str) -> Result<()> {
     let owner = client.get_own_principal().await?;
     loop {
-        match pay_next_matches(client, &owner).await {
+        match pay_next_matches(client, &owner, wallet_prefix).await {
             // Another copy came first, or the ledger is down. The next round reads the cursor again.
             Err(Error::Refused(Refusal::OperationFailed { .. } | Refusal::Delegated { .. }))
             | Err(Error::Refused(Refusal::Unavailable(_) | Refusal::Overloaded { .. }))
@@ -27,9 +28,15 @@ pub async fn run_service(client: &Client) -> Result<()> {
     }
 }
 
-async fn pay_next_matches(client: &Client, owner: &PrincipalInfo) -> Result<()> {
+async fn pay_next_matches(
+    client: &Client,
+    owner: &PrincipalInfo,
+    wallet_prefix: &str,
+) -> Result<()> {
     let stored = client.read([CURSOR]).await?;
     let cursor = stored.get_integer(CURSOR).expect("the cursor is an integer");
+    // The first start has no cursor, and begins at the oldest outcome that the ledger retains.
+    let cursor = Some(cursor).filter(|&cursor| cursor > 0);
     let entries = client.follow_outcomes(Some(owner.id), cursor).next_outcomes(1000).await?;
     let is_writable = |key: &str| check_key(key).is_ok() && owner.principal.may_write(key);
     let pool_keys: Vec<_> = entries.iter().map(|entry| format!("{}/pool", entry.name)).collect();
@@ -40,6 +47,8 @@ async fn pay_next_matches(client: &Client, owner: &PrincipalInfo) -> Result<()> 
     for (entry, pool) in entries.iter().zip(&pool_keys) {
         if let Outcome::Finished { result } = &entry.outcome
             && let Some(winner) = str::from_utf8(result).ok().filter(|key| is_writable(key))
+            // A player wrote the result, so it could name the cursor or a record of another match.
+            && winner.starts_with(wallet_prefix)
             && let Some(amount @ 1..) = pools.get_integer(pool)
             && pools.get_record(pool).is_some_and(|record| record.delegation.is_none())
         {

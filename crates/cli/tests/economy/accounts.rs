@@ -8,6 +8,7 @@ use rand::Rng;
 
 pub const PREFIX: &str = "economy/";
 pub const TREASURY: &str = "economy/treasury";
+pub const WALLET_PREFIX: &str = "economy/wallet/";
 /// Of each account and of each wallet.
 pub const INITIAL_GOLD: u64 = 1_000_000;
 
@@ -54,7 +55,7 @@ pub fn get_account_key(index: usize) -> String {
 }
 
 pub fn get_wallet_key(index: usize) -> String {
-    format!("economy/wallet/{index}")
+    format!("{WALLET_PREFIX}{index}")
 }
 
 #[derive(Clone, Default)]

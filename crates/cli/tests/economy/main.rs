@@ -209,7 +209,7 @@ async fn check_payouts(
     let wait_for_payouts =
         run.progress.track_step(("payout check", "the last payout"), None, wait_for_payouts);
     tokio::select! {
-        exit = services::payout_service::run_service(client) => exit?,
+        exit = services::payout_service::run_service(client, accounts::WALLET_PREFIX) => exit?,
         result = wait_for_payouts => result?,
     }
     let treasury = read_integer(TREASURY).await?;

@@ -52,7 +52,11 @@ pub async fn run_crashing_payouts(run: Arc<Run>, mut random: StdRng) -> Result<(
     while run.is_running() {
         let (client, lifetime) =
             (run.create_client()?, Duration::from_millis(random.random_range(50..2000)));
-        if let Ok(exit) = tokio::time::timeout(lifetime, payout_service::run_service(&client)).await
+        if let Ok(exit) = tokio::time::timeout(
+            lifetime,
+            payout_service::run_service(&client, crate::accounts::WALLET_PREFIX),
+        )
+        .await
         {
             exit?;
         }

@@ -72,7 +72,7 @@ async fn payout_example_pays_or_refunds_each_match_once_although_it_crashes() ->
             loop {
                 let lifetime = Duration::from_millis(rand::random_range(50..1500));
                 let client = Client::new(&profile).unwrap();
-                let exit = timeout(lifetime, payout_service::run_service(&client)).await;
+                let exit = timeout(lifetime, payout_service::run_service(&client, "wallet/")).await;
                 assert!(exit.is_err(), "the service exited: {exit:?}");
             }
         });

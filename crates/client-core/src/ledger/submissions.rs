@@ -289,8 +289,11 @@ impl Submissions {
                 (Some(&Signed { id: transaction, valid_until_height, .. }), _) => {
                     crate::Error::OutcomeUnknown { transaction, valid_until_height }
                 }
+                // Both refusals only tell the SDK to try again, and a caller cannot act on them.
+                (None, None | Some(Error::NotLeader { .. } | Error::Expired { .. })) => {
+                    nodes.describe_timeout(submission.options.timeout).into()
+                }
                 (None, Some(refusal)) => refusal.clone().into(),
-                (None, None) => nodes.describe_timeout(submission.options.timeout).into(),
             };
             self.complete_submission(environment, id, Err(error));
         }

@@ -87,3 +87,31 @@ fn repeats_alone_the_requests_that_failed_in_a_batch_or_whose_batch_was_refused(
     let closed = handles.iter().filter(|&&id| fixture.core.get_close_reason(id).is_some());
     assert_eq!(closed.collect::<Vec<_>>(), [&handles[1]]);
 }
+
+#[test]
+fn timeout_names_a_transaction_only_if_its_receipt_is_of_one_request() {
+    use leasehold_client_core::Error::{OutcomeUnknown, Timeout};
+    let mut fixture = Fixture::new();
+    let handles = request_delegations(&mut fixture, 69);
+    fixture.advance_time(HandleOptions::default().request.timeout + BLOCK_TIME);
+    for (index, &id) in handles.iter().enumerate() {
+        match (index, fixture.core.get_close_reason(id)) {
+            (..64, Some(OutcomeUnknown { .. })) | (64.., Some(Timeout(_))) => {}
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn request_that_finds_no_leader_fails_as_unavailable() {
+    let mut fixture = Fixture::new();
+    let handle = request_delegations(&mut fixture, 1)[0];
+    for _ in 0..400 {
+        for Submission { connection, id, .. } in std::mem::take(&mut fixture.submissions) {
+            let error = Error::NotLeader { leader: None };
+            fixture.send_from_ledger(connection, LedgerResponse::Refused { id, error });
+        }
+        fixture.advance_time(Duration::from_millis(100));
+    }
+    assert_eq!(fixture.core.get_close_reason(handle).unwrap().get_code(), "unavailable");
+}

@@ -441,21 +441,12 @@ impl IntoFuture for HandleBuilder<NewDelegation> {
             let has_refunds = self.subject.terms.has_refunds();
             match self.open(target, credential).await {
                 Err(error @ Error::Timeout(_)) if has_refunds => {
-                    Err(abandon_unopened(&client, &name).await.unwrap_or(error))
+                    Err(super::unopened::abandon_unopened(&client, &name).await.unwrap_or(error))
                 }
                 result => result,
             }
         })
     }
-}
-
-/// Runs the refunds of a delegation that reverted before its first transaction, and for which no
-/// executor was found in time. Returns the error that says so.
-async fn abandon_unopened(client: &Client, name: &str) -> Option<Error> {
-    let info =
-        client.get_delegation_by_name(name).await.ok().filter(DelegationInfo::is_unstarted)?;
-    client.close(info.assignment.number).await.ok()?;
-    Some(Error::Ended(client.get_delegation(info.assignment.number).await.ok()?.into()))
 }
 
 impl IntoFuture for HandleBuilder<ExistingDelegation> {

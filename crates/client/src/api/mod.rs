@@ -10,6 +10,7 @@ mod quota;
 mod read;
 mod readable;
 mod stream;
+mod unopened;
 
 pub use builder::*;
 pub use client::*;

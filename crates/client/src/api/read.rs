@@ -111,6 +111,7 @@ impl Client {
     }
 
     /// Returns the active and resumable delegations of this client's principal, without their keys.
+    /// Each name appears once.
     pub async fn list_delegations(&self) -> Result<Vec<DelegationInfo>> {
         let owner = self.get_own_principal().await?.id;
         let mut all: Vec<DelegationInfo> = Vec::new();
@@ -120,7 +121,7 @@ impl Client {
             query!(self, request, (_, Answer::DelegationPage { delegations, has_more }) => {
                 all.extend(delegations);
                 if !has_more {
-                    return Ok(all);
+                    return Ok(remove_predecessors(all));
                 }
             });
         }
@@ -168,4 +169,13 @@ impl Client {
     pub async fn get_status(&self, node: NodeIndex) -> Result<NodeStatus> {
         self.driver.get_status(node, self.request).await
     }
+}
+
+/// Keeps the last delegation of each name. One that moves between the reads of two pages is listed
+/// again, under its successor's higher number.
+fn remove_predecessors(mut delegations: Vec<DelegationInfo>) -> Vec<DelegationInfo> {
+    let latest_numbers: std::collections::BTreeMap<_, _> =
+        delegations.iter().map(|info| (info.name.clone(), info.assignment.number)).collect();
+    delegations.retain(|info| latest_numbers[&info.name] == info.assignment.number);
+    delegations
 }

@@ -1,0 +1,36 @@
+//! Refunds the fees of a `delegate` whose handle did not open in time.
+
+use std::time::Duration;
+
+use leasehold_protocol::{Consistency, Query};
+
+use crate::{Client, Error, ReadOptions};
+
+/// For each request here. The caller's timeout has passed, and may be shorter than a block.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers a renewal that was in flight when the executor died, and the block of the expiry.
+const EXPIRY_MARGIN_BLOCKS: u64 = 5;
+
+/// Runs the refunds of a delegation that reverts before its first transaction, and returns the
+/// error that says so. It waits until a dead executor's lease must have expired. A revoke would be
+/// no faster, and could end a healthy match that another handle plays.
+pub(super) async fn abandon_unopened(client: &Client, name: &str) -> Option<Error> {
+    let client = client.with_timeout(REQUEST_TIMEOUT);
+    let ttl_blocks = u64::from(client.get_parameters().await.ok()?.lease_ttl_blocks);
+    let mut height = client.get_height().await.ok()?;
+    let last_height = height + ttl_blocks + EXPIRY_MARGIN_BLOCKS;
+    loop {
+        let info = client.get_delegation_by_name(name).await.ok()?;
+        let number = info.assignment.number;
+        if info.is_unstarted() {
+            client.close(number).await.ok()?;
+            return Some(Error::Ended(client.get_delegation(number).await.ok()?.into()));
+        }
+        if info.end.is_some() || info.committed_sequence.0 > 0 || height >= last_height {
+            return None;
+        }
+        let consistency = Consistency::MinHeight(height + 1);
+        let options = ReadOptions { consistency, ..ReadOptions::default() };
+        height = client.query(Query::Parameters, options).await.ok()?.0;
+    }
+}

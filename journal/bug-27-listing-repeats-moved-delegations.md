@@ -1,0 +1,9 @@
+# Bug 27: a listing repeats moved delegations
+
+**Found by** the independent test of a studio's backend. During a drain, `list_delegations` returned a name twice, so attaching to each displaced the server's own handles.
+
+**Cause.** Pages are ordered by number, and a delegation that moves between two reads gets a higher one.
+
+**Fix.** The SDK keeps the last entry of each name. A client that pages over HTTP must do the same.
+
+**Tests.** `studio/listing-repeats-moved-delegations`. It depends on timing, and still needs a deterministic counterpart.
