@@ -7,7 +7,7 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{Budget, Delegate, Effect, Error, KeyList};
 
-use crate::fixture::{Fixture, Submission};
+use crate::fixture::{Fixture, STEP, Submission};
 use crate::steps::*;
 
 /// Each delegation has 50 keys.
@@ -106,12 +106,12 @@ fn timeout_names_a_transaction_only_if_its_receipt_is_of_one_request() {
 fn request_that_finds_no_leader_fails_as_unavailable() {
     let mut fixture = Fixture::new();
     let handle = request_delegations(&mut fixture, 1)[0];
-    for _ in 0..400 {
+    for _ in 0..2 * HandleOptions::default().request.timeout.as_millis() / STEP.as_millis() {
         for Submission { connection, id, .. } in std::mem::take(&mut fixture.submissions) {
             let error = Error::NotLeader { leader: None };
             fixture.send_from_ledger(connection, LedgerResponse::Refused { id, error });
         }
-        fixture.advance_time(Duration::from_millis(100));
+        fixture.advance_time(STEP);
     }
     assert_eq!(fixture.core.get_close_reason(handle).unwrap().get_code(), "unavailable");
 }

@@ -18,7 +18,7 @@ use leasehold_protocol::{
 };
 
 const CHAIN_ID: ChainId = ChainId([1; 8]);
-const STEP: Duration = Duration::from_millis(50);
+pub const STEP: Duration = Duration::from_millis(50);
 
 pub struct Submission {
     pub connection: ConnectionId,
