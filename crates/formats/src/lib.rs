@@ -98,8 +98,14 @@ impl Format {
         let text = fs::read_to_string(&path).unwrap_or_default();
         let pinned: BTreeSet<_> = text.lines().map(str::to_owned).collect();
         let removed = pinned.difference(&self.lines).map(|line| format!("\n- {line}"));
-        let added = self.lines.difference(&pinned).map(|line| format!("\n+ {line}"));
-        let added = added.filter(|_| !(is_released && self.allows_appended_variants));
+        let is_appended_variant = |line: &str| {
+            let first_variant = format!("{} 00 ", line.split(' ').next().unwrap_or_default());
+            pinned.iter().any(|pinned_line| pinned_line.starts_with(&first_variant))
+        };
+        let is_lenient = is_released && self.allows_appended_variants;
+        let added = (self.lines.difference(&pinned))
+            .filter(|line| !(is_lenient && is_appended_variant(line)))
+            .map(|line| format!("\n+ {line}"));
         match removed.chain(added).collect::<String>() {
             changes if changes.is_empty() => Ok(()),
             changes => {

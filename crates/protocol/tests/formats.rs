@@ -81,7 +81,6 @@ fn transaction_format_is_pinned() {
     };
     let signed = transaction.sign(&key);
     Format::new("transaction", TRANSACTION_VERSION)
-        .allow_appended_variants()
         .add_sample("signed write", &signed.encoding)
         .add_sample("ID", signed.id.0)
         .add_sample("delta", encode_delta())

@@ -73,7 +73,7 @@ await runCase(async () => {
     (record) => record.integer,
   );
   return {
-    isPassed: number !== 1 && bob === bobBalance && (status !== 0 || ann === "8"),
+    isPassed: number > 1 && bob === bobBalance && (status !== 0 || ann === "8"),
     message: `wallet/ann=8 was ${status === 0 ? "" : "not "}committed; wallet/ann is ${ann}; wallet/bob, which no client wrote, was ${bobBalance} and is ${bob}`,
   };
 });

@@ -16,7 +16,7 @@ const EXPIRY_MARGIN_BLOCKS: u64 = 5;
 /// no faster, and could end a healthy match that another handle plays.
 pub(super) async fn abandon_unopened(client: &Client, name: &str) -> Option<Error> {
     let client = client.with_timeout(REQUEST_TIMEOUT);
-    let ttl_blocks = u64::from(client.get_parameters().await.ok()?.lease_ttl_blocks);
+    let ttl_blocks = client.get_parameters().await.ok()?.lease_ttl_blocks;
     let mut height = client.get_height().await.ok()?;
     let last_height = height + ttl_blocks + EXPIRY_MARGIN_BLOCKS;
     loop {

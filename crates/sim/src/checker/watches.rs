@@ -40,6 +40,14 @@ fn list_records(state: &State, prefix: &str) -> RecordMap {
 }
 
 impl Checker {
+    /// The comparison with the committed block covers the session, the wire and the SDK.
+    pub fn check_received_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
+        let expected =
+            self.get_block(block.height).effects.to_watch_block(filter, Viewer::Unrestricted);
+        assert_eq!(*block, expected, "P3: a watch differs from the committed block");
+        self.check_watch_block(filter, block);
+    }
+
     /// `block` is that of an anonymous watch.
     pub fn check_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
         let WatchFilter::Prefix(prefix) = filter else { panic!("only prefixes are watched") };

@@ -329,7 +329,7 @@ impl Workload {
             }
             (Request::Watch { filter, height }, Ok(Reply::Block(block))) => {
                 assert_eq!(block.height, height + 1, "P3: a watch skips or repeats a block");
-                checker.check_watch_block(&filter, &block);
+                checker.check_received_watch_block(&filter, &block);
                 self.requests.insert(id, Request::Watch { filter, height: block.height });
                 "client.watch_block"
             }
