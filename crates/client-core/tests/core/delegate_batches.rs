@@ -113,5 +113,8 @@ fn request_that_finds_no_leader_fails_as_unavailable() {
         }
         fixture.advance_time(STEP);
     }
-    assert_eq!(fixture.core.get_close_reason(handle).unwrap().get_code(), "unavailable");
+    match fixture.core.get_close_reason(handle) {
+        Some(leasehold_client_core::Error::Refused(Error::Unavailable(_))) => {}
+        other => panic!("{other:?}"),
+    }
 }
