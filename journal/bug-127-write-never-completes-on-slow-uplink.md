@@ -1,0 +1,7 @@
+# Bug 127: a ledger write never completes on a supported slow uplink
+
+- **Found by** the independent test of the SDKs and the HTTP API, on `310bec8`, to which line numbers refer.
+- **Symptom.** On a 64 kbit/s uplink (tbf), `put --timeout 90s` of 120 kB, which needs 17 s, sends 720 kB, ends with `outcome_unknown`, and writes nothing. Read, not run: so does `deploy_program`, in every SDK.
+- **Cause (read).** The client assumes 16 KiB/s (crates/client-core/src/ledger/submissions.rs:30, MIN_UPLOAD_BYTES_PER_S). Its probe waits behind the upload, so `check_connections` (ledger/mod.rs) drops the connection after 3 s + 7 s, and the upload restarts from its first byte each time.
+- **Open.** Fix idea, untried: keep a connection while its upload makes progress.
+- **Test.** The case `clients/write-never-completes-on-slow-uplink`.
