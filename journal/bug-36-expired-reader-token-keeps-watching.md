@@ -6,3 +6,4 @@
 - **Fix:** `find_viewer` gives no expired token a right. A watch ends with `expired`, over both protocols, since continuing without the private records would leave its copy wrong.
   An SDK that has the key signs another token, and continues without a gap.
 - **Test:** `refusals::ends_a_watch_when_its_reader_token_expires` in `ledger-core`.
+- **Open.** When a player's token expires, its watch continues anonymously, so its copy can show a private item twice. The independent review of the fixes showed it with `guards/watch-keeps-private-record-after-token-expiry`.
