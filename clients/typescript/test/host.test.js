@@ -14,8 +14,8 @@ WebAssembly.Instance = function createInstance(module) {
   const handleTimeout = (client) => {
     if (!trapsNextTimeout) return exports.leasehold_handle_timeout(client);
     trapsNextTimeout = false;
-    // This address is outside the memory.
-    return exports.leasehold_handle_timeout(-64);
+    // This address is outside the memory, also after the offset of a field is added to it.
+    return exports.leasehold_handle_timeout(2 ** 31);
   };
   return { exports: { ...exports, leasehold_handle_timeout: handleTimeout } };
 };
