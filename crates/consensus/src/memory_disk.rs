@@ -21,6 +21,7 @@ impl MemoryDisk {
 
     /// Applies a write that a crash ended after `entry_count` entries.
     pub fn apply_torn_write(&mut self, write: &LogWrite, entry_count: usize) {
+        self.is_corrupt |= write.has_lost_data;
         if let Some(position) = write.restart_point {
             self.restart_point = SnapshotMetadata { position, byte_count: 0 };
         }

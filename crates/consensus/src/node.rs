@@ -88,7 +88,7 @@ impl Consensus {
             last_sequence: 0,
             election: Election::default(),
             recovery: Recovery::new(stored),
-            writes: Writes::new(stored.hard_state),
+            writes: Writes::new(stored),
             delivery: Delivery::new(first.index),
             reads: Reads::default(),
             agreement: Agreement::default(),
@@ -424,7 +424,7 @@ impl Consensus {
         self.peers.release_append_responses(&mut self.local);
         // Only the scan for membership changes reads this. `Delivery` tracks the application.
         self.local.raft.raft_log.applied = self.local.raft.raft_log.committed;
-        self.writes.flush_writes(&mut self.local, &mut self.delivery, self.recovery.is_complete());
+        self.writes.flush_writes(&mut self.local, &mut self.delivery, &self.recovery);
         self.flush_raft_messages();
         self.recovery.observe_log(self.local.raft.store().get_last_position());
         self.peers.answer_barriers(&mut self.local);

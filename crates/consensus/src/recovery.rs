@@ -67,6 +67,10 @@ impl Recovery {
         list_voters().filter(has_loss).collect()
     }
 
+    pub(crate) fn has_lost_data(&self) -> bool {
+        self.is_corrupt
+    }
+
     pub(crate) fn has_minimum(&self) -> bool {
         self.minimum.is_some()
     }
@@ -198,6 +202,14 @@ impl Recovery {
             local.raft.vote = to_raft_id(local.config.node);
         }
         self.minimum = answers.values().map(|answer| answer.last_position).max();
+        if has_chain_started(local) || answers.values().any(|answer| answer.has_chain_started) {
+            self.record_empty_log_as_lost(local);
+        }
+    }
+
+    /// The log stays a lost one while it is being copied.
+    fn record_empty_log_as_lost(&mut self, local: &LocalNode) {
+        self.is_corrupt |= local.get_log().get_last_index() == 0;
     }
 
     pub(crate) fn handle_minimum(&mut self, local: &mut LocalNode, position: LogPosition) {
@@ -208,6 +220,7 @@ impl Recovery {
             local.raft.become_follower(position.term, raft::INVALID_ID);
         }
         self.minimum = Some(position);
+        self.record_empty_log_as_lost(local);
         self.start_round(BTreeMap::new());
     }
 

@@ -125,6 +125,8 @@ pub struct StoredState {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogWrite {
     pub id: WriteId,
+    /// Sets `StoredState::is_corrupt`, because a partly copied log would look like an intact one.
+    pub has_lost_data: bool,
     /// The snapshot at this position, written or fetched earlier, becomes the restart point.
     pub restart_point: Option<LogPosition>,
     /// Removes every entry. The log continues after `restart_point`.

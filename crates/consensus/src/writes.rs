@@ -6,7 +6,8 @@ use crate::delivery::Delivery;
 use crate::local::LocalNode;
 use crate::log::get_charged_bytes;
 use crate::message::from_raft_id;
-use crate::{Action, Entry, HardState, LogIndex, LogPosition, LogWrite, WriteId};
+use crate::recovery::Recovery;
+use crate::{Action, Entry, HardState, LogIndex, LogPosition, LogWrite, StoredState, WriteId};
 
 /// With more unsynced bytes, a follower drops appends and a leader steps down.
 const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
@@ -27,12 +28,15 @@ pub(crate) struct Writes {
     staged: LogWrite,
     pending: VecDeque<PendingWrite>,
     unsynced_bytes: u64,
+    /// The value of `StoredState::is_corrupt` after the pending writes.
+    is_loss_stored: bool,
 }
 
 impl Writes {
-    pub(crate) fn new(hard_state: HardState) -> Self {
-        let staged = LogWrite { hard_state, ..Default::default() };
-        Self { staged, pending: VecDeque::new(), unsynced_bytes: 0 }
+    pub(crate) fn new(stored: &StoredState) -> Self {
+        let staged = LogWrite { hard_state: stored.hard_state, ..Default::default() };
+        let is_loss_stored = stored.is_corrupt;
+        Self { staged, pending: VecDeque::new(), unsynced_bytes: 0, is_loss_stored }
     }
 
     pub(crate) fn stage_restart_point(&mut self, position: LogPosition, clear_log: bool) {
@@ -52,8 +56,9 @@ impl Writes {
         &mut self,
         local: &mut LocalNode,
         delivery: &mut Delivery,
-        is_recovered: bool,
+        recovery: &Recovery,
     ) {
+        let is_recovered = recovery.is_complete();
         let hard_state = HardState {
             term: local.raft.term,
             vote: from_raft_id(local.raft.vote),
@@ -64,6 +69,7 @@ impl Writes {
         // The commit index is only a hint, so it waits for the next write.
         if unstable_entries.is_empty()
             && staged.restart_point.is_none()
+            && !(is_recovered && self.is_loss_stored)
             && (staged.hard_state.term, staged.hard_state.vote)
                 == (hard_state.term, hard_state.vote)
         {
@@ -91,7 +97,16 @@ impl Writes {
             waiting_sends: Vec::new(),
         });
         let compact_through = local.raft.mut_store().compact(local.config.retained_log_bytes);
-        let write = LogWrite { compact_through, is_recovered, entries, hard_state, ..staged };
+        let has_lost_data = recovery.has_lost_data() && local.get_log().get_last_index() > 0;
+        self.is_loss_stored = (self.is_loss_stored || has_lost_data) && !is_recovered;
+        let write = LogWrite {
+            has_lost_data,
+            compact_through,
+            is_recovered,
+            entries,
+            hard_state,
+            ..staged
+        };
         local.actions.push_back(Action::Write(write));
     }
 

@@ -234,7 +234,7 @@ pub(crate) fn run_writer(
             last_id = write.id;
             storage.apply_write(write, snapshot)?;
         }
-        storage.sync_log()?;
+        storage.sync_log_and_mark()?;
         inputs.send(Input::Persisted(last_id));
     }
     Ok(())

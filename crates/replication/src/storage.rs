@@ -153,6 +153,9 @@ impl Storage {
         write: LogWrite,
         snapshot: Option<WrittenSnapshot>,
     ) -> io::Result<()> {
+        if write.has_lost_data && !self.quarantine.is_active() {
+            self.quarantine.activate()?;
+        }
         if let Some(snapshot) = snapshot {
             self.sync_log()?;
             self.restart_point = snapshot.metadata;
@@ -179,6 +182,11 @@ impl Storage {
         let Some(last) = self.segments.back() else { return Ok(()) };
         last.file.file.sync_data().with_path(&last.file.path)?;
         self.sync_mark.write_offset(last.number, last.last_record_offset)
+    }
+
+    /// Precedes an acknowledgement, so that later corruption does not pass for a torn write.
+    pub(crate) fn sync_log_and_mark(&self) -> io::Result<()> {
+        self.sync_log().map(|()| self.sync_mark.sync_with_timeout())
     }
 
     fn get_last_segment(&self) -> &Segment {

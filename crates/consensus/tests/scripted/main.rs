@@ -124,6 +124,28 @@ fn three_corrupt_voters_keep_the_others_from_continuing_without_their_entry() {
 }
 
 #[test]
+fn wiped_voter_that_restarts_during_its_catch_up_does_not_count_as_intact() {
+    let mut cluster = Cluster::start();
+    let [a, b, c, ..] = cluster.sort_voters();
+    // Each entry fills an append, and only the first of those arrives.
+    (0..2).for_each(|_| _ = cluster.propose(a, vec![1; 3 << 20]));
+    cluster.is_lost = Some(Box::new(move |(_, to, message)| {
+        let Body::Raft(message) = &message.body else { return false };
+        *to == c && message.index > 0 && message.entries.iter().any(|it| !it.data.is_empty())
+    }));
+    cluster.wipe_node(c);
+    cluster.run_for_seconds(1);
+    assert!(cluster.get_node(c).disk.get_entry(1).is_some());
+    assert_eq!(cluster.get_role(c), Role::Recovering);
+    cluster.is_lost = None;
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    [a, b].into_iter().for_each(|node| cluster.corrupt_node(node));
+    cluster.run_for_seconds(10);
+    assert_eq!(cluster.find_leader(&ALL), None);
+    assert_eq!(cluster.get_consensus(a).get_status().corrupt_voters.len(), 3);
+}
+
+#[test]
 fn one_voter_that_knows_of_lost_data_keeps_empty_voters_from_starting_again() {
     let mut cluster = Cluster::start();
     let [leader, ..] = cluster.sort_voters();

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -25,7 +26,8 @@ impl Storage {
     /// application calls [`Storage::quarantine_corrupt_snapshot`].
     ///
     /// The last segment is cut at its first invalid record, as a crash can leave one there, unless
-    /// a synced record follows. That and other corruption move the log to the quarantine.
+    /// a synced record follows. That and other corruption move the log to the quarantine. A log
+    /// that has lost its synced end is kept, but `has_lost_data` holds.
     pub fn open(
         directory: &Path,
         chain_id: ChainId,
@@ -62,10 +64,17 @@ impl Storage {
             snapshot.as_ref().map(SnapshotReader::get_metadata).unwrap_or_default();
         if corrupt_segment.is_some() || storage.starts_after_restart_point() {
             storage.quarantine_files(storage.list_segment_paths()?, corrupt_segment)?;
-        } else if storage.segments.is_empty() || !storage.continues_restart_point() {
-            storage.clear_log()?;
+        } else {
+            if storage.ends_before_sync_mark() {
+                tracing::error!(
+                    "the log has lost synced records; the node recovers from its peers"
+                );
+                storage.quarantine.activate()?;
+            }
+            if storage.segments.is_empty() || !storage.continues_restart_point() {
+                storage.clear_log()?;
+            }
         }
-        // After a process crash, what was just read may exist only in the page cache.
         storage.sync_log()?;
         storage.sync_mark.sync_file()?;
         sync_directory(directory)?;
@@ -135,6 +144,9 @@ impl Storage {
 
     /// Returns false if the file is corrupt.
     fn replay_segment(&mut self, number: u64, path: &Path, is_last: bool) -> io::Result<bool> {
+        if is_last {
+            rewrite_tail(path, self.sync_mark.read_offset(number).unwrap_or(0))?;
+        }
         let file = Arc::new(SegmentFile::open(path.to_owned())?);
         let file_bytes = file.file.metadata()?.len();
         let mut input = BufReader::new(&file.file);
@@ -155,7 +167,6 @@ impl Storage {
             offset += byte_count;
         }
         if is_last && offset < file_bytes {
-            // Without the marked record, the file has lost its end, which is an old disk.
             let marked_offset = self.sync_mark.read_offset(number);
             if let Some(start) = marked_offset.filter(|start| (offset..file_bytes).contains(start))
             {
@@ -174,6 +185,13 @@ impl Storage {
             file.file.set_len(offset)?;
         }
         Ok(is_last || offset == file_bytes)
+    }
+
+    fn ends_before_sync_mark(&self) -> bool {
+        let end = self.segments.back().map_or([0, 0], |last| [last.number, last.byte_count]);
+        // A segment's first record is marked before the directory has been synced.
+        (self.sync_mark.read_location())
+            .is_some_and(|mark @ [_, offset]| offset > HEADER_BYTES as u64 && end <= mark)
     }
 
     /// True if a snapshot or a segment is missing.
@@ -195,6 +213,17 @@ impl Storage {
             }
         }
     }
+}
+
+/// Makes the bytes from `offset` on durable. After a failed sync, Linux keeps the pages cached but
+/// marks them clean, so another sync alone would succeed without storing them.
+fn rewrite_tail(path: &Path, offset: u64) -> io::Result<()> {
+    let mut file = File::options().read(true).write(true).open(path)?;
+    let mut tail = Vec::new();
+    file.seek(SeekFrom::Start(offset))?;
+    file.read_to_end(&mut tail)?;
+    file.write_all_at(&tail, offset)?;
+    file.sync_data()
 }
 
 fn lock_directory(directory: &Path) -> io::Result<File> {

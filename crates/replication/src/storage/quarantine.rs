@@ -36,6 +36,15 @@ impl Quarantine {
         self.is_active || self.data_directory.join(MARKER_NAME).exists()
     }
 
+    /// Records a loss of data that leaves no file to keep.
+    pub fn activate(&mut self) -> io::Result<()> {
+        self.is_active = true;
+        fs::create_dir_all(&self.path).with_path(&self.path)?;
+        let marker_path = self.data_directory.join(MARKER_NAME);
+        File::create(&marker_path).with_path(&marker_path)?;
+        sync_directory(&self.data_directory)
+    }
+
     /// Moves the last of `paths` first, so that a crash leaves a prefix of the data.
     pub fn add_files(&mut self, paths: &[PathBuf], corrupt_path: Option<&Path>) -> io::Result<()> {
         tracing::error!(
@@ -43,11 +52,8 @@ impl Quarantine {
             quarantine = %self.path.display(),
             "a file is corrupt or missing; the node recovers from its peers"
         );
-        let was_active = std::mem::replace(&mut self.is_active, true);
-        fs::create_dir_all(&self.path).with_path(&self.path)?;
-        let marker_path = self.data_directory.join(MARKER_NAME);
-        File::create(&marker_path).with_path(&marker_path)?;
-        sync_directory(&self.data_directory)?;
+        let was_active = self.is_active;
+        self.activate()?;
         for path in paths.iter().rev() {
             let target = self.path.join(path.file_name().expect("the path is that of a file"));
             let result = if !was_active && corrupt_path == Some(path) {

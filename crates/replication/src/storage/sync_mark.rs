@@ -1,13 +1,16 @@
 //! Names a record of the log that has been synced, which tells corruption from a torn write.
 //!
 //! A power loss can store a later unsynced page without an earlier one, so a valid record after an
-//! invalid one proves nothing by itself. The mark is written after the log's sync and is rarely
-//! synced itself: an old, torn or missing mark only detects less.
+//! invalid one proves nothing by itself. The mark is written and synced after the log's sync.
+//! An old, torn or missing mark only detects less.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use leasehold_protocol::ChainId;
 
@@ -15,11 +18,16 @@ use crate::files::{HEADER_BYTES, PathContext, encode_header, read_header};
 
 const SYNC_MARK_NAME: &str = "sync-mark";
 const SYNC_MARK_MAGIC: [u8; 8] = *b"LSHD-SYN";
+/// An acknowledgement waits this long for the mark's sync, which then continues in the background.
+/// Without the limit, a slow disk would halve the rate of blocks and delay every lease's expiry.
+const SYNC_WAIT_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(super) struct SyncMark {
     path: PathBuf,
     file: File,
     chain_id: ChainId,
+    /// Each request is dropped when a sync that began after it has ended.
+    sync_requests: mpsc::Sender<mpsc::Sender<()>>,
 }
 
 impl SyncMark {
@@ -29,21 +37,42 @@ impl SyncMark {
         let file = file.with_path(&path)?;
         // An intact mark of another version or chain is an error, and so is never overwritten.
         read_header(&mut &file, SYNC_MARK_MAGIC, chain_id).with_path(&path)?;
-        Ok(Self { file, path, chain_id })
+        let (sync_requests, requests) = mpsc::channel();
+        let thread_file = file.try_clone()?;
+        thread::Builder::new().name("sync-mark".to_owned()).spawn(move || {
+            while let Ok(first) = requests.recv() {
+                let _batch: Vec<_> = std::iter::once(first).chain(requests.try_iter()).collect();
+                if let Err(error) = thread_file.sync_data() {
+                    tracing::warn!(%error, "cannot sync {SYNC_MARK_NAME}");
+                }
+            }
+        })?;
+        Ok(Self { file, path, chain_id, sync_requests })
+    }
+
+    /// Returns the segment number and the offset of the marked record.
+    pub fn read_location(&self) -> Option<[u64; 2]> {
+        let mut header = [0; HEADER_BYTES];
+        self.file.read_exact_at(&mut header, 0).ok()?;
+        read_header(&mut &header[..], SYNC_MARK_MAGIC, self.chain_id).ok()?
     }
 
     /// Returns the offset of the marked record, if it is in the segment `segment_number`.
     pub fn read_offset(&self, segment_number: u64) -> Option<u64> {
-        let mut header = [0; HEADER_BYTES];
-        self.file.read_exact_at(&mut header, 0).ok()?;
-        let [number, offset] =
-            read_header(&mut &header[..], SYNC_MARK_MAGIC, self.chain_id).ok()??;
+        let [number, offset] = self.read_location()?;
         (number == segment_number).then_some(offset)
     }
 
     pub fn write_offset(&self, segment_number: u64, offset: u64) -> io::Result<()> {
         let header = encode_header(SYNC_MARK_MAGIC, self.chain_id, [segment_number, offset]);
         self.file.write_all_at(&header, 0).with_path(&self.path)
+    }
+
+    /// Starts a sync of the mark, and waits for it at most `SYNC_WAIT_TIMEOUT`.
+    pub fn sync_with_timeout(&self) {
+        let (request, completion) = mpsc::channel();
+        _ = self.sync_requests.send(request);
+        _ = completion.recv_timeout(SYNC_WAIT_TIMEOUT);
     }
 
     /// Required after the mark has moved backward, before the log grows past the earlier mark.

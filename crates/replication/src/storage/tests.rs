@@ -210,8 +210,9 @@ fn invalid_record_in_the_last_segment_is_corruption_only_before_a_synced_record(
         let (path, synced_bytes) = write_partly_synced_log(directory.path());
         flip_bit(&path, offset);
         let stored = open_storage(directory.path()).get_stored_state();
-        assert_eq!(stored.is_corrupt, offset < synced_bytes - HARD_STATE_BYTES, "offset {offset}");
-        assert_eq!(directory.path().join("damaged").exists(), stored.is_corrupt);
+        assert_eq!(stored.is_corrupt, offset < synced_bytes, "offset {offset}");
+        let precedes_marked_record = offset < synced_bytes - HARD_STATE_BYTES;
+        assert_eq!(directory.path().join("damaged").exists(), precedes_marked_record);
         assert!(stored.is_corrupt || stored.entries.len() >= 5, "offset {offset}");
     }
 }
@@ -239,11 +240,70 @@ fn cut_moves_the_sync_mark_back_so_that_a_later_torn_write_is_not_corruption() {
     let (mut storage, _) = Storage::open(directory.path(), CHAIN_ID, 0).unwrap();
     let kept_count = list_terms(&storage).len();
     let kept_bytes = storage.get_last_segment().byte_count as usize;
+    storage.quarantine.remove_files().unwrap();
     append_entries(&mut storage, 1, kept_count as u64 + 1..=10);
     drop(storage);
     flip_bit(&path, kept_bytes);
     let stored = open_storage(directory.path()).get_stored_state();
     assert_eq!((stored.is_corrupt, stored.entries.len()), (false, kept_count));
+}
+
+#[test]
+fn log_that_ends_before_the_sync_mark_has_lost_data_until_the_node_has_recovered() {
+    let corruptions: [fn(&Path, usize); 4] = [
+        |path, synced_bytes| flip_bit(path, synced_bytes - 1),
+        |path, synced_bytes| {
+            let mut contents = fs::read(path).unwrap();
+            contents[synced_bytes / 2..].fill(0);
+            fs::write(path, contents).unwrap();
+        },
+        |path, synced_bytes| fs::write(path, &fs::read(path).unwrap()[..synced_bytes / 2]).unwrap(),
+        |path, _| fs::remove_file(path).unwrap(),
+    ];
+    for (index, corrupt_log) in corruptions.into_iter().enumerate() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, synced_bytes) = write_partly_synced_log(directory.path());
+        corrupt_log(&path, synced_bytes);
+        assert!(open_storage(directory.path()).has_lost_data(), "corruption {index}");
+        let mut storage = open_storage(directory.path());
+        assert!(storage.has_lost_data(), "corruption {index}");
+        storage.apply_write(LogWrite { is_recovered: true, ..Default::default() }, None).unwrap();
+        drop(storage);
+        assert!(!open_storage(directory.path()).has_lost_data(), "corruption {index}");
+    }
+}
+
+/// Returns the bytes that this thread has passed to `write` and `pwrite`.
+#[cfg(target_os = "linux")]
+fn count_written_bytes() -> usize {
+    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn start_rewrites_the_records_whose_sync_may_have_failed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, synced_bytes) = write_partly_synced_log(directory.path());
+    let (contents, initial_byte_count) = (fs::read(&path).unwrap(), count_written_bytes());
+    open_storage(directory.path());
+    let written_bytes = count_written_bytes() - initial_byte_count;
+    assert!(written_bytes >= contents.len() - synced_bytes, "{written_bytes} bytes");
+    assert_eq!(fs::read(&path).unwrap(), contents);
+}
+
+#[test]
+fn partly_copied_log_has_lost_data_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let entries = vec![create_entry(1, 1)];
+    let write = LogWrite { has_lost_data: true, entries, ..Default::default() };
+    open_storage(directory.path()).apply_write(write, None).unwrap();
+    let mut storage = open_storage(directory.path());
+    let stored = storage.get_stored_state();
+    assert_eq!((stored.is_corrupt, stored.entries.len()), (true, 1));
+    storage.apply_write(LogWrite { is_recovered: true, ..Default::default() }, None).unwrap();
+    drop(storage);
+    assert!(!open_storage(directory.path()).has_lost_data());
 }
 
 fn corrupt_file(path: &Path, offset: prop::sample::Index, is_truncation: bool) {
