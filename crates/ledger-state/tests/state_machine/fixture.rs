@@ -155,6 +155,8 @@ pub fn assert_usage(state: &State) {
 /// Every block is executed twice, as by a leader and by a follower, and the results must agree.
 pub struct Ledger {
     pub state: State,
+    /// The state before the block of `effects`.
+    pub parent: State,
     pub effects: Option<BlockEffects>,
     /// The leases that `advance_blocks` renews.
     pub healthy_leases: Vec<LeaseId>,
@@ -171,7 +173,7 @@ impl Ledger {
     }
 
     pub fn from_state(state: State) -> Self {
-        Self { state, effects: None, healthy_leases: Vec::new(), nonce: 0 }
+        Self { parent: state.clone(), state, effects: None, healthy_leases: Vec::new(), nonce: 0 }
     }
 
     /// Returns a ledger with one lease, which holds the keys `a` (with value `0`) and `b`.
@@ -229,7 +231,8 @@ impl Ledger {
         if state.get_key_count() <= MAX_WATCH_CHECK_KEYS {
             check_watches(&self.state, &effects, Viewer::Anonymous);
         }
-        (self.state, self.effects) = (state, Some(effects));
+        self.parent = std::mem::replace(&mut self.state, state);
+        self.effects = Some(effects);
         results
     }
 

@@ -104,8 +104,11 @@ fn refusal_of_a_prefix_names_no_private_key_under_it() {
 
     ledger.expire_lease(game.lease);
     let temporary = TemporaryRecords { prefixes: vec!["other/h".into()], remainders: Vec::new() };
-    let result = ledger.submit(OTHER_OWNER, Body::Delegate(Delegate { temporary, ..request }));
+    let body = Body::Delegate(Delegate { temporary, ..request });
+    let result = ledger.submit(OTHER_OWNER, body.clone());
     assert_matches!(result, Err(Error::Unauthorized(text)) if !text.contains(SECRET));
+    let result = ledger.submit(OWNER, body);
+    assert_matches!(result, Err(Error::Invalid(text)) if text.contains("private") && !text.contains(SECRET));
 }
 
 /// The ledger tries such a request on a copy in which it has abandoned the delegation.

@@ -1,5 +1,7 @@
 //! The payments that follow an outcome are spread over blocks, and change no total or order.
 
+use leasehold_ledger_state::State;
+
 use crate::credits::*;
 use crate::fixture::*;
 use crate::keys::{Match, delegate_prefix, list_keys};
@@ -20,9 +22,20 @@ pub fn create_funded_ledger() -> Ledger {
 pub fn audit_block(ledger: &Ledger) -> u64 {
     let changes =
         ledger.get_effects().to_watch_block(&WatchFilter::Prefix(String::new()), Viewer::Anonymous);
-    // A watch also reports the credits that the outcome has only queued.
-    let metadata = changes.records.metadata.iter();
-    let changed_count = metadata.filter(|it| it.hold_reason != Some(CreditHold::Queued)).count();
+    // A watch also reports a held credit of which only the reason has changed, to `Queued`.
+    let read_amounts = |state: &State, key: &String| {
+        let answer = state.answer_query(&Query::Records(KeyList::new([key]).unwrap()));
+        let Ok(Answer::Records(Records { values, metadata })) = answer else {
+            panic!("{answer:?}")
+        };
+        (values, metadata[0].version, metadata[0].held_credit)
+    };
+    let is_only_queued = |(key, record): &(&String, &RecordMetadata)| {
+        record.hold_reason == Some(CreditHold::Queued)
+            && read_amounts(&ledger.parent, key) == read_amounts(&ledger.state, key)
+    };
+    let records = changes.keys.iter().zip(&changes.records.metadata);
+    let changed_count = changes.keys.len() - records.filter(is_only_queued).count();
     assert!(changed_count <= MAX_CHANGED_RECORDS, "{changed_count} records changed");
     let (mut after, mut total, mut held) = (None, 0, 0);
     loop {
