@@ -44,7 +44,7 @@ impl AdditionPayments {
         };
         let owner = state.get_principal(row.lineage.owner);
         let (refunds, pending_refunds): (Vec<_>, Vec<_>) =
-            decode_refunds(owner, (all_keys, &row.lineage.temporary), &request.refunds)?
+            decode_refunds(state, owner, (all_keys, &row.lineage.temporary), &request.refunds)?
                 .into_iter()
                 .partition(|refund| request.keys.iter().any(|key| key == refund.source));
         for Payment { source, .. } in &pending_refunds {
@@ -226,7 +226,9 @@ impl PendingBlock {
             _ => self.state.take_refunds(lineage, |it| released_keys.contains(&&*it.source)),
         };
         declined.iter().for_each(|&it| self.state.record_declined_addition(lineage, it));
-        self.pay_refunds(lineage, refunds, deposits, released_keys, |block| {
+        let debit = |refund| self.debit_refund(lineage.owner, refund, true);
+        let refunds = refunds.into_iter().map(debit).collect();
+        self.pay_refunds(row, refunds, deposits, |block| {
             released_keys.iter().for_each(|key| block.apply_released_credit(row, key));
         });
     }

@@ -10,14 +10,14 @@ use std::collections::BTreeSet;
 use leasehold_protocol::limits::{MAX_RECORDS, MAX_REFUNDS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
     BlockVersion, CreditHold, DelegationNumber, Error, KeyList, Operation, Outcome, Principal,
-    TemporaryRecords, check_credits, check_limit, decode_operations,
+    PrincipalId, TemporaryRecords, check_credits, check_limit, decode_operations,
 };
 
-use super::change::Conflicts;
+use super::change::{Conflicts, check_permission};
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::payments::{LineageKey, Payment, fund_chained_refunds};
+use crate::payments::{DebitedRefund, LineageKey, Payment, fund_chained_refunds};
 use crate::records::{RecordReader, RecordView, RecordWrite};
 use crate::tables::tasks::Task;
 
@@ -45,6 +45,7 @@ impl Prerequisites {
 
 /// Decodes refunds whose sources are among `keys`.
 pub(super) fn decode_refunds(
+    state: &State,
     owner: &Principal,
     (keys, temporary): (&KeyList, &TemporaryRecords),
     encoding: &[u8],
@@ -54,8 +55,15 @@ pub(super) fn decode_refunds(
     let to_refund = |operation| match operation? {
         Operation::Credit { record, target, amount } if usize::from(record) < keys.len() => {
             temporary.check_payment(target, 0)?;
-            let target = temporary.resolve_target(target).into();
-            Ok(Payment { source: keys.get_key(record).into(), target, amount })
+            let resolved = temporary.resolve_target(target);
+            let target = if state.uses_rules_of(BlockVersion::Five) {
+                check_permission(owner, Some(resolved).filter(|key| !owner.may_write(key)))?;
+                // It may fund the refunds of a temporary target, so `pay_refunds` resolves it.
+                target
+            } else {
+                resolved
+            };
+            Ok(Payment { source: keys.get_key(record).into(), target: target.into(), amount })
         }
         _ => Err(Error::Invalid("a refund must be a credit from a locked key".to_owned())),
     };
@@ -189,19 +197,24 @@ impl PendingBlock {
     fn run_refunds(&mut self, row: &Delegation) {
         let lineage = LineageKey::from(row);
         let mut refunds = self.state.take_refunds(lineage, |_| true);
-        if self.state.uses_rules_of(BlockVersion::Five) {
-            // An absent source under a prefix has been free since the outcome.
-            let mut reader = RecordReader::new(&self.state);
-            refunds.retain(|refund| {
-                let holder = reader.read_record(&refund.source).holder;
-                holder.is_some_and(|it| it.get_number() == row.get_number())
-            });
-        }
-        let added_keys = Vec::from_iter(row.lineage.additions.iter().flat_map(|it| it.keys.iter()));
         let pending = self.state.take_pending_payments(lineage, u32::MAX);
         let deposits = pending.into_iter().flat_map(|payments| payments.deposits).collect();
-        let credits = self.delete_temporary_records(row, &mut refunds);
-        self.pay_refunds(lineage, refunds, deposits, &added_keys, |block| {
+        let (mut credits, funded) = self.delete_temporary_records(row, &mut refunds);
+        // An absent source under a prefix has been free since the outcome.
+        let has_current_rules = self.state.uses_rules_of(BlockVersion::Five);
+        let views = self.state.read_views(refunds.iter().map(|refund| &*refund.source));
+        let are_held = Vec::from_iter(views.iter().map(|view| {
+            !has_current_rules || view.holder.is_some_and(|it| it.get_number() == row.get_number())
+        }));
+        let debit = |(refund, is_held)| self.debit_refund(lineage.owner, refund, is_held);
+        let mut refunds = Vec::from_iter(refunds.into_iter().zip(are_held).map(debit));
+        if has_current_rules {
+            refunds.extend(funded);
+        } else {
+            let to_credit = |it: DebitedRefund| (it.payment.target, it.payment.amount.into());
+            credits.extend(funded.into_iter().map(to_credit));
+        }
+        self.pay_refunds(row, refunds, deposits, |block| {
             credits
                 .iter()
                 .for_each(|(target, amount)| block.pay_credit(lineage.owner, target, *amount));
@@ -209,35 +222,44 @@ impl PendingBlock {
         });
     }
 
-    /// Pays `refunds` from their unlocked sources, and returns `deposits`. `apply_credits` runs after
-    /// the debits, so that only committed balances fund a refund. `returned_keys` include those of the
-    /// additions that did not happen.
+    /// Takes `refund` from its unlocked source, or nothing unless `may_debit`.
+    pub(super) fn debit_refund(
+        &mut self,
+        payer: PrincipalId,
+        refund: Payment,
+        may_debit: bool,
+    ) -> DebitedRefund {
+        self.payment_quota = self.payment_quota.saturating_sub(1);
+        let max_amount = if may_debit { refund.amount } else { 0 };
+        let amount = self.debit_record(payer, &refund.source, max_amount);
+        DebitedRefund::new(refund, amount)
+    }
+
+    /// Pays `refunds` of `row`, and returns `deposits`. `apply_credits` runs after their debits, so
+    /// that no other payment funds a refund.
     pub(super) fn pay_refunds(
         &mut self,
-        lineage: LineageKey,
-        mut refunds: Vec<Payment>,
-        mut deposits: Vec<Payment>,
-        returned_keys: &[&str],
+        row: &Delegation,
+        refunds: Vec<DebitedRefund>,
+        deposits: Vec<Payment>,
         apply_credits: impl FnOnce(&mut Self),
     ) {
-        self.payment_quota = self.payment_quota.saturating_sub(refunds.len() + deposits.len());
-        let declared_amounts = Vec::from_iter(refunds.iter().map(|refund| refund.amount));
-        for Payment { source, amount, .. } in &mut refunds {
-            *amount = self.debit_record(lineage.owner, source, *amount);
-        }
-        if self.state.uses_rules_of(BlockVersion::Five) {
-            let returned_keys = BTreeSet::from_iter(returned_keys.iter().copied());
-            let all = refunds.iter_mut().zip(declared_amounts);
-            let returned = all.filter(|(refund, _)| returned_keys.contains(&*refund.source));
-            fund_chained_refunds(returned.collect(), &mut deposits);
-        }
+        let owner = row.lineage.owner;
+        self.payment_quota = self.payment_quota.saturating_sub(deposits.len());
         apply_credits(self);
-        for Payment { target, amount, .. } in refunds {
-            self.pay_credit(lineage.owner, &target, amount);
+        if self.state.uses_rules_of(BlockVersion::Five) {
+            deposits.iter().for_each(|deposit| self.log.push_write(&deposit.target));
+            for (key, amount) in fund_chained_refunds(&refunds, &deposits) {
+                self.pay_credit(owner, row.lineage.temporary.resolve_target(key), amount);
+            }
+            return;
+        }
+        for DebitedRefund { payment, .. } in refunds {
+            self.pay_credit(owner, &payment.target, payment.amount);
         }
         for Payment { source, target, amount } in deposits {
             self.log.push_write(&target);
-            self.pay_credit(lineage.owner, &source, amount);
+            self.pay_credit(owner, &source, amount);
         }
     }
 

@@ -15,7 +15,7 @@ use super::change::check_permission;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::effects::ChangedRecords;
-use crate::payments::{HeldCredit, Payment};
+use crate::payments::{DebitedRefund, HeldCredit, Payment};
 use crate::records::RecordReader;
 
 /// The keys whose balances take as long to sum as one payment.
@@ -115,14 +115,14 @@ impl PendingBlock {
     }
 
     /// Deletes the temporary records of `row`, which has its outcome. Removes those of `refunds`
-    /// that they fund, and returns the credits that those and their remainders amount to.
+    /// that they fund, and returns them after the credits that the remainders amount to.
     pub(super) fn delete_temporary_records(
         &mut self,
         row: &Delegation,
         refunds: &mut Vec<Payment>,
-    ) -> Vec<(String, u128)> {
+    ) -> (Vec<(String, u128)>, Vec<DebitedRefund>) {
         if !row.has_temporary_records() {
-            return Vec::new();
+            return Default::default();
         }
         let temporary = &row.lineage.temporary;
         self.update_delegation(row.get_number(), ChangedRecords::Locks, |row| {
@@ -131,7 +131,7 @@ impl PendingBlock {
         let funded: Vec<_> =
             refunds.extract_if(.., |it| temporary.find_prefix(&it.source).is_some()).collect();
         if funded.is_empty() && temporary.remainders.is_empty() {
-            return Vec::new();
+            return Default::default();
         }
         let mut balances: BTreeMap<_, _> = funded.iter().map(|it| (&*it.source, 0)).collect();
         for (key, value, _) in row.iterate_records() {
@@ -141,12 +141,13 @@ impl PendingBlock {
         }
         let to_credit = |it: &Remainder| (it.target.clone(), 0);
         let mut credits: Vec<_> = temporary.remainders.iter().map(to_credit).collect();
-        for Payment { source, target, amount } in &funded {
-            let balance = balances.get_mut(&**source).expect("each source has a balance");
-            let amount = *amount.min(balance);
+        let debit = |refund: &Payment| {
+            let balance = balances.get_mut(&*refund.source).expect("each source has a balance");
+            let amount = refund.amount.min(*balance);
             *balance -= amount;
-            credits.push((target.clone(), amount.into()));
-        }
+            DebitedRefund::new(refund.clone(), amount)
+        };
+        let debited = Vec::from_iter(funded.iter().map(debit));
         let may_pay = |remainder| self.state.may_pay_remainder(row, remainder);
         let permissions = Vec::from_iter(temporary.remainders.iter().map(may_pay));
         for (key, balance) in balances {
@@ -158,8 +159,9 @@ impl PendingBlock {
                 None => {}
             }
         }
-        let payment_count = credits.len() + row.lineage.count_keys() / KEYS_PER_PAYMENT;
+        let payment_count =
+            credits.len() + debited.len() + row.lineage.count_keys() / KEYS_PER_PAYMENT;
         self.payment_quota = self.payment_quota.saturating_sub(payment_count);
-        credits
+        (credits, debited)
     }
 }

@@ -146,7 +146,7 @@ impl PendingBlock {
         self.state.check_unused_name(owner, name)?;
         let all_keys = join_keys(keys, &request.unlocked_keys)?;
         let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
-        let refunds = decode_refunds(principal, (keys, temporary), &request.refunds)?;
+        let refunds = decode_refunds(&self.state, principal, (keys, temporary), &request.refunds)?;
         check_own_payments(request, &all_keys)?;
         let mut claim = self.state.claim_prefixes(owner, request)?;
         let uncharged_count = self.check_prefix_quota(&claim)?;

@@ -13,7 +13,7 @@ use leasehold_protocol::{DelegationNumber, PrincipalId, UsageKind};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::additions::AdditionRequest;
-pub(crate) use self::chained_refunds::fund_chained_refunds;
+pub(crate) use self::chained_refunds::{DebitedRefund, fund_chained_refunds};
 pub(crate) use self::deposits::PendingPayments;
 pub(crate) use self::held_credits::{HeldAmounts, HeldCredit};
 use crate::delegation::Delegation;

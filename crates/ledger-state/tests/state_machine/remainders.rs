@@ -2,7 +2,7 @@
 
 use crate::credits::*;
 use crate::fixture::*;
-use crate::keys::Match;
+use crate::keys::{Match, create_addition};
 
 /// Holds the temporary record `pool`, whose remainder goes to `target`.
 fn start_match(ledger: &mut Ledger, pool: &str, target: &str, fee: u64) -> Match {
@@ -40,14 +40,40 @@ fn credit_into_a_cycle_of_remainders_is_kept() {
     assert_eq!(["x", "y"].map(|key| read_balance(&ledger, key)), [(10, 0), (0, 0)]);
 }
 
-#[test]
-fn remainder_stays_in_its_source_after_the_withdrawal_of_its_target() {
-    let mut ledger = create_ledger();
-    let mut game = start_match(&mut ledger, "pool", "house", 10);
+fn withdraw_house(ledger: &mut Ledger) {
     let grant_prefix = |prefix: &str| PrincipalChange::Grant(Permission::Write(prefix.to_owned()));
     let withdrawal = PrincipalChange::Withdraw(Permission::Write(String::new()));
     let changes = vec![grant_prefix("pool"), grant_prefix("bank"), withdrawal];
     ledger.submit(ADMINISTRATOR, Body::Administer { principal: "owner".into(), changes }).unwrap();
+}
+
+#[test]
+fn refund_through_a_remainder_needs_the_permission_for_its_target_when_it_is_declared() {
+    let mut ledger = create_ledger();
+    let Assignment { number, lease, .. } = start_match(&mut ledger, "pool", "house", 0).assignment;
+    let create_join = |key, delta| {
+        Body::AddKeys(AddKeys {
+            operations: encode_operations(&[Operation::Add { record: 0, offset: 0, delta }]),
+            refunds: encode_operations(&[create_credit(0, "pool", delta as u64)]),
+            ..create_addition(number, &[key])
+        })
+    };
+    ledger.submit(OWNER, create_join("bank/before", 3)).unwrap();
+    withdraw_house(&mut ledger);
+    assert_matches!(
+        ledger.submit(OWNER, create_join("bank/after", 50)),
+        Err(Error::Unauthorized(_))
+    );
+    revert_delegations(&mut ledger, lease);
+    ledger.submit_batch(OWNER, Body::Close(vec![number])).unwrap();
+    assert_eq!(read_balance(&ledger, "house"), (3, 0));
+}
+
+#[test]
+fn remainder_stays_in_its_source_after_the_withdrawal_of_its_target() {
+    let mut ledger = create_ledger();
+    let mut game = start_match(&mut ledger, "pool", "house", 10);
+    withdraw_house(&mut ledger);
 
     let credit = [create_credit(0, "pool", 3)];
     assert_matches!(
