@@ -134,7 +134,7 @@ impl BlockEffects {
     }
 
     /// Returns the states before and after the block.
-    pub(crate) fn get_states(&self) -> [&State; 2] {
+    pub fn get_states(&self) -> [&State; 2] {
         [&self.parent, &self.state]
     }
 

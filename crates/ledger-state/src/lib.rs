@@ -28,6 +28,7 @@ mod snapshot;
 mod state;
 mod store;
 mod tables;
+mod token_rights;
 mod usage;
 mod watches;
 

@@ -164,7 +164,7 @@ impl State {
     }
 
     /// Returns whether some key of the name of `row` is withheld from `viewer`, for whatever reason.
-    fn is_restricted(&self, row: &Delegation, viewer: Viewer<'_>) -> bool {
+    pub(crate) fn is_restricted(&self, row: &Delegation, viewer: Viewer<'_>) -> bool {
         if row.lineage.private_prefixes.is_empty() {
             return false;
         }

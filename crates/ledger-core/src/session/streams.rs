@@ -162,11 +162,13 @@ impl Streams {
         let (height, id) = *entry.key();
         let record = view.find_block(height).transpose()?;
         let watch = entry.remove();
-        Some(match Tokens::check_expiry(watch.1.as_deref(), &view.state).and(record) {
-            Ok(record) => {
-                let block = record
-                    .effects
-                    .to_watch_block(&watch.0, view.state.find_viewer(watch.1.as_deref()));
+        let block = record.and_then(|record| {
+            let [parent, _] = record.effects.get_states();
+            let viewer = Tokens::find_continued_viewer(watch.1.as_deref(), parent, &view.state)?;
+            Ok(record.effects.to_watch_block(&watch.0, viewer))
+        });
+        Some(match block {
+            Ok(block) => {
                 self.watches.insert((height + 1, id), watch);
                 LedgerResponse::WatchBlock { id, block }
             }

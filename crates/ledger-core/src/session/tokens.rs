@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::{Access, Error, Token};
 
 /// The encodings in a connection's cache, which is cleared beyond this size.
@@ -39,8 +39,19 @@ impl Tokens {
         Self::check_expiry(token.as_deref(), state).map(|()| token)
     }
 
-    /// A watch repeats this for each block, because it outlives its token.
-    pub fn check_expiry(token: Option<&Token>, state: &State) -> Result<(), Error> {
+    /// Returns the viewer for which a watch or a listing continues from `earlier`. Either can
+    /// outlast its token's rights. `state` is the latest.
+    pub fn find_continued_viewer<'a>(
+        token: Option<&'a Token>,
+        earlier: &State,
+        state: &'a State,
+    ) -> Result<Viewer<'a>, Error> {
+        Self::check_expiry(token, state)?;
+        state.check_unchanged_rights(earlier, token)?;
+        Ok(state.find_viewer(token))
+    }
+
+    fn check_expiry(token: Option<&Token>, state: &State) -> Result<(), Error> {
         let height = state.get_height();
         match token {
             Some(&Token { access: Access::Reader, valid_until_height, .. })

@@ -55,3 +55,51 @@ fn ends_a_watch_when_its_reader_token_expires() {
         assert_eq!(node.take_kinds(BOB), expected);
     }
 }
+
+#[test]
+fn ends_a_watch_when_its_holder_loses_the_right_to_private_records() {
+    for (is_private, cause, expected) in [
+        (true, "expiry", "expired"),
+        (true, "closed slot", "unauthorized"),
+        (false, "expiry", "watch_block"),
+    ] {
+        let mut node = Node::start_leading();
+        node.register_lease();
+        let Body::Delegate(mut request) = create_delegate("hand") else { unreachable!() };
+        if is_private {
+            request.private_prefixes = request.keys.clone();
+        }
+        node.submit_body(ALICE, Body::Delegate(request));
+        let after_height = node.run_block().height;
+        let (key, origin) = (get_key(ALICE), DelegationNumber(1));
+        let token = Token {
+            chain_id: CHAIN_ID,
+            signer: key.get_public_key(),
+            valid_until_height: after_height + if cause == "expiry" { 0 } else { 100 },
+            access: Access::Writer {
+                origin,
+                slot: 1,
+                scope: TokenOptions::for_calls().to_scope().unwrap(),
+            },
+        };
+        let start_watch = |node: &mut Node, id, after_height| {
+            node.send_request(BOB, LedgerRequest::Authenticate(token.sign(&key)));
+            let (filter, after_height) = (WatchFilter::Prefix(String::new()), Some(after_height));
+            node.send_request(BOB, LedgerRequest::Watch { id, filter, after_height });
+        };
+        node.take_responses(BOB);
+        start_watch(&mut node, 1, after_height);
+        if cause == "closed slot" {
+            node.submit_body(ALICE, Body::CloseSlots { delegation: origin, slots: 1 << 1 });
+        }
+        node.run_block();
+        assert_eq!(node.take_kinds(BOB), [expected], "{cause}");
+        // A watch that reconnects has the same copy.
+        start_watch(&mut node, 2, after_height);
+        assert_eq!(node.take_kinds(BOB), [expected], "{cause}");
+        // A read after the change was anonymous, so its watch is too.
+        start_watch(&mut node, 3, after_height + 1);
+        node.run_block();
+        assert_eq!(node.take_kinds(BOB).last(), Some(&"watch_block"), "{cause}");
+    }
+}

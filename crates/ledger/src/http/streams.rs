@@ -130,9 +130,9 @@ async fn serve_watch(caller: Caller, filter: WatchFilter, after: Option<u64>) ->
         let block = server.node.wait_for_block(height).await?;
         let encode_event = || {
             let (mut event, view) = (Vec::new(), server.node.get_view());
-            Tokens::check_expiry(token.as_deref(), &view.state)?;
-            let changes =
-                block.effects.to_watch_block(&filter, view.state.find_viewer(token.as_deref()));
+            let [parent, _] = block.effects.get_states();
+            let viewer = Tokens::find_continued_viewer(token.as_deref(), parent, &view.state)?;
+            let changes = block.effects.to_watch_block(&filter, viewer);
             append_event(&mut event, "block", Some(height.0), &WatchEvent::from(&changes));
             server.charge_event(event)
         };
