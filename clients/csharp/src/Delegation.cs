@@ -138,7 +138,7 @@ public sealed class Delegation : IDisposable
         {
             "opened" => new OpenedEvent(State),
             "rolled_back" => new RolledBackEvent(State),
-            "state_replaced" => new UpdatesDroppedEvent(),
+            "updates_dropped" or "state_replaced" => new UpdatesDroppedEvent(),
             "update" => new UpdateEvent(State = new State(State, notice), notice.GetList<string>("changed_keys"), (int?)notice.Get<ulong?>("writer")),
             "connection" => new ConnectionEvent(ConnectionState = Enum.Parse<ConnectionState>(notice.Get<string>("connection_state"), ignoreCase: true)),
             "standby" => new StandbyEvent(notice.Get<string?>("standby")),

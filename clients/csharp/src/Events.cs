@@ -23,7 +23,10 @@ public sealed class UpdateEvent(State state, IReadOnlyList<string> changedKeys, 
     public int? Writer { get; } = writer;
 }
 
-/// <summary>Updates were left out because too many were unread. <see cref="Delegation.State"/> has them.</summary>
+/// <summary>
+/// Updates were left out because too many were unread. <see cref="Delegation.State"/> has them, or another such event follows once it does.
+/// Directly after an <see cref="EndedEvent"/>, the handle may have missed the last updates, which only the ledger's records have.
+/// </summary>
 public sealed class UpdatesDroppedEvent : HandleEvent;
 
 public sealed class ConnectionEvent(ConnectionState state) : HandleEvent

@@ -20,6 +20,10 @@ export type HandleEvent =
   | { type: "opened"; state: State }
   /** A transaction of any writer, for a subscribed handle. `writer` is its slot, or null for a tick or added keys. */
   | { type: "update"; state: State; changedKeys: readonly string[]; writer: number | null }
+  /** `state` may lack updates. After `ended`, the ledger's records have them. */
+  | { type: "updates_dropped" }
+  /** `state` is current again after dropped updates. */
+  | { type: "state_replaced"; state: State }
   /** A standby was attached or lost. Without one, a failure of the executor rolls back. */
   | { type: "standby"; standby: string | null }
   /** The handle refuses transactions until `acknowledgeRollback`. */
@@ -114,11 +118,9 @@ export class Handle implements HandleListener {
         break;
       case "opened":
       case "rolled_back":
-        this.state = new State(notice.state);
-        this.#emitEvent({ type: notice.type, state: this.state });
-        break;
       case "state_replaced":
         this.state = new State(notice.state);
+        this.#emitEvent({ type: notice.type, state: this.state });
         break;
       case "connection":
         this.connectionState = notice.connectionState;

@@ -17,9 +17,9 @@ use crate::executors::Executors;
 use crate::handle::Handle;
 use crate::ledger::Ledger;
 use crate::{
-    Action, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions, ReadOptions,
-    Reply, RequestOptions, Result, Rollback, Started, State, Target, TransactionBuffer,
-    TransactionNumber,
+    Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
+    ReadOptions, Reply, RequestOptions, Result, Rollback, Started, State, Target,
+    TransactionBuffer, TransactionNumber,
 };
 
 /// The resolution of all timeouts. Normal progress never waits for a tick.
@@ -285,7 +285,7 @@ impl Core {
     }
 
     /// Resumes the delegation whenever it is resumable, until it reports [`CallResult::Resumed`].
-    /// It starts after the pending revokes.
+    /// It starts after the pending revokes, and fails if its successor's program does.
     pub fn request_resume(&mut self, now: Time, id: HandleId) {
         self.update_handle(now, id, Handle::request_resume);
     }
@@ -294,6 +294,12 @@ impl Core {
     /// the pending resumes.
     pub fn request_revoke(&mut self, now: Time, id: HandleId) {
         self.update_handle(now, id, Handle::request_revoke);
+    }
+
+    /// Withdraws the pending call of `kind` at `index`, which then gets no result. A request that
+    /// was started for it may still take effect, but names no later delegation.
+    pub fn cancel_call(&mut self, now: Time, id: HandleId, kind: CallKind, index: usize) {
+        self.update_handle(now, id, |handle, _| handle.cancel_call(kind, index));
     }
 
     pub fn set_auto_resume(&mut self, now: Time, id: HandleId, is_enabled: bool) {
@@ -310,7 +316,8 @@ impl Core {
         self.handles.get(id)?.get_started()
     }
 
-    /// Returns the keys at the handle's last snapshot, and its delegation's private prefixes.
+    /// Returns the keys at the handle's last snapshot without those that it has released since, and
+    /// its delegation's private prefixes.
     pub fn get_key_table(&self, id: HandleId) -> Option<(&KeyTable, &KeyList)> {
         self.handles.get(id)?.get_key_table()
     }

@@ -55,6 +55,8 @@ pub enum Event {
     /// A transaction of any writer, for a subscribed handle. See [`State::apply_update`].
     Update(Update),
     /// Updates were dropped because the event stream was full. A read gives the current state.
+    /// Directly after `Ended`, the handle had no connection at the end and may have missed the last
+    /// updates, which the ledger's records have.
     UpdatesDropped,
     /// The answer to a read of the applied state.
     Snapshot(Arc<State>),

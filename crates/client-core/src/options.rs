@@ -67,6 +67,13 @@ pub struct HandleOptions {
     pub request: RequestOptions,
 }
 
+impl HandleOptions {
+    /// The wait for a vacant slot does not count toward the request's timeout.
+    pub(crate) fn get_open_timeout(&self) -> Duration {
+        self.request.timeout.saturating_add(self.vacancy_timeout)
+    }
+}
+
 impl Default for HandleOptions {
     fn default() -> Self {
         Self {

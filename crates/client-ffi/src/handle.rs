@@ -111,7 +111,10 @@ impl Handle {
             client::Event::Replied { number, value } => {
                 map! { type: "replied", number, value: &value[..] }
             }
-            client::Event::UpdatesDropped => return self.discard_state(),
+            client::Event::UpdatesDropped => {
+                self.discard_state();
+                map! { type: "updates_dropped" }
+            }
             client::Event::Replayed { first, last, delegation } => {
                 map! { type: "replayed", first, last, delegation }
             }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::ManuallyDrop;
 use std::task::{Context, Poll, Waker};
 
-use futures_util::StreamExt;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use leasehold_client::{
     Client, Error, EventStream, Result, TaggedEvent, TransactionBuffer, TransactionNumber,
 };
@@ -274,11 +274,9 @@ impl Session {
             let Some(handle) = self.handles.get_mut(&id) else { continue };
             handle.translate_event(id, event, &mut self.events);
             if let Some(delegation) = handle.take_read_request() {
-                // The handle gets the state as an event, so nobody needs the result.
-                self.calls.push(Box::pin(async move {
-                    while let Err(Error::Timeout(_)) = delegation.read().await {}
-                    (CLIENT_TARGET, None)
-                }));
+                // The handle gets the state as an event. A read outlives its future, which would
+                // keep a released handle's slot.
+                delegation.read().now_or_never();
             }
         }
     }

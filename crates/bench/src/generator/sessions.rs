@@ -370,6 +370,8 @@ impl Generator<'_> {
                 }
             }
             client::Event::Update(update) => self.handle_update(id, writer_index, &update),
+            // It follows the end of a delegation that the subscriber had no connection to.
+            client::Event::UpdatesDropped if !session.is_active => {}
             client::Event::UpdatesDropped => {
                 self.output.statistics.add_failure("a subscriber's updates were dropped")
             }

@@ -1,7 +1,8 @@
 //! An owner's pending calls of `revoke` and `resume`.
 //!
 //! Invariant: each call gets one result, in the order of the calls of its kind, and an error denies
-//! an effect only if the ledger has refused every request that was sent for the call.
+//! an effect only if the ledger has refused every request that was sent for the call. A cancelled
+//! call gets no result, and causes no further request.
 
 use std::collections::VecDeque;
 
@@ -10,14 +11,15 @@ use leasehold_protocol::DelegationNumber;
 use super::requests::PollNumber;
 use crate::{CallResult, Error};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CallKind {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallKind {
     Revoke,
     Resume,
 }
 
 pub(super) struct Call {
     pub kind: CallKind,
+    pub id: u32,
     /// The delegation that the handle followed at the time of the call.
     pub delegation: DelegationNumber,
     /// The first poll that starts after the call.
@@ -26,19 +28,22 @@ pub(super) struct Call {
     pub request_count: u32,
     /// A resume has requested the snapshot that completes it.
     pub has_read: bool,
+    /// The handle has followed a successor since a request was sent for the call.
+    pub has_successor: bool,
 }
 
 /// All revokes precede all resumes, because a revoke cancels the pending resumes.
 #[derive(Default)]
 pub(super) struct Calls {
     pub queue: VecDeque<Call>,
+    pub last_id: u32,
     /// The handle has revoked the delegation that it follows, so it neither replays nor resumes it
     /// automatically.
     pub has_revoked: bool,
 }
 
 impl CallKind {
-    pub fn to_failure(self, error: Error) -> CallResult {
+    fn to_failure(self, error: Error) -> CallResult {
         match self {
             Self::Revoke => CallResult::Revoked(Err(error)),
             Self::Resume => CallResult::Resumed(Err(error)),
@@ -82,11 +87,20 @@ impl Calls {
         }
     }
 
-    pub fn take_calls(&mut self, kind: CallKind) -> impl Iterator<Item = Call> {
-        let revoke_count = self.queue.partition_point(|call| call.kind == CallKind::Revoke);
-        self.queue.drain(match kind {
-            CallKind::Revoke => 0..revoke_count,
-            CallKind::Resume => revoke_count..self.queue.len(),
-        })
+    pub fn observe_successor(&mut self) {
+        self.has_revoked = false;
+        self.queue.iter_mut().for_each(|call| call.has_successor |= call.request_count > 0);
+    }
+
+    /// `index` counts the pending calls of `kind`.
+    pub fn take_call(&mut self, kind: CallKind, index: usize) -> Option<Call> {
+        let first = self.queue.iter().position(|call| call.kind == kind)?;
+        self.queue.remove(first + index)
+    }
+
+    pub fn cancel_call(&mut self, kind: CallKind, index: usize) {
+        let has_sent = self.take_call(kind, index).is_some_and(|call| call.request_count > 0);
+        // The request may still take effect, and an automatic resume would undo it.
+        self.has_revoked |= has_sent && kind == CallKind::Revoke;
     }
 }

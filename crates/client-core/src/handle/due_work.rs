@@ -9,7 +9,7 @@ use leasehold_protocol::{
 };
 
 use super::channel::Channel;
-use super::lifecycle::{get_changed_keys, get_continuation};
+use super::lifecycle::{get_changed_keys, get_continuation, list_conflict_keys};
 use super::outcomes::Recovery;
 use super::requests::{Confirmation, Request};
 use super::{Admission, Handle, Phase, Startup, create_release_error};
@@ -155,6 +155,9 @@ impl Handle {
     fn advance_ended(&mut self, context: &mut Context, info: Arc<DelegationInfo>) {
         let continuation = get_continuation(&info).expect("the delegation has ended");
         let is_closing = self.admission.get_close_reason().is_some();
+        if info.has_program_failed() {
+            self.fail_resumes(context, &Error::Ended(info.clone()));
+        }
         // The resume does not wait for the kept state, so that one block's reverts share a batch.
         if info.is_reserved {
             // The ledger starts the successor itself, unless a revoke cancels the reservation.
@@ -172,8 +175,8 @@ impl Handle {
         match (continuation, &self.startup) {
             _ if is_closing => self.advance_closing(context),
             (Continuation::Successor(assignment), _) => self.start_delegation(context, *assignment),
-            (_, Startup::Complete(keys)) if get_changed_keys(&info).is_some() => {
-                self.start_fetch(context, Query::Records(keys.get_keys().clone()));
+            (_, Startup::Complete(table)) if let Some(changed_keys) = get_changed_keys(&info) => {
+                self.start_fetch(context, Query::Records(list_conflict_keys(table, changed_keys)));
             }
             (Continuation::Terminal(_), _) => self.close(context, Error::Ended(info)),
             (Continuation::Resumable, _) if self.requests.resume == Request::Pending => {}

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use leasehold_protocol::wire::{
     CloseReason, ExecutorResponse, Opened, Snapshot, StandbyAddress, get_update_cost,
 };
-use leasehold_protocol::{self as protocol, AdditionId, Origin, Sequence};
+use leasehold_protocol::{self as protocol, AdditionId, KeyPreamble, Origin, Sequence};
 
 use super::channel::{Channel, OpenChannel};
 use super::outcomes::Recovery;
@@ -39,6 +39,9 @@ impl Handle {
                         applied_count,
                         backlog_count,
                     );
+                }
+                if !self.outcomes.pipeline.releases.is_empty() {
+                    self.remove_released_keys();
                 }
                 if self.outcomes.pipeline.has_unsent() {
                     self.send_transactions(context);
@@ -143,8 +146,7 @@ impl Handle {
         }
         context.ledger.nodes.raise_height(environment.now, watermark.height);
         outcomes.report_committed(environment, watermark);
-        let state = self.create_state(snapshot);
-        self.startup = Startup::Complete(Arc::new(state.key_table.clone()));
+        let state = self.accept_snapshot(snapshot);
         let channel = self.phase.get_open_channel().expect("the channel has just opened");
         if !self.outcomes.complete_recovery(environment, &state) {
             return channel.stop_sending(context);
@@ -255,10 +257,9 @@ impl Handle {
     fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {
         let Some(reader) = self.reads.complete_one() else { return };
         self.outcomes.observe_sequence(snapshot.sequence);
-        let state = Arc::new(self.create_state(snapshot));
-        self.startup = Startup::Complete(Arc::new(state.key_table.clone()));
+        let state = Arc::new(self.accept_snapshot(snapshot));
         match reader {
-            Reader::Resume => self.complete_resume(context, state),
+            Reader::Resume { call_id } => self.complete_resume(context, call_id, state),
             Reader::Application { .. } => {
                 self.outcomes.emit_event(&mut context.environment, Event::Snapshot(state))
             }
@@ -277,6 +278,7 @@ impl Handle {
             CloseReason::Requested => return self.reopen_channel(context),
             CloseReason::Ended(end) => {
                 self.requests.raise_poll_height(end.height);
+                self.has_all_updates = was_open;
                 return self.leave_channel(context, Channel::Finished);
             }
             CloseReason::Switched { group, term, lease } => {
@@ -327,8 +329,29 @@ impl Handle {
         self.leave_channel(context, next);
     }
 
-    fn create_state(&self, snapshot: Snapshot) -> State {
+    #[cold]
+    fn remove_released_keys(&mut self) {
+        let Startup::Complete(table) = &mut self.startup else { return };
+        let releases = std::mem::take(&mut self.outcomes.pipeline.releases);
+        let (mut rest, original_keys) = (&releases[..], table.get_original_keys().clone());
+        while KeyPreamble::is_present(rest) {
+            let preamble;
+            (preamble, rest) = KeyPreamble::split(rest).unwrap_or_default();
+            for &id in &preamble.releases {
+                if let Some(key) = preamble.find_key(&original_keys, id)
+                    && let Some(index) = table.find_key(key)
+                    && let Ok((remainder, _)) = table.change_keys(&[index], &[])
+                {
+                    *table = Arc::new(remainder);
+                }
+            }
+        }
+    }
+
+    fn accept_snapshot(&mut self, snapshot: Snapshot) -> State {
         let Snapshot { sequence, keys, records: values, versions } = snapshot;
+        self.startup = Startup::Complete(Arc::new(keys.clone()));
+        self.outcomes.pipeline.releases.clear();
         let (delegation, is_committed) =
             (self.outcomes.delegation, self.outcomes.is_committed(sequence));
         State {

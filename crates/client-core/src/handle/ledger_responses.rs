@@ -12,7 +12,7 @@ use leasehold_protocol::{
 };
 
 use super::channel::Channel;
-use super::lifecycle::{get_changed_keys, get_continuation};
+use super::lifecycle::{get_changed_keys, get_continuation, list_conflict_keys};
 use super::outcomes::{Recovery, ReplayBase};
 use super::{Admission, Credential, Handle, Phase, Startup};
 use crate::batches::Response;
@@ -67,7 +67,7 @@ impl Handle {
             Ok(_) => return self.close(context, Error::unexpected_response()),
             Err(error) => return self.close(context, error),
         };
-        let deadline = context.environment.now + self.options.request.timeout;
+        let deadline = context.environment.now + self.options.get_open_timeout();
         self.startup = Startup::Pending { deadline, is_creator: Some(is_creator) };
         match is_creator {
             true => self.start_delegation(context, assignment),
@@ -161,11 +161,22 @@ impl Handle {
         let Some(end) = &info.end else { return };
         let replay_deadline =
             self.can_replay().then(|| environment.now + self.options.replay_timeout);
+        let is_current = self.has_all_updates && self.outcomes.has_seen(sequence);
         self.outcomes.end_delegation(sequence, end.is_reverted, replay_deadline);
         self.slot.leave_delegation();
+        // A rollback and a successor each give the subscriber a state.
+        let has_dropped_updates = self.options.is_subscribed
+            && !is_current
+            && self.opened.is_some()
+            && !self.outcomes.is_recovering()
+            && matches!(self.admission, Admission::Accepting)
+            && !matches!(end.continuation, Continuation::Successor(_));
         let info = Arc::new(info);
         self.phase = Phase::Ended(info.clone());
         self.outcomes.emit_event(environment, Event::Ended(info));
+        if has_dropped_updates {
+            self.outcomes.emit_event(environment, Event::UpdatesDropped);
+        }
     }
 
     /// Handles the latest delegation of an origin, the kept state of a rollback, or the ledger's
@@ -207,15 +218,16 @@ impl Handle {
                 self.start_poll(context);
             }
             (Answer::Records(mut records), Phase::Ended(info)) => {
-                if let (Some(changed_keys), Startup::Complete(keys)) =
+                if let (Some(changed_keys), Startup::Complete(table)) =
                     (get_changed_keys(info), &self.startup)
                 {
+                    let keys = list_conflict_keys(table, changed_keys);
                     let mut changed_keys = changed_keys.clone();
-                    if let Some(filter) = self.credential.create_read_filter(keys) {
-                        records = filter.filter_records(keys.get_keys(), &records);
+                    if let Some(filter) = self.credential.create_read_filter(table) {
+                        records = filter.filter_records(&keys, &records);
                         changed_keys.retain(|key| filter.is_readable(key));
                     }
-                    let records = Records { height, keys: keys.get_keys().clone(), records };
+                    let records = Records { height, keys, records };
                     let conflict = Conflict { delegation, changed_keys, records };
                     self.close(context, Error::Conflict(Arc::new(conflict)));
                 }

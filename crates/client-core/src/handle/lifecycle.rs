@@ -2,7 +2,7 @@
 
 use leasehold_protocol::{
     self as protocol, AbandonCause, Assignment, Continuation, DelegationInfo, DelegationNumber,
-    GroupEpoch, GroupId, LeaseId, Outcome, Query,
+    GroupEpoch, GroupId, KeyList, KeyTable, LeaseId, Outcome, Query,
 };
 use rand::Rng;
 
@@ -32,6 +32,18 @@ pub(super) fn get_changed_keys(info: &DelegationInfo) -> Option<&Vec<String>> {
     }
 }
 
+/// Returns the keys of `table`, and the changed ones that the delegation gained after that snapshot.
+pub(super) fn list_conflict_keys(table: &KeyTable, changed_keys: &[String]) -> KeyList {
+    let mut keys: Vec<_> = table.get_keys().iter().collect();
+    keys.extend(
+        changed_keys.iter().map(String::as_str).filter(|key| table.find_key(key).is_none()),
+    );
+    // The snapshot's keys may since have been replaced, so both together can exceed the limit.
+    KeyList::new(keys)
+        .or_else(|_| KeyList::new(changed_keys.iter().map(String::as_str).collect::<Vec<_>>()))
+        .unwrap_or_default()
+}
+
 impl Handle {
     pub fn new(
         context: &mut Context,
@@ -49,10 +61,14 @@ impl Handle {
             slot: SlotHolder::new(options.slot, holder_id, now + options.vacancy_timeout),
             membership: Membership::default(),
             calls: Calls::default(),
-            startup: Startup::Pending { deadline: now + options.request.timeout, is_creator: None },
+            startup: Startup::Pending {
+                deadline: now + options.get_open_timeout(),
+                is_creator: None,
+            },
             requests: Requests::new(),
             started: None,
             opened: None,
+            has_all_updates: false,
             private_prefixes: Default::default(),
             connection_state: ConnectionState::Connected,
             credential,
@@ -136,7 +152,8 @@ impl Handle {
         requests.delay_polls(now);
         requests.report_at = now;
         (requests.revoke, requests.resume_validity) = (Request::DUE, None);
-        (requests.is_revoked, self.calls.has_revoked) = (false, false);
+        (requests.is_revoked, self.has_all_updates) = (false, false);
+        self.calls.observe_successor();
         context.environment.ready.push(self.outcomes.handle);
     }
 

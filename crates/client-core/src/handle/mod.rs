@@ -26,7 +26,8 @@ mod status;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use calls::{CallKind, Calls};
+pub use calls::CallKind;
+use calls::Calls;
 use channel::{Channel, OpenChannel};
 use group::Membership;
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RESULT_BYTES};
@@ -95,7 +96,7 @@ enum Startup {
     /// `is_creator` says whether this handle's `Delegate` transaction created the delegation or
     /// repeated an earlier one. It is `None` without such a transaction.
     Pending { deadline: Time, is_creator: Option<bool> },
-    /// A channel has opened. These are the keys of the last snapshot.
+    /// A channel has opened. These are the keys of the last snapshot, less the handle's releases.
     Complete(Arc<KeyTable>),
 }
 
@@ -116,6 +117,8 @@ pub(crate) struct Handle {
     connection_state: ConnectionState,
     /// The value of `started` at the last `Opened`.
     opened: Option<Arc<Started>>,
+    /// The executor has announced the delegation's end on an open channel, after every update.
+    has_all_updates: bool,
     private_prefixes: KeyList,
     credential: Credential,
     pub options: HandleOptions,
@@ -212,6 +215,10 @@ impl Handle {
 
     pub fn request_revoke(&mut self, context: &mut Context) {
         self.start_call(context, CallKind::Revoke);
+    }
+
+    pub fn cancel_call(&mut self, kind: CallKind, index: usize) {
+        self.calls.cancel_call(kind, index);
     }
 
     pub fn release_slot(&mut self) -> Result<()> {

@@ -87,6 +87,10 @@ impl Outcomes {
         Some(sequence) <= self.committed_sequence
     }
 
+    pub fn has_seen(&self, sequence: Sequence) -> bool {
+        sequence <= self.seen_sequence
+    }
+
     /// Returns whether a transaction may have been applied, or may still commit.
     pub fn has_undecided(&self) -> bool {
         self.pipeline.get_in_flight_count() > 0 || self.pipeline.get_uncommitted_count() > 0

@@ -84,7 +84,11 @@ impl Handle {
 
     pub(super) fn start_call(&mut self, context: &mut Context, kind: CallKind) {
         let (delegation, first_poll) = (self.outcomes.delegation, self.requests.next_poll);
-        let call = Call { kind, delegation, first_poll, request_count: 0, has_read: false };
+        let id = self.calls.last_id.wrapping_add(1);
+        self.calls.last_id = id;
+        let (has_read, has_successor) = (false, false);
+        let call =
+            Call { kind, id, delegation, first_poll, request_count: 0, has_read, has_successor };
         if let Err(reason) = self.check_admission() {
             return self.outcomes.emit_result(&mut context.environment, call.into_result(&reason));
         }
@@ -120,26 +124,37 @@ impl Handle {
     /// Returns whether a call needs another poll.
     pub(super) fn continue_resumes(&mut self, context: &mut Context) -> bool {
         if self.calls.is_resuming() && !self.calls.is_revoking() {
-            if self.requests.is_revoked {
+            // The request of a cancelled revoke may still be in flight.
+            if self.requests.is_revoked || self.requests.revoke == Request::Pending {
                 return true;
             }
             let poll = self.requests.confirmation.poll;
             for call in self.calls.queue.iter_mut().filter(|call| call.first_poll <= poll) {
-                call.has_read = call.has_read || self.reads.add_read(Reader::Resume).is_ok();
+                let reader = Reader::Resume { call_id: call.id };
+                call.has_read = call.has_read || self.reads.add_read(reader).is_ok();
             }
             self.send_reads(context);
         }
         self.has_unconfirmed_call()
     }
 
-    pub(super) fn complete_resume(&mut self, context: &mut Context, state: Arc<State>) {
-        if self.calls.queue.pop_front_if(|call| call.has_read).is_some() {
+    /// The snapshot of a call that has ended may be older than the next call.
+    pub(super) fn complete_resume(&mut self, context: &mut Context, id: u32, state: Arc<State>) {
+        if self.calls.queue.pop_front_if(|call| call.id == id).is_some() {
             self.outcomes.emit_result(&mut context.environment, CallResult::Resumed(Ok(state)));
         }
     }
 
+    /// Ends the resumes whose successor's program has failed. Another would fail in the same way.
+    pub(super) fn fail_resumes(&mut self, context: &mut Context, reason: &Error) {
+        let has_failed = |call: &mut Call| call.kind == CallKind::Resume && call.has_successor;
+        while let Some(call) = self.calls.queue.pop_front_if(has_failed) {
+            self.outcomes.emit_result(&mut context.environment, call.into_result(reason));
+        }
+    }
+
     pub(super) fn end_calls(&mut self, context: &mut Context, kind: CallKind, reason: &Error) {
-        for call in self.calls.take_calls(kind) {
+        while let Some(call) = self.calls.take_call(kind, 0) {
             self.outcomes.emit_result(&mut context.environment, call.into_result(reason));
         }
     }

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use leasehold_protocol::KeyPreamble;
 use smallvec::SmallVec;
 
 use crate::{Error, HandleOptions, Result, TransactionBuffer, TransactionNumber};
@@ -86,6 +87,15 @@ pub(super) struct Pipeline {
     /// The last transaction that was reported as applied, on any delegation.
     last_applied: TransactionNumber,
     last_committed: TransactionNumber,
+    /// The preambles of the applied transactions that release keys, until the handle takes them.
+    pub releases: Vec<u8>,
+}
+
+fn record_releases(output: &mut Vec<u8>, transaction: &[u8]) {
+    let (preamble, operations) = KeyPreamble::split(transaction).unwrap_or_default();
+    if !preamble.releases.is_empty() {
+        output.extend_from_slice(&transaction[..transaction.len() - operations.len()]);
+    }
 }
 
 impl Pipeline {
@@ -111,6 +121,7 @@ impl Pipeline {
             last_number: 0,
             last_applied: 0,
             last_committed: 0,
+            releases: Vec::new(),
         }
     }
 
@@ -244,6 +255,9 @@ impl Pipeline {
             let entry = Entry::decode(&self.log[self.unapplied..]);
             if entry.number != first + u64::from(count) {
                 break;
+            }
+            if KeyPreamble::is_present(entry.operations) {
+                record_releases(&mut self.releases, entry.operations);
             }
             self.unapplied += entry.get_length();
             count += 1;

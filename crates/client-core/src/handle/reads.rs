@@ -12,12 +12,12 @@ use crate::core::Context;
 /// Reads that timed out stay pending until a channel opens.
 const MAX_PENDING_READS: usize = 1 << 14;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(super) enum Reader {
     /// `first_poll` is the first that starts after the read.
     Application { first_poll: PollNumber },
     /// The snapshot completes a call of `resume`.
-    Resume,
+    Resume { call_id: u32 },
 }
 
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl Reads {
     /// Removes the reads that preceded `poll`, and returns how many were the application's. No
     /// channel is open, and no resume is pending.
     pub fn take_preceding(&mut self, poll: PollNumber) -> usize {
-        self.pending.retain(|reader| *reader != Reader::Resume);
+        self.pending.retain(|reader| matches!(reader, Reader::Application { .. }));
         let read_count = self.pending.partition_point(
             |reader| matches!(*reader, Reader::Application { first_poll } if first_poll <= poll),
         );

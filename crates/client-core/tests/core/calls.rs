@@ -2,7 +2,9 @@
 //! ledger and the executor. Each call gets one result, which agrees with the ledger, and a refusal
 //! means that the call had no effect.
 
-use leasehold_client_core::{self as client, CallResult, Event, HandleId, TransactionBuffer};
+use leasehold_client_core::{
+    self as client, CallKind, CallResult, Event, HandleId, TransactionBuffer,
+};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorRequest, ExecutorResponse};
 use leasehold_protocol::{
@@ -20,6 +22,8 @@ enum Step {
     Resume,
     /// A read, and a transaction that the executor rejects.
     Read,
+    /// The oldest pending revoke or resume times out.
+    Timeout,
     Detach,
     Fence,
     Revert,
@@ -31,6 +35,7 @@ enum Step {
 struct Call {
     step: Step,
     has_effect: bool,
+    has_timed_out: bool,
     result: Option<Result<(), &'static str>>,
 }
 
@@ -80,7 +85,7 @@ impl Model {
     fn run_step(&mut self, step: Step) {
         self.steps.push(step);
         if let Step::Revoke | Step::Resume | Step::Read = step {
-            self.calls.push(Call { step, has_effect: false, result: None });
+            self.calls.push(Call { step, has_effect: false, has_timed_out: false, result: None });
         }
         let (core, now) = (&mut self.fixture.core, self.fixture.now);
         match step {
@@ -91,6 +96,16 @@ impl Model {
                     core.submit_transaction(self.handle, &TransactionBuffer::new(), None);
                 if let Err(error) = submitted.and_then(|_| core.request_read(self.handle)) {
                     self.record_result(step, Err(error));
+                }
+            }
+            Step::Timeout => {
+                let is_pending =
+                    |call: &&mut Call| call.step != Step::Read && call.result.is_none();
+                if let Some(call) = self.calls.iter_mut().find(is_pending) {
+                    (call.result, call.has_timed_out) = (Some(Err("outcome_unknown")), true);
+                    let kind =
+                        if call.step == Step::Revoke { CallKind::Revoke } else { CallKind::Resume };
+                    core.cancel_call(now, self.handle, kind, 0);
                 }
             }
             Step::Detach => core.detach_handle(now, self.handle),
@@ -269,7 +284,10 @@ impl Model {
             assert!(code == "outcome_unknown" || !call.has_effect, "a refused call took effect");
             let is_cancelled = call.step == Step::Resume
                 && self.calls[index..].iter().any(|later| later.step == Step::Revoke);
-            assert!(is_closed || is_cancelled || call.step == Step::Read, "a valid call failed");
+            assert!(
+                is_closed || is_cancelled || call.has_timed_out || call.step == Step::Read,
+                "a valid call failed"
+            );
         }
     }
 }
@@ -277,7 +295,7 @@ impl Model {
 #[test]
 fn gives_each_call_one_result_that_agrees_with_the_ledger() {
     use Step::*;
-    let steps = [Revoke, Resume, Read, Detach, Fence, Revert, ForeignResume, Block];
+    let steps = [Revoke, Resume, Read, Timeout, Detach, Fence, Revert, ForeignResume, Block];
     for resumes_automatically in [false, true] {
         for index in 0..steps.len().pow(STEP_COUNT) {
             let mut model = Model::new(resumes_automatically);
@@ -288,4 +306,26 @@ fn gives_each_call_one_result_that_agrees_with_the_ledger() {
             model.check_results();
         }
     }
+}
+
+#[test]
+fn starts_one_successor_for_a_program_that_fails_before_each_snapshot() {
+    let mut model = Model::new(false);
+    let fail_program = |model: &mut Model| {
+        model.get_latest().program_error = Some("unreachable".to_owned());
+        model.end_delegation(EndReason::ProgramFailed);
+    };
+    fail_program(&mut model);
+    model.run_step(Step::Resume);
+    for _ in 0..5 {
+        for (submission, _) in std::mem::take(&mut model.submissions) {
+            let effect = model.execute_body(&submission.signed.transaction.body);
+            fail_program(&mut model);
+            send_receipt(&mut model.fixture, &submission, effect);
+        }
+        model.fixture.advance_time(3 * BLOCK_TIME);
+        model.check_outputs();
+    }
+    assert_eq!(model.fixture.delegations.len(), 2);
+    assert_eq!(model.calls[0].result, Some(Err("outcome_unknown")));
 }

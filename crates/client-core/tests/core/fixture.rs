@@ -357,6 +357,7 @@ impl Fixture {
                 let checkpoint = CommittedState { sequence, ..self.checkpoint.clone() };
                 Answer::Checkpoint(self.has_checkpoints.then_some(checkpoint))
             }
+            Query::Records(_) => Answer::Records(Default::default()),
             Query::Receipt(_) => Answer::Receipt(None),
             Query::Parameters => Answer::Parameters(self.parameters),
             query => panic!("unexpected query {query:?}"),

@@ -410,3 +410,43 @@ fn refuses_transactions_while_the_executor_applies_less_than_is_submitted() {
     acknowledge_run(&mut fixture, 0, last_number, last_number as u32 - 200);
     assert_eq!(submit(&mut fixture), Ok(last_number + 1));
 }
+
+#[test]
+fn includes_a_changed_key_that_follows_the_last_snapshot_in_a_conflict() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    let cause = AbandonCause::KeysChanged(vec!["count".to_owned(), "unit/1".to_owned()]);
+    revert_delegations(&mut fixture, Continuation::Terminal(Outcome::Abandoned(cause)));
+    let conflict = fixture.core.drain_events().find_map(|(_, event)| match event {
+        Event::Closed(reason) => Some(*reason),
+        _ => None,
+    });
+    let Some(leasehold_client_core::Error::Conflict(conflict)) = conflict else { panic!() };
+    assert_eq!(Vec::from_iter(conflict.records.keys.iter()), ["count", "unit/1"]);
+}
+
+#[test]
+fn removes_a_key_from_the_table_once_its_release_is_applied() {
+    let (mut fixture, handles) = open_handles(1, 0, false);
+    let keys = fixture.core.get_key_table(handles[0]).unwrap().0.get_keys().clone();
+    let release = leasehold_client_core::Transaction::new().release("count");
+    let buffer = release.resolve_for_executor(&keys).unwrap();
+    fixture.core.submit_transaction(handles[0], &buffer, None).unwrap();
+    let count_keys =
+        |fixture: &Fixture| fixture.core.get_key_table(handles[0]).unwrap().0.get_keys().len();
+    assert_eq!(count_keys(&fixture), 1);
+    acknowledge_run(&mut fixture, 0, 1, 1);
+    assert_eq!(count_keys(&fixture), 0);
+}
+
+#[test]
+fn waits_for_a_vacancy_beyond_the_request_timeout() {
+    let mut fixture = Fixture::new();
+    let target = Target::Exact(create_delegation(&mut fixture, 1, 1).number);
+    let options =
+        HandleOptions { vacancy_timeout: Duration::from_secs(40), ..HandleOptions::default() };
+    fixture.core.open_handle(fixture.now, target, Credential::Owner(fixture.key.clone()), options);
+    fixture.advance_time(Duration::from_secs(69));
+    assert_eq!(take_outcomes(&mut fixture), [""; 0]);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(take_outcomes(&mut fixture), ["closed: outcome_unknown"]);
+}

@@ -10,3 +10,4 @@ mod reconnects;
 mod recovery;
 mod requests;
 mod steps;
+mod subscribers;

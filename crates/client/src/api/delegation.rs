@@ -54,6 +54,15 @@ impl Drop for Registration {
     }
 }
 
+/// Ends a revoke or a resume with its future. It would otherwise act on a later successor.
+struct CallGuard<'a>(&'a Delegation);
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.0.driver.cancel_abandoned_calls(self.0.id);
+    }
+}
+
 /// A transaction that the executor applied. A revert can still roll it back.
 pub struct Applied {
     pub number: TransactionNumber,
@@ -212,6 +221,7 @@ impl Delegation {
     /// Fails with [`Error::Conflict`] if its records changed on the ledger.
     pub async fn resume(&self) -> Result<Arc<State>> {
         self.get_client().get_key()?;
+        let _guard = CallGuard(self);
         self.wait_with_timeout("the resume", self.get_driver().resume_handle(self.get_id())).await
     }
 
@@ -240,6 +250,7 @@ impl Delegation {
     /// Returns false if the call changed nothing on the ledger.
     async fn revoke_delegation(&self) -> Result<bool> {
         self.get_client().get_key()?;
+        let _guard = CallGuard(self);
         self.wait_with_timeout("the revoke", self.get_driver().revoke_handle(self.get_id())).await
     }
 

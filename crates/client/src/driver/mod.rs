@@ -304,6 +304,21 @@ impl Driver {
         receiver
     }
 
+    /// Cancels the revokes and resumes whose receivers were dropped.
+    pub fn cancel_abandoned_calls(&self, id: HandleId) {
+        // As in `release_handle`.
+        if self.shared.is_poisoned() {
+            return;
+        }
+        // A cancellation can complete other calls, which changes their indexes.
+        let cancel_call = |shared: &mut Shared, now| {
+            let (kind, index) = shared.waiters[id].remove_abandoned_call()?;
+            shared.core.cancel_call(now, id, kind, index);
+            Some(())
+        };
+        while self.update(cancel_call).is_some() {}
+    }
+
     pub fn watch_closure(&self, id: HandleId) -> oneshot::Receiver<Result<Infallible>> {
         let (sender, receiver) = oneshot::channel();
         let Shared { core, waiters, .. } = &mut *self.lock();

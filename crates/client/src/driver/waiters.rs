@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use leasehold_client_core::CallKind;
 use leasehold_protocol::{DelegationNumber, Sequence};
 use slotmap::SlotMap;
 use tokio::sync::oneshot::{self, Receiver, Sender};
@@ -101,6 +102,14 @@ impl Waiters {
 
     pub fn get_futures(&mut self) -> &mut Futures {
         self.futures.get_or_insert_default()
+    }
+
+    /// Removes a revoke or a resume whose receiver was dropped, and returns its index.
+    pub fn remove_abandoned_call(&mut self) -> Option<(CallKind, usize)> {
+        let Futures { revokes, resumes, .. } = self.futures.as_deref_mut()?;
+        // The resumes come first, because one that waits for a cancelled revoke starts at once.
+        let resume = remove_closed_sender(resumes).map(|index| (CallKind::Resume, index));
+        resume.or_else(|| Some((CallKind::Revoke, remove_closed_sender(revokes)?)))
     }
 
     pub fn has_full_stream(&self, streams: &SlotMap<StreamId, Stream>) -> bool {
@@ -213,6 +222,11 @@ impl Futures {
             send_result(Some(senders.outcome), outcome.clone());
         }
     }
+}
+
+fn remove_closed_sender<T>(senders: &mut VecDeque<Sender<T>>) -> Option<usize> {
+    let index = senders.iter().position(Sender::is_closed)?;
+    senders.remove(index).map(|_| index)
 }
 
 /// A receiver that was dropped is no error: its caller lost interest.

@@ -33,6 +33,7 @@ struct HandleHistory {
     /// The last sequence that the handle was shown.
     position: Option<(DelegationNumber, Sequence)>,
     reads: VecDeque<PendingRead>,
+    resumes: VecDeque<PendingRead>,
 }
 
 #[derive(Default)]
@@ -45,12 +46,43 @@ pub struct OutputHistory {
 impl Checker {
     /// Called when a handle that follows `number` has accepted a read.
     pub fn record_read(&mut self, handle: Handle, number: DelegationNumber) {
+        let read = self.create_read(number);
+        self.outputs.handles.entry(handle).or_default().reads.push_back(read);
+    }
+
+    /// The state that a resume returns must be as fresh as that of a read.
+    pub fn record_resume(&mut self, handle: Handle, number: DelegationNumber) {
+        let read = self.create_read(number);
+        self.outputs.handles.entry(handle).or_default().resumes.push_back(read);
+    }
+
+    /// `state` is `None` for a failed resume. `sender` is the process whose message completed it.
+    pub fn check_resume(
+        &mut self,
+        handle: Handle,
+        state: Option<&State>,
+        sender: Option<ProcessIndex>,
+    ) {
+        let read = self.outputs.handles.entry(handle).or_default().resumes.pop_front();
+        let read = read.expect("a resume has one result");
+        let Some(state) = state else { return };
+        self.check_read_server(state.delegation, read, sender.expect("a snapshot has a sender"));
+        let position = (state.delegation, state.sequence);
+        assert!(
+            position >= read.position,
+            "P6: a resume shows {position:?} after {:?}",
+            read.position
+        );
+        self.check_unique_state(state);
+        self.record_position(handle, position);
+    }
+
+    fn create_read(&mut self, number: DelegationNumber) -> PendingRead {
         let sequence = self.outputs.delegations.entry(number).or_default().sequence;
         let primary = self.find_delegation(number).map(|info| parse_executor_name(&info.executor));
         let feed_height = primary.and_then(|it| self.outputs.feed_heights.get(&it).copied());
         let (position, height) = ((number, sequence), self.get_height());
-        let read = PendingRead { position, height, feed_height: feed_height.unwrap_or(height) };
-        self.outputs.handles.entry(handle).or_default().reads.push_back(read);
+        PendingRead { position, height, feed_height: feed_height.unwrap_or(height) }
     }
 
     pub fn record_failed_read(&mut self, handle: Handle) {
@@ -135,19 +167,34 @@ impl Checker {
                         "P6: delegation {number} shows sequence {sequence} after {min_sequence}"
                     );
                 }
-                let states = &mut self.outputs.delegations.entry(number).or_default().states;
-                let known = states.entry(sequence).or_insert_with(|| State::clone(state));
-                assert!(
-                    known.keys != state.keys
-                        || (&known.values, &known.versions) == (&state.values, &state.versions),
-                    "P6: sequence {sequence} of delegation {number} has two states"
-                );
+                self.check_unique_state(state);
                 (number, sequence)
             }
             Event::Ended(info) => return self.check_final_sequence(info.assignment.number),
             _ => return,
         };
-        history.position = Some((number, sequence));
+        self.record_position(handle, (number, sequence));
+    }
+
+    fn check_unique_state(&mut self, state: &State) {
+        let (number, sequence) = (state.delegation, state.sequence);
+        let states = &mut self.outputs.delegations.entry(number).or_default().states;
+        let known = states.entry(sequence).or_insert_with(|| State::clone(state));
+        assert!(
+            known.keys != state.keys
+                || (&known.values, &known.versions) == (&state.values, &state.versions),
+            "P6: sequence {sequence} of delegation {number} has two states"
+        );
+    }
+
+    /// A resume's result is checked after the later events of its frame, so it lowers no position.
+    fn record_position(
+        &mut self,
+        handle: Handle,
+        (number, sequence): (DelegationNumber, Sequence),
+    ) {
+        let history = self.outputs.handles.entry(handle).or_default();
+        history.position = history.position.max(Some((number, sequence)));
         let revealed = self.outputs.delegations.entry(number).or_default();
         revealed.sequence = revealed.sequence.max(sequence);
         self.check_final_sequence(number);

@@ -277,7 +277,9 @@ impl Workload {
                     context.increment_counter("client.read_failed");
                 }
                 CallResult::Resumed(result) => {
-                    result.iter().for_each(|state| context.checker.check_snapshot(state));
+                    let state = result.as_deref().ok();
+                    context.checker.check_resume((self.process, id), state, sender);
+                    state.into_iter().for_each(|state| self.check_resumed(context, id, state));
                 }
                 CallResult::Revoked(_) => {
                     context.increment_counter("client.revoke_completed");

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use leasehold_client_core::HandleId;
-use leasehold_client_core::{ConnectionState, Error, Event, Rollback, TransactionNumber};
+use leasehold_client_core::{ConnectionState, Error, Event, Rollback, State, TransactionNumber};
 use leasehold_ledger_state::Viewer;
 use leasehold_protocol::EndReason;
 
@@ -46,6 +46,25 @@ impl Handle {
 }
 
 impl Workload {
+    pub(in crate::workload) fn check_resumed(
+        &self,
+        context: &mut Context,
+        id: HandleId,
+        state: &State,
+    ) {
+        context.checker.check_snapshot(state);
+        // Updates that followed the snapshot in its frame have been applied already.
+        let get_position = |state: &State| (state.sequence, state.key_table.get_addition_count());
+        if let Some(copy) = self.handles.get(&id).and_then(|handle| handle.state.as_ref()) {
+            assert!(
+                get_position(copy) > get_position(state)
+                    || (copy.sequence, &copy.values) == (state.sequence, &state.values),
+                "subscription: the updates do not add up to the state of a resume"
+            );
+        }
+        context.increment_counter("client.resumed");
+    }
+
     pub(in crate::workload) fn handle_event(
         &mut self,
         context: &mut Context,

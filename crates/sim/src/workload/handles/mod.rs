@@ -274,7 +274,10 @@ impl Workload {
                     context.checker.revokes.record_explicit_revoke(started.assignment.origin);
                     self.core.request_revoke(now, id);
                 }
-                640..660 if is_owner => self.core.request_resume(now, id),
+                640..660 if is_owner => {
+                    context.checker.record_resume((self.process, id), number);
+                    self.core.request_resume(now, id);
+                }
                 660..662 if is_owner => {
                     let end_height = context.checker.get_height() + context.rng.random_range(1..60);
                     self.submit_body(
