@@ -4,6 +4,9 @@
 
 **Cause (read).** A remainder of bug 22. The timeout ends only the wait, and the call stays in `Calls::queue`.
 
-**Open.** Not tried: give each queued call its deadline.
+**Fix.** A call ends with its future, so a timeout and a cancellation in any SDK remove it from the queue. A request in flight names one delegation, and cannot reach a later successor.
+A cancelled revoke whose request may still take effect suppresses the automatic resume, as a completed one does.
 
-**Test.** `clients/timed-out-call-acts-on-successor`, an expected failure.
+**What failed.** At first a resume completed while a cancelled revoke was in flight. The test below found that, and the resume now waits.
+
+**Tests.** `client-core/tests/core/calls.rs` has the timeout as a ninth step of its interleavings; the case `clients/timed-out-call-acts-on-successor`.

@@ -4,6 +4,9 @@
 
 **Cause.** The fixes of bugs 9, 11, 18, 26 and 27 added code to the SDK. They stay, because those bugs misplaced money or gave wrong answers.
 
-**Open.** Not tried: replace the two new instances of `BTreeMap`, in `client-ffi/src/session.rs` and `client/src/api/read.rs`.
+**Fix.** The instances of `BTreeMap` were 49 kB of the module. A sorted `VecDeque` replaces them (9 kB of the bundle). The module also omits the decoders of four responses that only executors and operators request,
+and does not inline the codec of an operation (3 kB).
 
-**Test.** The size test in `clients/typescript/test/module.test.js`, an expected failure with its limit unchanged.
+**Cost.** An insertion or a removal in the middle of the SDK's ordered maps takes linear time.
+
+**Test.** The size test in `clients/typescript/test/module.test.js`, with its limit unchanged.

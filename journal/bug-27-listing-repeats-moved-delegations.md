@@ -6,4 +6,4 @@
 
 **Fix.** The SDK keeps the last entry of each name. A client that pages over HTTP must do the same.
 
-**Tests.** `studio/listing-repeats-moved-delegations`. It depends on timing, and still needs a deterministic counterpart.
+**Tests.** `studio/listing-repeats-moved-delegations`. It depends on timing. A unit test in `client/src/api/read.rs` checks the removal.

@@ -36,11 +36,7 @@ function compileModule() {
   return readFileSync(join(buildDirectory, TARGET, "wasm", "leasehold_ffi.wasm"));
 }
 
-// A page may declare any character set, so the file is ASCII.
-const text = JSON.stringify(encodeModule(compileModule())).replace(
-  /[\x7f-\xff]/g,
-  (character) => `\\x${character.charCodeAt(0).toString(16)}`,
-);
+const text = JSON.stringify(encodeModule(compileModule()));
 writeFileSync(
   new URL("../dist/core/module-text.js", import.meta.url),
   `export const ENCODED_MODULE = ${text};\n`,

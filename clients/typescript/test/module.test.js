@@ -18,7 +18,6 @@ test("the browser bundle is at most 200 kB with brotli", async (context) => {
   const bundle = outputFiles[0].contents;
   const [brotliBytes, gzipBytes] = [brotliCompressSync(bundle).length, gzipSync(bundle).length];
   context.diagnostic(`${bundle.length} bytes, ${brotliBytes} with brotli, ${gzipBytes} with gzip`);
-  context.todo("expected failure: known issue 136");
   assert.ok(brotliBytes <= 200_000, `the bundle has ${brotliBytes} bytes`);
 });
 
@@ -39,4 +38,8 @@ test("the module's text encoding restores natural, other and truncated alignment
     const bytes = code.slice(0, length);
     assert.deepEqual(decodeModule(encodeModule(bytes)), bytes);
   }
+});
+
+test("the module's text is ASCII, so that a bundler's output needs no character set", () => {
+  assert.doesNotMatch([...ENCODED_MODULE.streams, ENCODED_MODULE.data].join(""), /\P{ASCII}/u);
 });

@@ -1,6 +1,6 @@
 //! The interface that drivers call.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::handle::Handle;
 use crate::ledger::Ledger;
 use crate::{
     Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
-    ReadOptions, Reply, RequestOptions, Result, Rollback, Started, State, Target,
+    ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Started, State, Target,
     TransactionBuffer, TransactionNumber,
 };
 
@@ -76,7 +76,7 @@ pub struct Core {
     pub(crate) context: Context,
     pub(crate) handles: SlotMap<HandleId, Handle>,
     /// The handles that have timers. A healthy one has none, and costs nothing per tick.
-    unsettled: BTreeSet<HandleId>,
+    unsettled: SortedMap<HandleId, ()>,
     replies: VecDeque<(RequestId, Result<Reply>)>,
     next_tick: Time,
 }
@@ -93,7 +93,7 @@ impl Core {
         Self {
             context,
             handles: SlotMap::default(),
-            unsettled: BTreeSet::new(),
+            unsettled: SortedMap::default(),
             replies: VecDeque::new(),
             next_tick: now + TICK_INTERVAL,
         }
@@ -119,7 +119,7 @@ impl Core {
         let lateness = now - std::mem::replace(&mut self.next_tick, now + TICK_INTERVAL);
         let elapsed = TICK_INTERVAL + lateness;
         self.run_at(now, |core| {
-            for &id in &core.unsettled {
+            for &id in core.unsettled.keys() {
                 if core.handles[id].is_downloading(&core.context) {
                     core.handles[id].extend_timeouts(elapsed);
                 }
@@ -127,7 +127,7 @@ impl Core {
             let Context { environment, ledger, executors, batches } = &mut core.context;
             ledger.handle_tick(environment, elapsed);
             batches.flush_delegates(environment, ledger, executors);
-            environment.ready.extend(&core.unsettled);
+            environment.ready.extend(core.unsettled.keys());
             let closing = executors.handle_tick(environment, lateness >= PAUSE_THRESHOLD);
             closing.into_iter().for_each(|id| core.close_link(id));
         });
@@ -384,7 +384,7 @@ impl Core {
                 for id in std::mem::take(&mut self.context.environment.ready) {
                     let handle = self.handles.get_mut(id);
                     if handle.is_some_and(|handle| handle.advance_phase(&mut self.context)) {
-                        self.unsettled.insert(id);
+                        self.unsettled.insert(id, ());
                     } else {
                         self.unsettled.remove(&id);
                     }

@@ -1,7 +1,7 @@
 //! The protocol logic of every Leasehold SDK. It has no I/O, clock or entropy of its own, so it
 //! also builds for WebAssembly and runs in the simulator. [`Core`] describes how a driver calls it.
 //!
-//! Ordered maps have boxed values, because maps of one layout share their code. That and
+//! Maps have boxed values, because maps of one layout share their code. That, [`SortedMap`] and
 //! `sort_items` keep the browser bundle within its limit.
 
 mod backoff;
@@ -18,6 +18,7 @@ mod ledger;
 mod network;
 mod options;
 mod owner_tokens;
+mod sorted_map;
 mod state;
 mod transaction;
 
@@ -27,6 +28,7 @@ pub use handle::{CallKind, Credential, Target};
 pub use ledger::{Reply, Submitted};
 pub use network::{Action, ConnectionId, Peer};
 pub use options::*;
+pub use sorted_map::SortedMap;
 pub use state::*;
 pub use transaction::*;
 

@@ -2,20 +2,18 @@
 //!
 //! An integer is unsigned, 64 bits wide and little-endian. An absent record counts as 0.
 
-use std::collections::BTreeMap;
-
 use leasehold_protocol::{
     KeyList, KeyPreamble, Operation, RecordIndex, Version, decode_operations,
 };
 
-use crate::{Error, Records, Result};
+use crate::{Error, Records, Result, SortedMap};
 
 /// Operations and guards on records that are named by key, for the ledger or an executor.
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Transaction {
     /// The index that `operations` use for each key.
-    indexes: BTreeMap<String, usize>,
+    indexes: SortedMap<String, usize>,
     operations: TransactionBuffer,
     releases: Vec<RecordIndex>,
 }
@@ -151,7 +149,7 @@ impl Transaction {
         for (key, id) in keys.iter().zip(0..) {
             self.indexes.get(key).into_iter().for_each(|&index| ids[index] = id);
         }
-        for (key, &index) in &self.indexes {
+        for (key, &index) in self.indexes.iter() {
             if ids[index] == RecordIndex::MAX {
                 ids[index] = name_key(key)?;
             }
@@ -210,7 +208,7 @@ impl Transaction {
     /// `RecordIndex` is never used: no `KeyList` has that many keys.
     pub fn intern_key(&mut self, key: &str) -> RecordIndex {
         let next_index = self.indexes.len();
-        *self.indexes.entry(key.to_owned()).or_insert(next_index) as RecordIndex
+        *self.indexes.get_or_insert_with(key.to_owned(), || next_index) as RecordIndex
     }
 
     pub fn push(mut self, operation: Operation<'_>) -> Self {

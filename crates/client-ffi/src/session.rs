@@ -1,6 +1,6 @@
 //! One client behind the ABI: its calls in progress, its objects, and the order of its events.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem::ManuallyDrop;
 use std::task::{Context, Poll, Waker};
 
@@ -10,6 +10,7 @@ use futures_util::{FutureExt, StreamExt};
 use leasehold_client::{
     Client, Error, EventStream, Result, TaggedEvent, TransactionBuffer, TransactionNumber,
 };
+use leasehold_client_core::SortedMap;
 use rustc_hash::FxHashMap;
 
 use crate::arguments::Arguments;
@@ -35,11 +36,15 @@ pub struct Session {
     handles: FxHashMap<u64, Handle>,
     streams: FxHashMap<u64, ItemStream>,
     /// The stream of each call of `next` whose result the application has not received.
-    stream_calls: BTreeMap<u64, u64>,
+    stream_calls: SortedMap<u64, u64>,
     /// For each stream, the results of cancelled calls. They precede its other items.
     unread_items: FxHashMap<u64, VecDeque<Event>>,
     event_stream: EventStream,
+    /// They precede `events`. Each is translated when it is due, because an update's notice has whole
+    /// values, and so can be thousands of times larger.
     untranslated_events: VecDeque<TaggedEvent>,
+    /// The rest of the last translated event.
+    translated_events: VecDeque<Event>,
     /// The results that have to wait for the handles' earlier events.
     results: Vec<Event>,
     /// The calls for which a thread is blocked.
@@ -62,9 +67,10 @@ impl Session {
             cancellers: FxHashMap::default(),
             handles: FxHashMap::default(),
             streams: FxHashMap::default(),
-            stream_calls: BTreeMap::new(),
+            stream_calls: SortedMap::default(),
             unread_items: FxHashMap::default(),
             untranslated_events: VecDeque::new(),
+            translated_events: VecDeque::new(),
             results: Vec::new(),
             reserved_calls: Vec::new(),
             events: VecDeque::new(),
@@ -102,13 +108,19 @@ impl Session {
         self.last_id += 1;
         let id = self.last_id;
         match self.create_call(id, target, method, input) {
-            Ok(call) => {
+            Ok(mut call) => {
                 if self.streams.contains_key(&target) {
                     self.stream_calls.insert(id, target);
                 }
                 if let Some(item) = self.unread_items.get_mut(&target).and_then(VecDeque::pop_front)
                 {
                     self.push_result(id, item);
+                    return id;
+                }
+                // `FuturesUnordered` can return before it has polled a new future.
+                if let Poll::Ready(output) = call.poll_unpin(&mut Context::from_waker(&self.waker))
+                {
+                    self.complete_call(id, output);
                     return id;
                 }
                 let (call, canceller) = abortable(call);
@@ -168,7 +180,8 @@ impl Session {
     fn requeue_item(&mut self, id: u64) {
         let Some(stream) = self.stream_calls.remove(&id) else { return };
         let Some(mut item) = self.take_result(id) else { return };
-        let later_calls = self.stream_calls.range(id..).filter(|(_, target)| **target == stream);
+        let later_calls =
+            self.stream_calls.iter().filter(|&(&call, &target)| call > id && target == stream);
         for call in Vec::from_iter(later_calls.map(|(&call, _)| call)) {
             let next_item = self.take_result(call);
             self.push_result(call, item);
@@ -210,13 +223,19 @@ impl Session {
     /// Returns the next event. A result follows every event that the handles had by then, so that
     /// an application's copy of a handle is as recent as what a call on it returns.
     pub fn poll_event(&mut self) -> Option<Event> {
+        if let Some(event) = self.poll_handle_event() {
+            return Some(event);
+        }
         if self.events.is_empty() {
             self.poll_calls();
             if !self.has_failed() {
-                self.translate_events();
+                self.receive_events();
             }
             let is_public = |result: &mut Event| !self.reserved_calls.contains(&result.id);
             self.events.extend(self.results.extract_if(.., is_public));
+            if let Some(event) = self.poll_handle_event() {
+                return Some(event);
+            }
         }
         let event = self.events.pop_front()?;
         self.stream_calls.remove(&event.id);
@@ -264,25 +283,76 @@ impl Session {
         self.push_result(id, Event::from_result(id, result));
     }
 
-    fn translate_events(&mut self) {
+    fn receive_events(&mut self) {
         // Polling until the stream is empty would never end under a steady load.
         let context = &mut Context::from_waker(&self.waker);
         if self.event_stream.poll_events(context, &mut self.untranslated_events).is_ready() {
             self.waker.wake_by_ref();
         }
-        while let Some((id, event)) = self.untranslated_events.pop_front() {
+    }
+
+    fn poll_handle_event(&mut self) -> Option<Event> {
+        while self.translated_events.is_empty() {
+            let (id, event) = self.untranslated_events.pop_front()?;
             let Some(handle) = self.handles.get_mut(&id) else { continue };
-            handle.translate_event(id, event, &mut self.events);
+            handle.translate_event(id, event, &mut self.translated_events);
             if let Some(delegation) = handle.take_read_request() {
-                // The handle gets the state as an event. A read outlives its future, which would
+                // The handle gets the state as an event. The read outlives its future, which would
                 // keep a released handle's slot.
                 delegation.read().now_or_never();
             }
         }
+        self.translated_events.pop_front()
     }
 }
 
 #[cold]
 fn create_target_error(target: u64) -> Error {
     create_invalid_error(format!("{target} is not the ID of an open handle or stream"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use leasehold_client::Host;
+    use leasehold_client::protocol::{ChainId, Time};
+    use leasehold_client_core::CoreConfig;
+
+    use super::*;
+
+    fn create_session() -> Session {
+        let (chain_id, seed) = (ChainId([1; 8]), [0; 32]);
+        let config = CoreConfig { chain_id, node_count: 1, connections_per_executor: 1, seed };
+        let client = Host::new(config, Time::ZERO).unwrap().create_client();
+        Session::new(client, false, Waker::noop().clone())
+    }
+
+    #[test]
+    fn completes_a_call_without_io_while_other_calls_keep_waking() {
+        let mut session = create_session();
+        for _ in 0..4 {
+            session.calls.push(Box::pin(std::future::poll_fn(|context| {
+                context.waker().wake_by_ref();
+                Poll::Pending
+            })));
+        }
+        let id = session.start_call(CLIENT_TARGET, "follow_outcomes", Value::Null);
+        assert_eq!(session.take_result(id).map(|event| event.kind), Some(EventKind::Result));
+    }
+
+    #[test]
+    fn passes_the_item_of_a_cancelled_call_to_the_next_call() {
+        const STREAM: u64 = 1000;
+        let mut session = create_session();
+        let items = futures_util::stream::iter((0..5).map(|item| Ok(Value::Integer(item))));
+        session.streams.insert(STREAM, Arc::new(tokio::sync::Mutex::new(items.boxed())));
+        let start_next = |session: &mut Session| session.start_call(STREAM, "next", Value::Null);
+        let [cancelled, second] = [(); 2].map(|()| start_next(&mut session));
+        session.release(cancelled);
+        let [third, fourth] = [(); 2].map(|()| start_next(&mut session));
+        let results = std::iter::from_fn(|| session.poll_event()).map(|it| (it.id, it.value));
+        let expected = [second, third, fourth].into_iter().zip(0..);
+        assert!(results.eq(expected.map(|(id, item)| (id, Some(Value::Integer(item).into())))));
+    }
 }

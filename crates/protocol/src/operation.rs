@@ -108,7 +108,7 @@ impl<'a> Operation<'a> {
     }
 
     /// Appends the encoding to `output`.
-    #[inline(always)]
+    #[cfg_attr(not(target_family = "wasm"), inline(always))]
     pub fn encode(&self, output: &mut Vec<u8>) {
         let (kind, record) = self.get_header();
         // Most operations are small patches, whose three integers take one byte each.
@@ -155,7 +155,7 @@ impl<'a> Operation<'a> {
     }
 
     /// Decodes the next operation of `reader`.
-    #[inline(always)]
+    #[cfg_attr(not(target_family = "wasm"), inline(always))]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let kind: u8 = reader.read_varint()?;
         let record = reader.read_varint()?;

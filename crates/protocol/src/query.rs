@@ -104,8 +104,11 @@ pub enum Answer {
     Receipt(Option<Receipt>),
     Principals(Vec<PrincipalInfo>),
     Parameters(Parameters),
+    #[cfg_attr(target_family = "wasm", serde(deserialize_with = "crate::wire::refuse_value"))]
     Quotas(QuotaReport),
+    #[cfg_attr(target_family = "wasm", serde(deserialize_with = "crate::wire::refuse_value"))]
     Group(Option<GroupReport>),
+    #[cfg_attr(target_family = "wasm", serde(deserialize_with = "crate::wire::refuse_value"))]
     Groups(Vec<GroupInfo>),
     Programs(Vec<crate::ProgramInfo>),
     ModulePart(bytes::Bytes),

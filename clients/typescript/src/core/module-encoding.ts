@@ -5,7 +5,8 @@
  * instruction sequences repeat more often. A memory access's alignment is omitted if it is the
  * natural one. The 90 most frequent bytes then take one ASCII character
  * and the others two, since base64 would hide most repetitions. The data section is mostly
- * messages, so it stays text.
+ * messages, so it stays text. All of it is ASCII: a page may have any character set, and minifiers
+ * replace escapes with the characters.
  */
 
 const FIRST_CODE = "#".charCodeAt(0);
@@ -39,7 +40,7 @@ export interface EncodedModule {
   streams: string[];
   /** The bytes that `streams` encode. */
   dataOffset: number;
-  /** One character for each byte from the data section on. */
+  /** One character for each byte from the data section on, or from 0x7e on `~` and two hex digits. */
   data: string;
 }
 
@@ -77,9 +78,9 @@ function findDataSection(module: Uint8Array): number {
 
 export function encodeModule(module: Uint8Array): EncodedModule {
   const bytes = module.subarray(0, findDataSection(module));
-  const data = Array.from(module.subarray(bytes.length), (byte) => String.fromCharCode(byte)).join(
-    "",
-  );
+  const data = Array.from(module.subarray(bytes.length), (byte) =>
+    byte < 0x7e ? String.fromCharCode(byte) : `~${byte.toString(16)}`,
+  ).join("");
   const counts = new Array<number>(256).fill(0);
   for (const byte of bytes) counts[byte] = (counts[byte] as number) + 1;
   const bytesByFrequency = [...counts.keys()].sort(
@@ -115,7 +116,10 @@ export function decodeModule({
   dataOffset,
   data,
 }: EncodedModule): Uint8Array<ArrayBuffer> {
-  const bytes = new Uint8Array(dataOffset + data.length);
+  const characters = data.replace(/~(..)/g, (_, digits: string) =>
+    String.fromCharCode(parseInt(digits, 16)),
+  );
+  const bytes = new Uint8Array(dataOffset + characters.length);
   const offsets = streams.map(() => 0);
   let length = 0;
   for (let position = Position.Opcode, opcode = 0; length < dataOffset;) {
@@ -138,6 +142,6 @@ export function decodeModule({
     if (position === Position.Opcode) opcode = byte;
     position = getNextPosition(position, opcode, (bytes[length++] = byte));
   }
-  for (const character of data) bytes[length++] = character.charCodeAt(0);
+  for (const character of characters) bytes[length++] = character.charCodeAt(0);
   return bytes;
 }

@@ -1,13 +1,12 @@
 //! What the client knows about one lease: its address, and whether its executor is reachable.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leasehold_protocol::{Height, LeaseInfo, Time};
 
 use super::health::STALL_DELAY;
 use super::link::IDLE_TIMEOUT;
-use crate::HandleId;
+use crate::{HandleId, SortedMap};
 
 /// Long enough for the stall to be noticed, and for a new connection to fail too.
 const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
@@ -40,7 +39,7 @@ pub(crate) struct Lease {
     renewal_height: Height,
     reachability: Reachability,
     /// The handles that wait for `endpoint`.
-    waiting: BTreeSet<HandleId>,
+    waiting: SortedMap<HandleId, ()>,
     is_querying: bool,
     /// The least height of the next query.
     query_height: Height,
@@ -56,7 +55,7 @@ impl Lease {
             endpoint: None,
             renewal_height: Height::ZERO,
             reachability: Reachability::Undetermined,
-            waiting: BTreeSet::new(),
+            waiting: SortedMap::default(),
             is_querying: false,
             query_height: Height::ZERO,
             service_time: now,
@@ -101,7 +100,7 @@ impl Lease {
             return false;
         }
         if self.endpoint.is_none() {
-            self.waiting.insert(handle);
+            self.waiting.insert(handle, ());
         }
         let needs_query = self.endpoint.is_none() || self.is_silent(now);
         needs_query && !std::mem::replace(&mut self.is_querying, true)
@@ -118,9 +117,9 @@ impl Lease {
         &mut self,
         now: Time,
         answer: Option<(Height, Option<&LeaseInfo>)>,
-    ) -> BTreeSet<HandleId> {
+    ) -> SortedMap<HandleId, ()> {
         self.is_querying = false;
-        let Some((height, info)) = answer else { return BTreeSet::new() };
+        let Some((height, info)) = answer else { return SortedMap::default() };
         self.query_height = height + 1;
         match info {
             Some(info) => {

@@ -7,7 +7,6 @@ mod lease;
 mod link;
 mod standbys;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dialer::{Dialer, ProbeStep};
@@ -21,9 +20,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use slotmap::{Key, SecondaryMap};
 use standbys::Standbys;
 
-use crate::HandleId;
 use crate::environment::Environment;
 use crate::network::{ConnectionId, Network, Peer};
+use crate::{HandleId, SortedMap};
 
 const MAX_AVOIDED_LEASES: usize = 64;
 
@@ -42,7 +41,7 @@ struct Executor {
 }
 
 pub(crate) struct Executors {
-    executors: BTreeMap<LeaseId, Box<Executor>>,
+    executors: SortedMap<LeaseId, Box<Executor>>,
     pub links: SecondaryMap<ConnectionId, Link>,
     shared_link_count: usize,
     /// The leases to query on the ledger.
@@ -52,7 +51,7 @@ pub(crate) struct Executors {
 impl Executors {
     pub fn new(shared_link_count: usize) -> Self {
         Self {
-            executors: BTreeMap::new(),
+            executors: SortedMap::default(),
             links: SecondaryMap::new(),
             shared_link_count: shared_link_count.max(1),
             requested_leases: FxHashSet::default(),
@@ -75,7 +74,7 @@ impl Executors {
     }
 
     fn get_executor(&mut self, now: Time, id: LeaseId) -> &mut Executor {
-        self.executors.entry(id).or_insert_with(|| {
+        self.executors.get_or_insert_with(id, || {
             Box::new(Executor {
                 lease: Lease::new(now),
                 dialer: Dialer::default(),
@@ -142,7 +141,7 @@ impl Executors {
         answer: Option<(Height, Option<&LeaseInfo>)>,
     ) {
         if let Some(executor) = self.executors.get_mut(&id) {
-            environment.ready.extend(executor.lease.complete_query(environment.now, answer));
+            environment.ready.extend(executor.lease.complete_query(environment.now, answer).keys());
         }
     }
 
@@ -308,7 +307,7 @@ impl Executors {
             lease.handle_tick(now)
         });
         late_leases.keys().for_each(|&lease| self.await_promotions(environment, lease));
-        for (lease, executor) in &mut self.executors {
+        for (lease, executor) in self.executors.iter_mut() {
             let Executor { dialer, standbys, .. } = &mut **executor;
             let is_silent = dialer.is_failing() || late_leases.get(lease) == Some(&true);
             for (connection, report) in standbys.handle_tick(now, is_silent) {

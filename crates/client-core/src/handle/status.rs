@@ -68,7 +68,7 @@ impl Handle {
         };
         let cause = describe_cause(failure.or(context.ledger.nodes.get_last_failure()));
         let (number, timeout_ms) =
-            (self.outcomes.delegation, self.options.get_open_timeout().as_millis());
+            (self.outcomes.delegation, self.options.get_open_timeout().as_millis() as u64);
         Error::Timeout(format!(
             "delegation {number} did not open on its executor within {timeout_ms} ms{cause}"
         ))

@@ -7,7 +7,6 @@ mod route;
 mod submissions;
 mod watches;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +24,7 @@ use watches::Watches;
 
 use crate::backoff::Schedule;
 use crate::environment::{Environment, PROBE_ID};
-use crate::{ConnectionId, Credential, NodeChoice, ReadOptions, RequestOptions, Result};
+use crate::{ConnectionId, Credential, NodeChoice, ReadOptions, RequestOptions, Result, SortedMap};
 
 /// A connection that leaves a probe unanswered for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -363,7 +362,7 @@ impl Ledger {
             if silence >= SILENCE_TIMEOUT
                 && silence >= SILENCE_TIMEOUT + self.submissions.get_upload_time(node)
             {
-                let reason = format!("no response for {} ms", silence.as_millis());
+                let reason = format!("no response for {} ms", silence.as_millis() as u64);
                 self.drop_connection(environment, source, &reason);
             }
             self.get_nodes(source).probe_if_suspect(environment, node);
@@ -391,7 +390,7 @@ impl Ledger {
 }
 
 fn collect_ids<T>(
-    requests: &BTreeMap<RequestId, Box<T>>,
+    requests: &SortedMap<RequestId, Box<T>>,
     filter: impl Fn(&T) -> bool,
 ) -> Vec<RequestId> {
     requests.iter().filter(|(_, request)| filter(request)).map(|(&id, _)| id).collect()

@@ -335,7 +335,8 @@ impl Nodes {
     }
 
     pub(super) fn describe_timeout(&self, timeout: Duration) -> Error {
-        let (timeout_ms, cause) = (timeout.as_millis(), describe_cause(self.get_last_failure()));
+        let (timeout_ms, cause) =
+            (timeout.as_millis() as u64, describe_cause(self.get_last_failure()));
         Error::Unavailable(format!("the ledger did not answer within {timeout_ms} ms{cause}"))
     }
 

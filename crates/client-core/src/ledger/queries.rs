@@ -1,7 +1,6 @@
 //! Reads. One that times out is repeated on another node under the same ID, and the first answer
 //! wins: every copy began after the request did, so any of them is linearizable.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
@@ -11,7 +10,7 @@ use leasehold_protocol::{Consistency, Error, NodeIndex, Time, check_limit};
 use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
-use crate::{Credential, NodeChoice, RequestOptions, Result};
+use crate::{Credential, NodeChoice, RequestOptions, Result, SortedMap};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// For long polls, which wait for a block, and when no node is healthy, where more copies would
@@ -38,7 +37,7 @@ struct PendingQuery {
 
 #[derive(Default)]
 pub(super) struct Queries {
-    pending: BTreeMap<RequestId, Box<PendingQuery>>,
+    pending: SortedMap<RequestId, Box<PendingQuery>>,
 }
 
 impl Queries {
@@ -84,7 +83,7 @@ impl Queries {
             backoff: Backoff::default(),
             last_refusal: None,
         };
-        self.pending.entry(id).or_insert(Box::new(query)).send_copy(environment, nodes);
+        self.pending.get_or_insert_with(id, || Box::new(query)).send_copy(environment, nodes);
     }
 
     pub fn handle_answer(

@@ -4,7 +4,6 @@
 //! and no failure is reported. That ends with a receipt, or with the absence of one at
 //! `valid_until_height`. So a transaction takes effect at most once, and a failure is true.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +20,7 @@ use rustc_hash::FxHashMap;
 use super::{Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Route, Submitted, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
-use crate::{NodeChoice, RequestOptions, Result};
+use crate::{NodeChoice, RequestOptions, Result, SortedMap};
 
 /// Long enough for a queue under overload. A refusal after an election takes this long to confirm.
 const VALIDITY_BLOCKS: u64 = 25;
@@ -87,7 +86,7 @@ impl Submission {
 #[derive(Default)]
 pub(super) struct Submissions {
     /// Keyed by the ID on the wire, which changes with each signature.
-    pending: BTreeMap<RequestId, Box<Submission>>,
+    pending: SortedMap<RequestId, Box<Submission>>,
     /// The submission whose receipt each query looks up.
     lookups: FxHashMap<RequestId, RequestId>,
     /// That of all of this client's delegations, so that it needs few connections to executors.
@@ -100,7 +99,7 @@ impl Submissions {
     }
 
     pub fn contains(&self, id: RequestId) -> bool {
-        self.pending.contains_key(&id)
+        self.pending.get(&id).is_some()
     }
 
     /// Returns how long the large transactions that `node` has not answered may take to reach it.
@@ -163,7 +162,7 @@ impl Submissions {
     }
 
     pub fn fail_submissions(&mut self, environment: &mut Environment, cause: &Error) {
-        for submission in std::mem::take(&mut self.pending).into_values() {
+        for submission in std::mem::take(&mut self.pending).values() {
             let error = match submission.get_unanswered() {
                 Some(_) => crate::Error::Interrupted(cause.clone()),
                 None => cause.clone().into(),

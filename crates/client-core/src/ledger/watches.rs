@@ -1,6 +1,5 @@
 //! Watches. Every height has a block, so silence means that the node has failed or is cut off.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::limits::MAX_TRANSACTION_BYTES;
@@ -8,9 +7,9 @@ use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Error, Height, NodeIndex, Time, WatchBlock, WatchFilter, check_limit};
 
 use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
-use crate::Credential;
 use crate::backoff::Backoff;
 use crate::environment::Environment;
+use crate::{Credential, SortedMap};
 
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(1200);
 
@@ -30,7 +29,7 @@ struct Watch {
 #[derive(Default)]
 pub(super) struct Watches {
     /// Keyed by the ID on the wire, which changes with each node.
-    active: BTreeMap<RequestId, Box<Watch>>,
+    active: SortedMap<RequestId, Box<Watch>>,
 }
 
 impl Watches {

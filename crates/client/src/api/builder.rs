@@ -389,7 +389,7 @@ impl NewDelegation {
                 unlocked_keys.get_key(credit.source - keys.len() as u16),
             ));
         }
-        let interval_ms = self.checkpoint_interval.as_millis();
+        let interval_ms = u64::try_from(self.checkpoint_interval.as_millis()).unwrap_or(u64::MAX);
         let checkpoint_interval_ms = u32::try_from(interval_ms).map_err(|_| {
             let limit = u32::MAX;
             Error::invalid(format!(

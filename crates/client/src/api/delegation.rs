@@ -345,7 +345,7 @@ impl Delegation {
                 return result;
             }
             if !self.driver.update_core(|core, _| core.is_downloading(self.id)) {
-                let (timeout_ms, number) = (timeout.as_millis(), self.get_number());
+                let (timeout_ms, number) = (timeout.as_millis() as u64, self.get_number());
                 let message =
                     format!("waited {timeout_ms} ms for {subject} of delegation {number}");
                 return Err(Error::Timeout(message));

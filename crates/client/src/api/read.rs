@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use leasehold_protocol::{
-    self as protocol, Answer, Consistency, DelegationInfo, DelegationNumber, Height, KeyList,
-    LeaseInfo, NodeIndex, NodeStatus, Parameters, PrincipalInfo, PublicKey, Query,
+    self as protocol, Answer, Assignment, Consistency, DelegationInfo, DelegationNumber, Height,
+    KeyList, LeaseInfo, NodeIndex, NodeStatus, Parameters, PrincipalInfo, PublicKey, Query,
 };
 
 use crate::driver::erase_future;
@@ -121,7 +121,7 @@ impl Client {
             query!(self, request, (_, Answer::DelegationPage { delegations, has_more }) => {
                 all.extend(delegations);
                 if !has_more {
-                    return Ok(remove_predecessors(all));
+                    return Ok(remove_predecessors(all, |info| info.assignment));
                 }
             });
         }
@@ -173,9 +173,34 @@ impl Client {
 
 /// Keeps the last delegation of each name. One that moves between the reads of two pages is listed
 /// again, under its successor's higher number.
-fn remove_predecessors(mut delegations: Vec<DelegationInfo>) -> Vec<DelegationInfo> {
-    let latest_numbers: std::collections::BTreeMap<_, _> =
-        delegations.iter().map(|info| (info.name.clone(), info.assignment.number)).collect();
-    delegations.retain(|info| latest_numbers[&info.name] == info.assignment.number);
-    delegations
+fn remove_predecessors<T>(
+    mut entries: Vec<T>,
+    get_assignment: impl Fn(&T) -> Assignment,
+) -> Vec<T> {
+    let mut latest_numbers = rustc_hash::FxHashMap::default();
+    for Assignment { origin, number, .. } in entries.iter().map(&get_assignment) {
+        latest_numbers.insert(origin.0, number.0);
+    }
+    entries.retain(|entry| {
+        let Assignment { origin, number, .. } = get_assignment(entry);
+        latest_numbers[&origin.0] == number.0
+    });
+    entries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_a_moved_delegation_once_under_its_last_number() {
+        let get_assignment = |&(number, origin): &(u64, u64)| Assignment {
+            number: DelegationNumber(number),
+            origin: DelegationNumber(origin),
+            lease: protocol::LeaseId(1),
+            start_height: Height(1),
+        };
+        let pages = vec![(1, 1), (2, 2), (3, 3), (4, 1), (5, 3), (6, 1)];
+        assert_eq!(remove_predecessors(pages, get_assignment), [(2, 2), (5, 3), (6, 1)]);
+    }
 }

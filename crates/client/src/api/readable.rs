@@ -3,15 +3,14 @@
 //! A token and the addition of a key can come in either order, and from different handles. So the
 //! handles of one client share what they have done to a name.
 
-use std::collections::BTreeMap;
-
+use leasehold_client_core::SortedMap;
 use leasehold_protocol::{DelegationNumber, KeyList, KeySet, KeyTable, SlotIndex, TokenOptions};
 
 use crate::Result;
 
 /// Has an entry for each origin with an open handle.
 #[derive(Default)]
-pub(crate) struct ReadableChecks(BTreeMap<DelegationNumber, Box<ReadableCheck>>);
+pub(crate) struct ReadableChecks(SortedMap<DelegationNumber, Box<ReadableCheck>>);
 
 #[derive(Default)]
 pub(super) struct ReadableCheck {
@@ -24,7 +23,7 @@ pub(super) struct ReadableCheck {
 
 impl ReadableChecks {
     pub(super) fn get_check(&mut self, origin: DelegationNumber) -> &mut ReadableCheck {
-        self.0.entry(origin).or_default()
+        self.0.get_or_insert_with(origin, Box::default)
     }
 
     pub(super) fn add_handle(&mut self, origin: DelegationNumber) {

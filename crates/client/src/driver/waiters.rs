@@ -1,8 +1,8 @@
 //! Delivers a handle's events to its futures and to its event stream.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
@@ -80,7 +80,8 @@ struct TicketSenders {
 #[derive(Default)]
 pub(super) struct Futures {
     open: Option<Sender<Result<Arc<State>>>>,
-    tickets: BTreeMap<TransactionNumber, Box<TicketSenders>>,
+    /// In increasing order.
+    tickets: VecDeque<(TransactionNumber, Box<TicketSenders>)>,
     pub reads: VecDeque<Sender<Result<Arc<State>>>>,
     pub revokes: VecDeque<Sender<Result<bool>>>,
     pub resumes: VecDeque<Sender<Result<Arc<State>>>>,
@@ -121,7 +122,7 @@ impl Waiters {
             (oneshot::channel(), oneshot::channel());
         let senders =
             TicketSenders { applied: Some(applied_sender), reply: None, outcome: outcome_sender };
-        self.get_futures().tickets.insert(number, Box::new(senders));
+        self.get_futures().tickets.push_back((number, Box::new(senders)));
         Ticket { number, applied, outcome }
     }
 
@@ -173,9 +174,9 @@ impl Futures {
         match event {
             &Event::Applied { first, count, delegation, last_sequence, is_sequence_exact } => {
                 let last = first + u64::from(count) - 1;
-                for (number, senders) in self.tickets.range_mut(first..=last) {
+                for (number, senders) in self.tickets.range_mut(self.find_tickets(first..=last)) {
                     let sequence =
-                        last_sequence - if is_sequence_exact { last - number } else { 0 };
+                        last_sequence - if is_sequence_exact { last - *number } else { 0 };
                     send_result(
                         senders.applied.take(),
                         Ok((delegation, sequence, senders.reply.take())),
@@ -183,7 +184,9 @@ impl Futures {
                 }
             }
             Event::Replied { number, value } => {
-                self.tickets.entry(*number).and_modify(|ticket| ticket.reply = Some(value.clone()));
+                for (_, senders) in self.tickets.range_mut(self.find_tickets(*number..=*number)) {
+                    senders.reply = Some(value.clone());
+                }
             }
             &Event::Committed { through, checkpoint } => {
                 self.resolve_tickets(0..=through, Ok(checkpoint))
@@ -210,12 +213,17 @@ impl Futures {
         }
     }
 
+    fn find_tickets(&self, numbers: RangeInclusive<TransactionNumber>) -> Range<usize> {
+        let start = self.tickets.partition_point(|(number, _)| number < numbers.start());
+        start..self.tickets.partition_point(|(number, _)| number <= numbers.end())
+    }
+
     fn resolve_tickets(
         &mut self,
         numbers: RangeInclusive<TransactionNumber>,
         outcome: Result<Committed>,
     ) {
-        for (_, senders) in self.tickets.extract_if(numbers, |_, _| true) {
+        for (_, senders) in self.tickets.drain(self.find_tickets(numbers)) {
             if let Err(error) = &outcome {
                 send_result(senders.applied, Err(error.clone()));
             }
@@ -233,5 +241,49 @@ fn remove_closed_sender<T>(senders: &mut VecDeque<Sender<T>>) -> Option<usize> {
 pub(super) fn send_result<T>(sender: Option<Sender<T>>, result: T) {
     if let Some(sender) = sender {
         drop(sender.send(result));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_protocol::KeyList;
+
+    use super::*;
+    use crate::Update;
+
+    #[test]
+    fn announces_dropped_updates_again_after_a_snapshot() {
+        let mut streams = SlotMap::<StreamId, _>::default();
+        let id = streams.insert(Stream { update_bytes: MAX_UPDATE_BYTES + 1, ..Stream::default() });
+        let mut waiters = Waiters::new(Some((id, 0)), oneshot::channel().0);
+        let (sequence, keys) = (Sequence(1), KeyList::default());
+        let update = Event::Update(Update {
+            sequence,
+            writer: None,
+            tick: None,
+            addition: None,
+            original_keys: keys.clone(),
+            operations: Bytes::new(),
+        });
+        let snapshot = Event::Snapshot(Arc::new(State {
+            delegation: DelegationNumber(1),
+            sequence,
+            is_committed: false,
+            keys,
+            key_table: Default::default(),
+            values: Default::default(),
+            versions: Vec::new(),
+        }));
+        for event in [&update, &update, &snapshot, &update, &update] {
+            waiters.deliver_event(event.clone(), &mut streams, &mut 0);
+        }
+        let events = Vec::from_iter(streams[id].events.iter().map(|(_, event)| event));
+        assert!(
+            matches!(
+                events[..],
+                [Event::UpdatesDropped, Event::Snapshot(_), Event::UpdatesDropped]
+            ),
+            "{events:?}"
+        );
     }
 }

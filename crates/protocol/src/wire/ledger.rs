@@ -129,6 +129,7 @@ pub enum LedgerResponse {
     },
     FeedBlock {
         id: RequestId,
+        #[cfg_attr(target_family = "wasm", serde(deserialize_with = "crate::wire::refuse_value"))]
         block: FeedBlock,
         leader: Option<NodeIndex>,
     },

@@ -143,3 +143,9 @@ impl postcard::ser_flavors::Flavor for AppendFlavor<'_> {
         Ok(())
     }
 }
+
+/// Replaces the decoder of a response that no browser requests, which keeps it out of the bundle.
+#[cfg(target_family = "wasm")]
+pub(crate) fn refuse_value<'de, D: serde::Deserializer<'de>, T>(_: D) -> Result<T, D::Error> {
+    Err(serde::de::Error::custom("the response was not requested"))
+}

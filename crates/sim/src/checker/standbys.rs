@@ -74,7 +74,7 @@ impl Checker {
             read.position
         );
         self.check_unique_state(state);
-        self.record_position(handle, position);
+        self.raise_position(handle, position);
     }
 
     fn create_read(&mut self, number: DelegationNumber) -> PendingRead {
@@ -173,7 +173,7 @@ impl Checker {
             Event::Ended(info) => return self.check_final_sequence(info.assignment.number),
             _ => return,
         };
-        self.record_position(handle, (number, sequence));
+        self.raise_position(handle, (number, sequence));
     }
 
     fn check_unique_state(&mut self, state: &State) {
@@ -188,11 +188,7 @@ impl Checker {
     }
 
     /// A resume's result is checked after the later events of its frame, so it lowers no position.
-    fn record_position(
-        &mut self,
-        handle: Handle,
-        (number, sequence): (DelegationNumber, Sequence),
-    ) {
+    fn raise_position(&mut self, handle: Handle, (number, sequence): (DelegationNumber, Sequence)) {
         let history = self.outputs.handles.entry(handle).or_default();
         history.position = history.position.max(Some((number, sequence)));
         let revealed = self.outputs.delegations.entry(number).or_default();
